@@ -5,7 +5,7 @@ The run had 1,419 extra refusals and 9 late replies, its worst class was 90% goo
 There were two guesses: that a caller loses 80 ms on the two silent servers, and that the other three cannot carry every field link.
 
 **In replay, most of the refusals and over half of the cost come from later tries that carry no `age_ms`.** The plain caller only shortens `deadline_ms`,
-so the server must prove a new instant in what time is left. Nothing was mended here: this entry is the trace.
+so the server must prove a new instant in what time is left. The first half of this entry is the trace, and [the second](#mending-it) says what mended it.
 
 ## The same failure in replay
 
@@ -67,13 +67,6 @@ A caller near another centre was refused four times as often as one near its ser
 With three servers, the 11 late replies are `no_server`. The five that were read had waited over 100 ms at the lost server when the cut began, and the caller needs 30 ms and three round trips to call a server silent.
 The real client asks another server at the last moment, which the model does not. So check this with `bench` before changing anything.
 
-## What to do next
-
-1. Decide what a plain caller is owed. If `bench --plain` is meant to follow the manual, it should send both fields, but that changes a fault test and mends nothing for scripts that shorten the deadline.
-   A server cannot use an earlier instant for those, since it does not know that there was an earlier try.
-2. Give clients and field processes a home centre, and measure the 20 ms rows again.
-3. Trace the burst at a centre's return.
-
 ## What the model leaves out
 
 All simulated library callers share one opinion of each server's health, and take the servers in turn, where the real client picks one by the question.
@@ -93,3 +86,57 @@ Staying near takes 40% off the cost. None of the three is valid. The late replie
 The two preferences were not measured apart.
 
 A list of addresses was chosen over measuring round trips, because a script's first query has nothing measured, and a busy near server must not seem far.
+
+## Mending it
+
+The plain caller, the checker and the fault stayed as they were. Each refusal was printed with the sensors that it still awaited: their lag, when their sample began, the doubt about their clock, and any probe.
+
+### Where 20 ms turns into 60
+
+We expected the refusals to be probes that no longer fitted, and planned to start rounds before their barrier, and to give the policy a shorter deadline. Neither was needed.
+Nearly every refusal had probed nothing. It was waiting for the vouch of one station, for a sample that began up to 46 ms *after* the round's instant. That wait has four parts.
+
+| part | at 20 ms | can it go? |
+| --- | --- | --- |
+| The station's clock may be ahead by the way out to it. | 0 to 22 ms | No. A server cannot know more than a message could have told it. |
+| The server's own clock may have stood still for its witness's round trip. | 22 ms | Yes, with a nearer witness. |
+| The vouch waits for the slowest of the station's 25 signals. | 60 to 110 ms | In part. A round needs only about six of those. |
+| The vouch comes back, and a majority must hold it. | 11 to 33 ms | No. |
+
+The stations of a lost centre have the worst of the first and last parts, 44 ms together. A plain caller's second try at a far server had 104 ms in all.
+
+### The changes
+
+These are single replays of `day` at a quarter of full size, with centres a,b,c 20 ms apart, `--near`, and centre a lost from 40 to 55 s. Each row takes one change out of the first five.
+
+| | refusals, library | refusals, plain | plain valid |
+| --- | --- | --- | --- |
+| before | 77 | 652 | no |
+| **the five changes** | **1** | **16** | yes |
+| without a neighbour as witness | 11 | 108 | no |
+| without overtime for plain callers | 1 | 93 | no |
+| without last calls | 1 | 54 | no |
+| without the wait of a server that returns | 17 | 24 | yes |
+| with short rounds still hurrying every vouch | 4 | 20 | yes |
+
+- **A neighbour as witness.** A server whose peers are all 15 ms away asks a near field process for the time, as a lone server does. That takes 20 ms off every reply, for a cost of about 70 a second at each such server.
+  The check allows for the whole of its round trip, so nothing is assumed. A neighbour may add a loss only once in 5 s, and no more than the peers leave open, so a station with a wild clock cannot blind a server.
+  We did not take the peers to be `Steady`, which is free, since a stop could then go unseen. In a divided site of 2, 2 and 1 servers, a partition has no near peer although its server has. It now borrows the site's, which took 153 refusals to 27.
+- **Overtime for plain callers.** The engine stopped 35 ms before a 159 ms deadline, on top of the caller's whole round trip. Among distant servers it now waits 12 ms more for evidence that is on its way, and always leaves 20 ms.
+- **Last calls.** A round that is about to run out of time has a station vouch at once for the signals that it has. The first form doubled the station cost for plain callers, from 1,209 to 2,217, since every third try made them, although none could be answered.
+  Leaving those out gave 1,414. They replace the shorter patience that such rounds used to teach the stations for 15 s.
+- **A server that returns waits 1.25 s.** This was cause 4. Its copy left 60 to 190 ms of doubt about each station's clock, until that station's next frame. It now says that it is not ready, and refuses as `no_quorum`, which a plain caller does not take as final.
+- **The clients** keep a connection to the far servers, and ask one in time for its refusal to come back. That was the cause of the late replies: the Go client asked 20 ms before the deadline, which is the round trip. Python did not ask at all.
+  Replay's library caller had also taken the far patience for a near server. Mending that model alone took the 77 to 64.
+
+Five more ideas were tried at 24 ms, where the counts are larger. With none of them there were 66 refusals.
+
+| idea | refusals | kept |
+| --- | --- | --- |
+| Do not move a round clear of a boundary if its vouches could then not come in time. | 39 | yes |
+| Make last calls from 0.8 of the station's slowest lag, not from all of it. | 53 | yes |
+| Give overtime for doubtful sensors too. | 63 | no |
+| Make the last call 2 ms later. | 66 | no |
+| That overtime, and a second last call for the follow-up. | 77 | no |
+
+All of this applies only where the round trip to a majority is 8 ms or more, so replays of one centre did not change.
