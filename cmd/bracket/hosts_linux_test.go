@@ -67,8 +67,8 @@ func TestHostsRunTheirRolesAndAreJudgedTogether(t *testing.T) {
 	if report.Queries <= len(all)/2+1 || len(report.Faults) != 1 || report.Acknowledged == 0 || report.SensorCost == 0 {
 		t.Errorf("a sender, the fault or a measurement is missing: %+v", report)
 	}
-	testtool.Must(t, os.Remove(results+"/field-3.totals"))
-	if said, err := program(t, judge...).CombinedOutput(); err == nil || !strings.Contains(string(said), "field-3.totals") {
+	testtool.Must(t, os.Remove(results+"/field-2.totals"))
+	if said, err := program(t, judge...).CombinedOutput(); err == nil || !strings.Contains(string(said), "field-2.totals") {
 		t.Errorf("a missing result gave %v: %s", err, said)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/lab/workload"
@@ -40,33 +39,24 @@ type HostRun struct {
 	ServerFlags []string
 }
 
-// Run keeps the host's processes until ctx ends, or one of them does.
+// Run keeps the host's program until ctx ends, or the program does.
 func (r *HostRun) Run(ctx context.Context) error {
 	if r.Host.Role != Field { // A run's disks hold nothing that must be kept.
 		if err := disk.PermitFounding(r.Data); err != nil && !errors.Is(err, disk.ErrHasLog) {
 			return err
 		}
 	}
-	ended := make(exits, 1)
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	for n := r.Host.First; n < r.Host.First+r.Host.Count; n++ {
-		args := r.serverArguments
-		if r.Host.Role == Field {
-			args = r.fieldArguments
-		}
-		cmd := exec.Command(r.Program, append(args(n), "--credentials", filepath.Join(r.Site, r.Host.Name))...)
-		p, err := ended.spawn(r.Results, r.Host.Role.process(n), max(1, runtime.GOMAXPROCS(0)/r.Host.Count), cmd)
-		if err != nil {
-			return err
-		}
-		running.Go(func() {
-			<-ctx.Done()
-			p.terminate()
-		})
+	args := r.serverArguments
+	if r.Host.Role == Field {
+		args = r.fieldArguments
 	}
+	cmd := exec.Command(r.Program, append(args(r.Host.Number), "--credentials", filepath.Join(r.Site, r.Host.Name))...)
+	ended := make(exits, 1)
+	p, err := ended.spawn(r.Results, r.Host.Role.process(r.Host.Number), runtime.GOMAXPROCS(0), cmd)
+	if err != nil {
+		return err
+	}
+	defer p.terminate()
 	select {
 	case err := <-ended:
 		return err
@@ -90,6 +80,6 @@ func (r *HostRun) fieldArguments(n int) []string {
 	return append([]string{
 		"simulate", "--server", strings.Join(r.Hosts.Servers(r.Port+fieldOffset), ","), "--part", fmt.Sprintf("%d/%d", n, r.Hosts.Count(Field)),
 		"--start-at", fmt.Sprint(r.ZeroUnixMs), "--record", results + RecordFile, "--totals", results + TotalsFile,
-		"--near", strings.Join(r.Hosts.Beside(r.Host).Servers(r.Port+fieldOffset), ","),
+		"--processes", strconv.Itoa(r.Host.Processes), "--near", strings.Join(r.Hosts.Beside(r.Host).Servers(r.Port+fieldOffset), ","),
 	}, r.WorkloadFlags...)
 }

@@ -26,11 +26,13 @@ const (
 	Sender Role = "sender"
 )
 
-// Host is one machine. The processes of each role are numbered from 1, in the order of the list.
+// Host is one machine. The hosts of each role are numbered from 1, in the order of the list.
 type Host struct {
-	Name         string
-	Role         Role
-	First, Count int
+	Name   string
+	Role   Role
+	Number int
+	// Processes is how many field processes the host plays. They share one program, which reads the inventory once.
+	Processes int
 	// Centre is empty if the list names none.
 	Centre string
 }
@@ -69,12 +71,12 @@ func (h Hosts) next(words []string) (host Host, err error) {
 	if _, listed := h.Find(words[0]); listed {
 		return host, fmt.Errorf("%s is listed twice", words[0])
 	}
-	host = Host{Name: words[0], Role: Role(words[1]), First: h.Count(Role(words[1])) + 1, Count: 1}
+	host = Host{Name: words[0], Role: Role(words[1]), Number: h.Count(Role(words[1])) + 1, Processes: 1}
 	if last := len(words) - 1; last > 2 && words[last-1] == "in" {
 		host.Centre, words = words[last], words[:last-1]
 	}
 	if len(words) > 2 {
-		if host.Count, err = strconv.Atoi(words[2]); err != nil || host.Count < 1 || host.Role != Field || len(words) > 3 {
+		if host.Processes, err = strconv.Atoi(words[2]); err != nil || host.Processes < 1 || host.Role != Field || len(words) > 3 {
 			return host, fmt.Errorf("only a field host's number of processes, and then 'in CENTRE', may follow the role, not %q", strings.Join(words[2:], " "))
 		}
 	}
@@ -89,11 +91,11 @@ func (h Hosts) Find(name string) (Host, bool) {
 	return Host{}, false
 }
 
-// Count is the number of processes that have a role.
+// Count is the number of hosts that have a role.
 func (h Hosts) Count(role Role) (count int) {
 	for _, host := range h {
 		if host.Role == role {
-			count += host.Count
+			count++
 		}
 	}
 	return count
@@ -114,7 +116,7 @@ func (h Hosts) Beside(host Host) Hosts {
 	return slices.DeleteFunc(slices.Clone(h), func(other Host) bool { return host.Centre == "" || other.Centre != host.Centre })
 }
 
-// Files names, in dir, one result file of each process that has a role.
+// Files names, in dir, one result file of each host that has a role.
 func (h Hosts) Files(dir string, role Role, extension string) []string {
 	return list(h.Count(role), func(n int) string { return filepath.Join(dir, role.process(n)+extension) })
 }
@@ -122,21 +124,21 @@ func (h Hosts) Files(dir string, role Role, extension string) []string {
 func (r Role) process(n int) string { return fmt.Sprintf("%s-%d", r, n) }
 
 // CreateSite writes what a run's hosts need besides the workload: the inventory, and credentials in a folder named after each.
-// A field host may speak only for the stations of its own processes.
+// A field host may speak only for its own stations.
 func (h Hosts) CreateSite(dir string, v *inventory.Inventory) error {
 	parts := h.Count(Field)
-	if parts > len(v.Stations) {
-		return fmt.Errorf("the list has %d field processes, but the workload has only %d stations", parts, len(v.Stations))
-	}
 	var parties []creds.Party
 	for _, host := range h {
 		switch host.Role {
 		case Server:
 			parties = append(parties, creds.Party{Name: host.Name, Server: true, Hosts: []string{host.Name}})
 		case Field:
+			if each := len(v.Stations) / parts; host.Processes > each {
+				return fmt.Errorf("%s has %d field processes, but the workload has only %d stations for each field host", host.Name, host.Processes, each)
+			}
 			party := creds.Party{Name: host.Name}
 			for i, station := range v.Stations {
-				if part := i%parts + 1; host.First <= part && part < host.First+host.Count {
+				if i%parts+1 == host.Number {
 					party.Stations = append(party.Stations, station.Name)
 				}
 			}

@@ -19,7 +19,7 @@ func readHosts(t *testing.T, text string) (Hosts, error) {
 
 func TestProcessesAreNumberedWithinTheirRole(t *testing.T) {
 	hosts, err := readHosts(t, "\ufeffa field 3\r\n\r\nb server # the old one\r\nc\tfield\r\nd sender\r\ne server")
-	want := Hosts{{"a", Field, 1, 3, ""}, {"b", Server, 1, 1, ""}, {"c", Field, 4, 1, ""}, {"d", Sender, 1, 1, ""}, {"e", Server, 2, 1, ""}}
+	want := Hosts{{"a", Field, 1, 3, ""}, {"b", Server, 1, 1, ""}, {"c", Field, 2, 1, ""}, {"d", Sender, 1, 1, ""}, {"e", Server, 2, 1, ""}}
 	if err != nil || !slices.Equal(hosts, want) {
 		t.Errorf("got %v, %v", hosts, err)
 	}

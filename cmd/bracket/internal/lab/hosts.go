@@ -75,7 +75,7 @@ func (c *hostsRun) Run(ctx context.Context) error {
 }
 
 func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, host launch.Host) error {
-	share := part{host.First, hosts.Count(launch.Sender)}
+	share := part{host.Number, hosts.Count(launch.Sender)}
 	zero, admin := launch.Zero(c.StartAt), filepath.Join(c.Site, creds.AdminFolder)
 	token, errToken := os.ReadFile(filepath.Join(admin, creds.TokenFile))
 	w, queries, errWorkload := c.open()
