@@ -3,7 +3,6 @@ package query
 import (
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"unsafe"
 
@@ -37,12 +36,11 @@ func (c *Catalog) number(name string, sets []*Set, divides bool, m *meter) (*num
 	if name == "" {
 		return nil, nil
 	}
-	name = inventory.ColumnName(strings.TrimPrefix(name, inventory.NumberMark))
-	whole := c.site.Column(inventory.NumberMark + name)
-	if whole == nil {
+	column := c.numberColumn(name)
+	if column == nil {
 		return nil, c.noSuchNumber(name, sets)
 	}
-	read, _ := c.sensorColumns.numbers.LoadOrStore(name, sync.OnceValue(func() *number { return readNumber(name, whole.Slices()[c.partition]) }))
+	read, _ := c.sensorColumns.numbers.LoadOrStore(name, sync.OnceValue(func() *number { return readNumber(name, column) }))
 	n := read.(func() *number)()
 	unusable := func(v float64) bool { return math.IsNaN(v) || divides && v == 0 }
 	if len(n.values) < fewValues && !slices.ContainsFunc(n.values, unusable) {
@@ -61,6 +59,14 @@ func (c *Catalog) number(name string, sets []*Set, divides bool, m *meter) (*num
 		}
 	}
 	return n, nil
+}
+
+// numberColumn is nil only if no slice has it.
+func (c *Catalog) numberColumn(name string) *inventory.Column {
+	if whole := c.site.Column(inventory.NumberMark + name); whole != nil {
+		return whole.Slices()[c.partition]
+	}
+	return nil
 }
 
 // A look at fewValues takes no time to speak of. lightVisits of a column take as long as one step, and exact arithmetic as exactSteps.
@@ -144,9 +150,7 @@ func tabulate[K comparable, T any](codes []int32, sets []*Set, m *meter, keyOf f
 func (c *Catalog) applyNumbers(q *Question, st *statement, sums []*selection, m *meter) (err error) {
 	switch {
 	case st.operands[0].hasOwnTest():
-		if q.Thresholds, err = c.thresholds(&st.operands[0], q.Sets, m); err == nil {
-			err = c.limitsOneByOne(q, m)
-		}
+		err = c.countOwn(q, &st.operands[0], sums[0], m)
 	case st.isScaled():
 		if q.Weights, err = c.ownWeights(q, st, sums, m); err == nil {
 			err = c.limitsOneByOne(q, m)
@@ -159,10 +163,9 @@ func (c *Catalog) applyNumbers(q *Question, st *statement, sums []*selection, m 
 
 // describeNumbers gives a question the key, the form and the unit that its numbers call for.
 func (q *Question) describeNumbers(st *statement) {
-	plain := func(name string) string { return inventory.ColumnName(strings.TrimPrefix(name, inventory.NumberMark)) }
 	if first := &st.operands[0]; first.hasOwnTest() {
 		for _, test := range first.tests() {
-			q.Key += " times " + plain(test.number)
+			q.Key += " times " + test.number
 		}
 		q.Test, q.Under = Comparison{Limit: math.NaN()}, nil
 	}
@@ -170,13 +173,13 @@ func (q *Question) describeNumbers(st *statement) {
 		return
 	}
 	for _, o := range st.operands {
-		q.Scaling += " " + formatNumber(o.factor) + map[bool]string{false: " * ", true: " / "}[o.scaling.divides] + plain(o.scaling.number)
+		q.Scaling += " " + formatNumber(o.factor) + map[bool]string{false: " * ", true: " / "}[o.scaling.divides] + o.scaling.number
 	}
 	if q.Key += q.Scaling; q.Aggregate != Count {
 		q.Unit = ""
 	}
 	if d := st.decision; d != nil && q.Aggregate.picks() { // Its terms are rounded to their own side of that limit.
-		q.Key += " " + d.String() + " " + plain(d.number)
+		q.Key += " " + d.String() + " " + d.number
 	}
 }
 

@@ -70,6 +70,7 @@ func TestLimitsUnitsAndKeysFollowTheNumbers(t *testing.T) {
 			"count(load > 1.2)": {Hi: 4}, "count(load > 1.2 * rating)": {Hi: 3}, "count(load / rating > 1.2)": {Hi: 3},
 			"count(load > rating * 1.25)": {Hi: 2}, "count(load >= 1.25 * rating)": {Hi: 3}, "count(load * share <= 0)": {Lo: 2, Hi: 4},
 			"count(load < -rating or > 3 * rating)": {Hi: 1}, `count(load{feeder="1"} > age)`: {Hi: 2},
+			"count(load > 1.2 * capacity)": {Hi: 2}, "count(load < 1.2 * capacity)": {Lo: 2, Hi: 4},
 			"max(load / rating)": {Hi: 4}, "max(load * rating)": {Hi: 2e6}, "min(load * share)": {Lo: -1000},
 			"sum(load * share)": {Lo: -1000, Hi: 600}, "avg(load * share)": {Lo: -250, Hi: 150}, "2 * sum(load * share)": {Lo: -2000, Hi: 1200},
 			"sum(load) - sum(load * share)": {Hi: 4400},

@@ -1,12 +1,15 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"halden.example/bracket/internal/inventory"
 )
 
 const divideWithSpaces = "to divide by a number, put a space on each side of the /, as in max(load / rating)"
@@ -44,6 +47,16 @@ func (o *operand) tests() []written {
 	return []written{o.test, *o.under}
 }
 
+// numbers names those that a count uses, once each.
+func (o *operand) numbers() []string {
+	names := []string{"", o.scaling.number}
+	for _, test := range o.tests() {
+		names = append(names, test.number)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)[1:]
+}
+
 // constant is nil if there is no comparison.
 func (w *written) constant() *Comparison {
 	if w == nil {
@@ -70,12 +83,18 @@ func (p *parser) readScaling() {
 	if !isNumberName(p.peekWord()) {
 		p.expected("the name of a number column, as in sum(load * share)")
 	}
-	p.scaling.number = p.word("a name")
+	p.scaling.number = p.numberName()
 	if rest := p.rest(); strings.HasPrefix(rest, "{") {
 		p.failAt(p.at, `matchers follow the quantity, as in max(load{feeder="17"} / rating)`)
 	} else if strings.HasPrefix(rest, "*") || strings.HasPrefix(rest, "/") {
 		p.failAt(p.at, "a quantity takes only one factor or divisor")
 	}
+}
+
+// numberName gives the plain spelling, with no mark.
+func (p *parser) numberName() string {
+	word := p.word("a name")
+	return cmp.Or(inventory.ColumnName(strings.TrimPrefix(word, inventory.NumberMark)), word)
 }
 
 func isNumberName(word string) bool {
@@ -88,12 +107,12 @@ func isNumberName(word string) bool {
 func (p *parser) readLimit(o Operator) *written {
 	at, w := p.mark(), &written{Comparison: Comparison{Operator: o, Limit: 1}}
 	if isNumberName(strings.TrimPrefix(p.peekWord(), "-")) {
-		if w.Limit, w.number = p.sign(1), p.word("a name"); p.accept("*") {
+		if w.Limit, w.number = p.sign(1), p.numberName(); p.accept("*") {
 			w.Limit *= p.number()
 		}
 	} else if w.Limit = p.number(); p.atFactorName() {
 		p.require("*")
-		w.number = p.word("a name")
+		w.number = p.numberName()
 	}
 	switch size := math.Abs(w.Limit); {
 	case w.number == "":

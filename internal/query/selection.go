@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"halden.example/bracket/internal/interval"
 )
@@ -30,6 +31,8 @@ type selection struct {
 	skippedIDs []string
 	// parts is nil unless this is joined from those of a split site's slices.
 	parts []selectionPart
+	// kinds has a *kinds for each number that a count has used.
+	kinds sync.Map
 }
 
 // key is equal for selectors that are sure to give the same selection.
