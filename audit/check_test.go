@@ -13,12 +13,12 @@ import (
 
 // The sum of load is 30 until 1,100 ms, then 40 until 1,600 ms, then 35.
 const (
-	testSensors = `id,station,quantity,unit,min,max,period_ms,max_rate,latency_ms,out_of_service
-a,one,load,kW,0,100,1000,,10,
-b,two,load,kW,0,100,1000,5,10,
-c,two,flow,l,0,100,1000,,10,
-d,two,heat,kW,0,100,1000,,10,
-e,two,heat,kW,0,100,1000,,10,broken
+	testSensors = `id,station,quantity,unit,min,max,period_ms,max_rate,latency_ms,out_of_service,number:rating
+a,one,load,kW,0,100,1000,,10,,40
+b,two,load,kW,0,100,1000,5,10,,12.5
+c,two,flow,l,0,100,1000,,10,,
+d,two,heat,kW,0,100,1000,,10,,
+e,two,heat,kW,0,100,1000,,10,broken,
 `
 	testValues = "a,100,10,20\nb,600,20,15\nc,600,NaN\nd,0,7\ne,0,9\n"
 
@@ -111,6 +111,12 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		{"a trusted bad reading", wrong, 3000, 3010, `{"query":"max(flow)","accuracy":100,"deadline_ms":200}`, `"unit":"l","sensors":1,"low":0,"high":100`, "100", "99", ""},
 		{"a false reachable part", wrong, 3000, 3010, sumOfLoad, refusal + `"low":20,"high":120,"reachable":{"sensors":1,"low":19,"high":21}`, "19", "20.5", ""},
 		{"a loose reachable part", loose, 3000, 3010, sumOfLoad, refusal + `"low":20,"high":120,"reachable":{"sensors":1,"low":19,"high":21}`, "19", "9", ""},
+		{"an unproved verdict of the reachable", wrong, 3000, 3010, decision, refusal + `"verdict":"unknown","low":20,"high":120,"reachable":{"sensors":1,"low":19,"high":21,"verdict":"no"}`, "21", "35", ""},
+		{"a reading on its own threshold", wrong, 3000, 3010, `{"query":"count(load > 1.2 * rating)","accuracy":0,"deadline_ms":200}`, `"low":0,"high":0`, "0", "1", ""},
+		{"a listed value without its divisor", wrong, 3000, 3010, `{"query":"max(load / rating)","accuracy":0,"deadline_ms":200,"list":true}`,
+			`"low":1.2,"high":1.2,"certain":["b"],"listed":[{"id":"b","low":1.20,"high":1.20}]`, "1.20", "15", ""},
+		{"another group's limit", wrong, 3000, 3010, `{"query":"sum(load) by (station) > rating","deadline_ms":200}`,
+			strings.NewReplacer(`20},`, `20,"verdict":"no"},`, `"low":20,"high":20}]`, `"low":15,"high":15,"verdict":"yes"}]`).Replace(groups), "yes", "no", ""},
 		{"wider than asked", tooWide, 3000, 3010, sumOfLoad, `"low":31,"high":36`, "31", "30.9", ""},
 		{"wider than a percentage", tooWide, 3000, 3010, `{"query":"sum(load)","accuracy":"10%","deadline_ms":200}`, `"low":33,"high":36.25`, "25", "5", ""},
 		{"a difference taken as a sum", wrong, 3000, 3010, `{"query":"sum(load{id=\"a\"}) - 2 * sum(load{id=\"b\"})","accuracy":5,"deadline_ms":200}`, `"low":-10,"high":-10`, "-10", "50", ""},

@@ -15,7 +15,34 @@ func spanning(says string) catcher {
 	return catcher{"span", "Healthy|AnotherReplica|UnderFaults", says}
 }
 
+var ownNumbers = catcher{"lab/sim/chaos", "OwnNumbers", "wrong:"}
+
 var bugs = []bug{
+	{
+		"every group has the first one's limit",
+		[]edit{{"query/grouplimits.go", "return q.bySet[set]", "return q.bySet[0]"}},
+		ownNumbers,
+	},
+	{
+		"a negative factor leaves a count's comparison as it was",
+		[]edit{{"query/thresholds.go", "if times*over < 0 {", "if false {"}},
+		ownNumbers,
+	},
+	{
+		"a list gives readings without their factors",
+		[]edit{{"query/thresholds.go", "have = outward(t.factor.apply(sensor, have))", "have = outward(have)"}},
+		ownNumbers,
+	},
+	{
+		"the reachable sensors' average counts the blockers",
+		[]edit{{"tally/reachable.go", "t.Magnitude, part.sensors)", "t.Magnitude, t.Sensors)"}},
+		ownNumbers,
+	},
+	{
+		"rounding decides a scaled max",
+		[]edit{{"query/ownweights.go", "if w.decision == nil {", "if true {"}},
+		test("query", "TestReadingsOnTheirOwnLimitsGetTheExactVerdict"),
+	},
 	{
 		"a partition takes the earlier end of an instant",
 		[]edit{{"planner/dealt.go", "at.Earliest, width)", "at.Earliest, 0*width)"}},
