@@ -94,6 +94,7 @@ Three changes outdated many entries, which are marked:
 
 ## Callers
 
+- [Each sensor's own numbers](each-sensors-own-numbers.md)
 - [Deadline margins](deadline-margins.md). Stands in part: **leader**.
 - [When to hedge](when-to-hedge.md). Stands in part: **leader**.
 - [Losing packets](losing-packets.md). Stands in part: **leader**.

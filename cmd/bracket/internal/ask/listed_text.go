@@ -60,6 +60,9 @@ func describeExtreme(r api.Reply) string {
 
 // holderText names the sensors that hold a min or a max, or else those that may, the likeliest first.
 func holderText(r *api.Reply) string {
+	if r.Status != api.Answer {
+		return "" // It may well be a blocker, and those are named.
+	}
 	if len(r.Certain) > 0 {
 		return fmt.Sprintf("  at %s\n", firstFew(r.Certain))
 	}
