@@ -137,6 +137,7 @@ Three changes outdated many entries, which are marked:
 - [Reading the code for faults and design](reading-the-code.md). Most of the code that it read had one **leader**.
 - [Every run on separate machines](real-machines.md). Its runs had one **leader**.
 - [A thousand machines](a-thousand-machines.md)
+- [Centres and partitions on real machines](centres-and-partitions-on-real-machines.md)
 - [Columns and an index](columns-and-an-index.md)
 - [No long step](no-long-step.md)
 - [Bytes for each sensor](bytes-for-each-sensor.md)
