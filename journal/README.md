@@ -77,6 +77,7 @@ Three changes outdated many entries, which are marked:
 ## The field
 
 - [Feeding values in](feeding-values-in.md)
+- [MQTT and Sparkplug B](mqtt-and-sparkplug.md)
 - [The sensor link](the-sensor-link.md)
 - [Bytes on the field link](bytes-on-the-field-link.md)
 - [Links that can grow](links-that-can-grow.md)

@@ -66,10 +66,34 @@ An edit of a row is no break, so changing a deadband costs nothing. These are 50
 Those feeders are quick, so the figures say nothing of a slow meter. Answers on demand had a second hole: they were ordered by when they were asked for, so a slow one could be followed by an older one from a cache.
 They are now ordered as other values are.
 
-In 2,000 seeds of each search, no value went backwards and no reply was wrong. Five seeds failed because a sound rate was marked as broken after a stop of the station's clock, which refuses too much.
-In 1196, 1688, 1834 and 1907 with server restarts, nothing could prove the stop. In 1057 with moves, the station restarted between the jump and its verdict.
+A device's `Input` had the same rule, but kept its values among the unlisted ones. So 120,000 other keys made it forget a sampled value, and a late one then went backwards. It now lists each key that it samples.
 
-The rule refuses needlessly where no value was ever shown, as at a new site with retained messages. To know that, the registry would have to record that a sensor has been taken up, before its station is welcomed.
+### New sites
+
+The rule refused needlessly where no value had ever been shown. We had guessed that the registry would have to record each taking up. The evidence already knows enough, for as long as it goes back to
+the founding and the inventory is the first. A gateway then tells a station that it is the first to speak.
+
+| when the gateway decides | is it sound? |
+| --- | --- |
+| At the welcome, if it has seen no frame | No. Two processes can be welcomed together, and either may show values before the other takes over. |
+| When it applies the snapshot | No. Another server may have applied a rival's snapshot first. |
+| After a barrier that follows the snapshot | Yes. This is the one that we built. |
+
+Of 150 seeds with moves and restarts, 5 go backwards without the check for rivals, and 2 without the check for edits. The simulation has one server, so the barrier itself is only argued.
+A value must still be sent after the station was heard, since nothing else bounds a stop of its clock. A sensor that is added later gets no such favour, because nothing records that it was never listed before.
+
+## Rates that were falsely broken
+
+In 2,000 seeds, five marked a sound rate as broken after a stop of the station's clock. We took that for the price of a server's restart. The cause was more common:
+a station forgot a server's clock whenever the connection closed, which a long pause brings about by itself. A new search that closes the link during a stop failed in 15 of 60 seeds.
+
+| option | result |
+| --- | --- |
+| Excuse any jump that no server's clock spans. | Not built. A real jump during an outage would be forgotten, and a later reply could be wrong. |
+| Keep what is known of a server's clock across connections. | All five searches pass 2,000 seeds. A server that restarts counts from zero again, which can hide a stop but never invent one. |
+
+Two rare cases remain, and both only refuse. The simulated server's clock runs on through its restart, and a real one's does not, so a real stop during a restart of the station's server is still unproven.
+And a station that restarts between a jump and its verdict keeps the jump. The seed that showed that now takes another course.
 
 ## Wrong guesses
 
@@ -95,4 +119,3 @@ a station that is fed every sensor each second used 0.04 cores and 32 MB for 1,0
 - A max over 100,000 fed sensors often takes 2.5 s of a 5 s deadline, with or without a deadband. That is when a round first reads everything again. The cause has not been found.
 - A missing sample widens a sensor by its rate over a heartbeat and two periods. Only the first such sample needs the heartbeat, but the station could then no longer notice every jump that makes the server wrong.
 - A value does not widen by its rate while it stands. If it did, declaring a rate would make a sensor with a long heartbeat useless. Use `on_demand` for a live value.
-- For MQTT, add a `source.Fed` and its parser to `fedParsers`, call `Sampler.Put`, and join the connection's own time of hearing to that of the programs. Sparkplug renews a heartbeat by putting a node's values again.

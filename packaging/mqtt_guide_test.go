@@ -17,7 +17,7 @@ shows() { bracket query "$1" --accuracy 10 --json | grep "$2" >/dev/null; }
 sleep() {
 	until case $1 in
 		1) command sleep 1 ;;
-		4) shows 'max(oil)' '"high":96' ;;
+		6) shows 'max(oil)' '"high":96' ;;
 		10) shows 'max(oil)' '"reason":"unreachable"' ;;
 		5) shows 'sum(load)' '"high":217.5' ;;
 		3) shows 'sum(load)' '"high":500' ;;
@@ -33,5 +33,5 @@ func TestMQTTGuide(t *testing.T) {
 		script = strings.ReplaceAll(script, fmt.Sprint(7400+offset), fmt.Sprint(port+offset))
 	}
 	out := shell(t, script, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir(), "EDGE="+edge)
-	wantOutput(t, out, "61.5 C", "no: 92 to 96 C", "unknown: 92 to 96 C", "(unreachable), verdict unknown: -40 to 180 C", "no: 207.5 to 217.5 kW", "unknown: 0 to 500 kW")
+	wantOutput(t, out, "61.5 C", "answer: 92 to 96 C", "unknown: 92 to 96 C", "(unreachable), verdict unknown: -40 to 180 C", "answer: 207.5 to 217.5 kW", "unknown: 0 to 500 kW")
 }

@@ -181,7 +181,7 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := d.channels[station]
 	channels := make([]*channel, len(sensorList))
 	d.fed.Enrol(clock.Now(), station, sensorList, kept)
-	d.fed.brokers.Enrol(station, sensorList)
+	d.fed.brokers.Enrol(clock.Now(), station, sensorList)
 	d.hub.Enrol(clock.Now(), station, sensorList, kept)
 	for i, spec := range sensorList {
 		switch {

@@ -10,6 +10,7 @@ import (
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/inventory/source"
 )
 
@@ -61,6 +62,8 @@ type broker struct {
 	subscriptions map[string]*subscription
 	nodes         []*subscription
 	pingEvery     time.Duration
+	// A retained message or a birth would not count if it were dated before enrolledAt, so none is asked for until it will be.
+	enrolledAt clock.Time
 
 	// session is nil until retryAt. failure is what ended the last, until another is accepted.
 	session *session
@@ -120,7 +123,11 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	if settled := b.session.acceptedAt.Add(SubscribeAfter); now < settled {
 		return min(settled, b.session.ping(now))
 	}
-	b.session.sendChanges(func(filter string) bool { return b.subscriptions[filter] != nil })
+	if d := &b.session.dating; d.after >= b.enrolledAt {
+		b.session.sendChanges(func(filter string) bool { return b.subscriptions[filter] != nil })
+	} else {
+		d.pingBy(now.Add(feed.LookEvery))
+	}
 	return b.session.ping(now)
 }
 
@@ -195,9 +202,7 @@ func (b *broker) takeGrants(now clock.Time, filters []string, codes []byte) erro
 	if len(codes) != len(filters) {
 		return errNotMQTT
 	}
-	if d := &b.session.dating; !d.awaited {
-		d.due = min(d.due, now) // Births are asked for at the next answer.
-	}
+	b.session.dating.pingBy(now) // Births are asked for at the next answer.
 	for i, filter := range filters {
 		switch s := b.subscriptions[filter]; {
 		case s == nil:
@@ -217,8 +222,11 @@ func (b *broker) askForWhatIsMissing(now clock.Time, wall time.Time) {
 		s.changed, s.refused = append(s.changed, s.refused...), nil
 	}
 	b.nodes = slices.DeleteFunc(b.nodes, func(to *subscription) bool { return len(to.listener.(*node).devices) == 0 })
+	if b.Passive || s.dating.after < b.enrolledAt {
+		return
+	}
 	for _, to := range b.nodes {
-		if n := to.listener.(*node); room > 0 && !b.Passive && to.state == granted && n.birthIsDue(now) {
+		if n := to.listener.(*node); room > 0 && to.state == granted && n.birthIsDue(now) {
 			s.publish(n.askForBirth(now, wall))
 			room--
 		}

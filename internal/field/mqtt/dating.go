@@ -34,7 +34,9 @@ func pingGap(period, heartbeat time.Duration) time.Duration {
 type dating struct {
 	// The broker got whatever comes next after this time.
 	after clock.Time
-	// The last ping left at askedAt. While it is awaited, due is when it should have left, and then when the next should.
+	// That becomes next once a ping from nextFrom on is answered. Later stalls do not put that off, or a slow link would stop it for good.
+	next, nextFrom clock.Time
+	// The last ping left at askedAt. The next is due once that is no longer awaited.
 	askedAt, due clock.Time
 	// answeredAsOf is when the last one that was answered left.
 	answeredAsOf clock.Time
@@ -45,7 +47,11 @@ type dating struct {
 
 // newDating takes the request to connect as the first ping.
 func newDating(now clock.Time) dating {
-	return dating{after: now, askedAt: now, due: now, answeredAsOf: now, awaited: true, catchUpUntil: now}
+	return dating{after: now, next: now, nextFrom: now, askedAt: now, due: now, answeredAsOf: now, awaited: true, catchUpUntil: now}
+}
+
+func (d *dating) pingBy(at clock.Time) {
+	d.due = min(d.due, at)
 }
 
 func (d *dating) greeted(at clock.Time) {
@@ -54,12 +60,12 @@ func (d *dating) greeted(at clock.Time) {
 }
 
 func (d *dating) answered(at clock.Time, gap time.Duration) {
-	// A broker that wakes finds our ping beside its publishers' old messages, and may answer that first.
-	if stall := at.Sub(d.due) - d.usualTrip; stall > feed.Prompt {
-		d.catchUpUntil = max(d.catchUpUntil, at.Add(min(stall, longestCatchUp)))
-	}
-	if d.answeredAsOf >= d.catchUpUntil {
-		d.after = d.answeredAsOf
+	// The broker may have been paused ever since its last answer. It then finds our pings beside its publishers' old messages, and may answer those first.
+	// A steady broker is never held up by this, since the next ping is as long in coming as that pause can have been.
+	pause := at.Sub(d.answeredAsOf) - d.usualTrip
+	d.catchUpUntil = max(d.catchUpUntil, at.Add(min(pause-feed.Prompt, longestCatchUp)-d.usualTrip))
+	if d.askedAt >= d.nextFrom {
+		d.after, d.next, d.nextFrom = d.next, d.askedAt, d.catchUpUntil
 	}
 	d.answeredAsOf = d.askedAt
 	d.awaited, d.due, d.usualTrip = false, max(at, d.askedAt.Add(gap)), min(at.Sub(d.askedAt), d.usualTrip+slowing)

@@ -107,7 +107,7 @@ func New(config Config) *Client {
 }
 
 // Enrol takes a station's whole sensor list. As in feed.Sampler, an empty one changes nothing, since the same sensors usually follow.
-func (c *Client) Enrol(station int, sensorList []wire.Spec) {
+func (c *Client) Enrol(now clock.Time, station int, sensorList []wire.Spec) {
 	if len(sensorList) == 0 {
 		return
 	}
@@ -119,7 +119,7 @@ func (c *Client) Enrol(station int, sensorList []wire.Spec) {
 			if c.users[address]++; c.users[address] == 1 {
 				b.add(from, address)
 			}
-			b.pingEvery = min(b.pingEvery, pingGap(spec.Period, from.Terms().Heartbeat))
+			b.enrolledAt, b.pingEvery = now, min(b.pingEvery, pingGap(spec.Period, from.Terms().Heartbeat))
 			c.wanted[station] = append(c.wanted[station], from)
 		}
 	}

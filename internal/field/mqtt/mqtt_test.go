@@ -64,7 +64,7 @@ func (y *yard) enrol(station int, sources ...string) {
 	for _, text := range sources {
 		specs = append(specs, wire.Spec{Source: text, Period: time.Second})
 	}
-	y.Enrol(station, specs)
+	y.Enrol(y.now, station, specs)
 	y.pass(2 * time.Second)
 }
 
@@ -222,6 +222,21 @@ func TestBirthsAreAskedForSparingly(t *testing.T) {
 	}
 }
 
+func TestBirthThatIsAskedForIsDatedAfterItsSensorWasAdded(t *testing.T) {
+	y := newYard(metricSource + "m")
+	y.tell(Received, fromNode("NBIRTH", 0))
+	y.pass(time.Minute)
+	added := y.now
+	y.Enrol(added, 1, []wire.Spec{{Source: metricSource + "added", Period: time.Second}})
+	for y.rebirths = 0; y.rebirths == 0; {
+		y.pass(time.Millisecond)
+	}
+	y.tell(Received, fromNode("NBIRTH", 0, int16Metric("added", 1, 10)))
+	if v := y.values[source.FedOf(metricSource+"added").Address()]; v.After < added {
+		t.Errorf("it is dated %v too early", added.Sub(v.After))
+	}
+}
+
 func TestSubscriptionsFollowTheSensorListsAndOutlastARefusal(t *testing.T) {
 	y := newYard("mqtt://b/kept", "mqtt://b/moved", "mqtt://b/gone")
 	y.enrol(1, "mqtt://b/moved")
@@ -245,7 +260,7 @@ func TestSilentBrokerIsSentLittleAndThenLeft(t *testing.T) {
 	for i := range specs {
 		specs[i] = wire.Spec{Source: fmt.Sprint("mqtt://b/", i), Period: time.Second}
 	}
-	y.Enrol(1, specs)
+	y.Enrol(0, 1, specs)
 	for end := y.now.Add(y.Wait + time.Second); y.failure == nil && y.now < end; y.now = y.now.Add(feed.LookEvery) {
 		if y.Tick(y.now); len(y.sent) > openRequests+1 {
 			t.Fatalf("%d packets are unanswered", len(y.sent))

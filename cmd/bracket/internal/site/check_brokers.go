@@ -34,6 +34,7 @@ type awaited struct {
 
 // listenToBrokers sets the results of the published sensors, and no others.
 func (f *deviceFlags) listenToBrokers(ctx context.Context, specs []wire.Spec, results []checked) {
+	const lookEvery = 250 * time.Millisecond
 	sockets := mqttsocket.New(f.DeviceDir, f.Wait)
 	defer sockets.CloseAll()
 	c := &brokerCheck{began: clock.Now(), results: results, waiting: map[string][]awaited{}}
@@ -45,14 +46,15 @@ func (f *deviceFlags) listenToBrokers(ctx context.Context, specs []wire.Spec, re
 			c.waiting[from.Address()] = append(c.waiting[from.Address()], awaited{i, from, source.FeedingOf(spec).Heartbeat})
 		}
 	}
-	c.client.Enrol(0, specs)
-	for looks := time.Tick(feed.Prompt); len(c.waiting) > 0 && ctx.Err() == nil; {
+	c.client.Enrol(c.began, 0, specs)
+	for looks := time.After(lookEvery); len(c.waiting) > 0 && ctx.Err() == nil; {
 		c.client.Tick(clock.Now())
 		select {
 		case e := <-sockets.Events():
 			c.client.Take(clock.Now(), e)
 		case <-looks:
 			c.giveUp(clock.Now().Sub(c.began) >= mqtt.SubscribeAfter+f.Wait)
+			looks = time.After(lookEvery) // A look at a large site takes long, and a ticker would leave no time between them.
 		}
 	}
 }

@@ -200,7 +200,7 @@ type sockets struct{ *process }
 
 func (p *process) startClient() {
 	p.client = mqtt.New(mqtt.Config{
-		Out: sockets{p}, Put: p.sampler.Put, Wait: 5 * time.Second,
+		Out: sockets{p}, Put: p.checkAndPut, Wait: 5 * time.Second,
 		Changed: func(_ source.Broker, cause error) { p.tracef("the connection to the broker has the fault %v", cause) },
 		Unused:  func(topic string, cause error) { p.tracef("%s: %v", topic, cause) },
 	})
@@ -208,6 +208,17 @@ func (p *process) startClient() {
 		p.programs.AskAgain(from)
 		p.client.AskAgain(from)
 	}
+}
+
+// checkAndPut judges the date of every value, since most of a backlog is replaced before a sample can show it.
+func (p *process) checkAndPut(now clock.Time, address string, v *feed.Value) feed.Use {
+	for _, q := range p.quantities {
+		measured, told := q.told[v.Number]
+		if late := v.After.Add(-v.Age).Sub(p.machine.reading(measured)); told && late > feed.Prompt && v.Bad == "" && strings.Contains(address, q.id) {
+			p.failf("%s was published at %v, and dated %v later", q.id, measured.Sub(0), late)
+		}
+	}
+	return p.sampler.Put(now, address, v)
 }
 
 func (s sockets) Open(id uint64, _ source.Broker) {

@@ -154,7 +154,7 @@ func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := p.sensors[station]
 	p.sensors[station], p.replies[station] = sensorList, nil
 	p.sampler.Enrol(p.machine.now(), station, sensorList, kept)
-	p.client.Enrol(station, sensorList)
+	p.client.Enrol(p.machine.now(), station, sensorList)
 	p.hub.Enrol(p.machine.now(), station, sensorList, kept)
 	for _, q := range p.quantities {
 		if is := func(s wire.Spec) bool { return s.ID == q.id }; len(sensorList) > 0 && slices.ContainsFunc(old, is) && !slices.ContainsFunc(sensorList, is) {

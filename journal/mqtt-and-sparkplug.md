@@ -1,0 +1,69 @@
+# MQTT and Sparkplug B
+
+Utilities already have their values in brokers. A feeder could bridge them, but it would have to get retained messages, queues and Sparkplug's sequence right by itself.
+The comment of `internal/field/mqtt` lists what a broker and a node may do.
+
+## Which library
+
+| option | why, or why not |
+| --- | --- |
+| Paho's whole client | It owns the socket, the timers and the pings. It cannot run in the simulation, and does not tell where a ping's answer falls among the messages. |
+| Paho's `packets`, under our own session | Chosen. A subscriber at QoS 0 sends only five kinds of packet. We cut the stream ourselves, so that one huge retained message is skipped and does not end every connection. |
+| Generated code for Sparkplug's payload | It builds every metric of a message at once, which can take many times the message's bytes. We need about twenty fields, and read them with `protowire`. |
+
+Only the second was built. Eclipse Tahu's client is the independent encoder in the tests.
+
+## Dating a message
+
+A broker writes to a client in order. So a message that comes after the answer to a ping was read by the broker after that ping left. That covers the network, the broker's queue for us and our own pauses, with no clock but ours.
+
+It does not cover the broker's own pause, in which messages wait unread in its publishers' sockets. We stopped a real Mosquitto, published 20,000 messages, and woke it. It answered our pings while it worked through them.
+
+| pause | true age of the last value | age given, with no time to catch up | age given now |
+| --- | --- | --- | --- |
+| 1 s | 4.0 s | 3.0 s | 4.1 s |
+| 3 s | 6.0 s | 3.0 s | 6.1 s |
+| 8 s, in which the station connects again | 13.0 s | 13.3 s | 13.3 s |
+
+These are the seeds of 150 that fail with each rule taken out in turn. With all of them, 2,000 seeds pass.
+
+| rule | seeds that fail without it |
+| --- | --- |
+| A plain message that is stamped earlier than the last is ignored. | 89 |
+| A retained message with no timestamp is ignored. | 87 |
+| A sample waits until the connections have been drained. | 77 |
+| A message is dated by the pings, and not by its arrival. | 42 |
+| A bad message leaves the date of the last value alone. Otherwise a late value inherits the newer date. | 15 |
+| A node's timestamps are used. | 10 |
+| A gap in the sequence ends a node's values. | 3 |
+| So does a new connection, although the sequence may seem unbroken. | 1 |
+| A new connection waits a second before it subscribes. | 1 |
+| A node's timestamps may not go back. | 0 |
+| A broker is given time to catch up. | 0 |
+
+The last two have tests of their own. The simulated broker catches up too quickly to show the second.
+
+## Choices
+
+- **A gap puts a node's sensors at their limits at once.** Letting them stand for their heartbeat is allowed, but the station then knows that it has missed a change. Waiting for a reordered message would suit a clustered broker, and was not built.
+- **A timestamp can only make a value older.** A wrong clock then mostly refuses. One that is over a second ahead is refused outright, since it would otherwise block the true values that follow it.
+- **Passwords are kept by host.** With one file for each user, as OPC UA has, an edit of the inventory could send a password to any host with a public certificate.
+- **Each topic has its own subscription.** A wildcard would start sooner, but would bring every topic below it, and needs wider rights.
+
+## Wrong guesses
+
+- **A pause shows as a late answer.** It may begin just after one answer and end just after the next ping. We first had two rules, one for each case, and a search over all pauses and phases found a hole between them at 170 ms.
+  One rule replaced both: the broker may have been paused ever since its last answer.
+- **Each late answer should put the date off again.** At 100,000 topics on busy cores every answer was late, so the date stood still and every sensor was refused for good. Now a date waits only for the stalls that came before it.
+- **A birth can be asked for as soon as a sensor is added.** It was then dated from a ping before the sensor was taken up, did not count, and was asked for again. Following the guide showed that in the log.
+
+## Speed
+
+A message takes 1.1 µs from bytes to value, or 4.3 µs as JSON with a timestamp (`BenchmarkMessageToValue`). [Performance](../docs/performance.md) has whole sites.
+At 100,000 topics a second Mosquitto itself is near the end of its one core, so we did not tune the parsing.
+
+## Left
+
+- MQTT 5, WebSockets, Sparkplug's templates and its primary host.
+- A user's name may hold only what a file's name safely can, which rules out some cloud brokers' logins.
+- A station that loses all its sensors, or is displaced, keeps its subscriptions until it gets another list.
