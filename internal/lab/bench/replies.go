@@ -3,6 +3,7 @@ package bench
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"halden.example/bracket/api"
@@ -22,6 +23,8 @@ type DeadlineTimes struct {
 	DeadlineMs int `json:"deadline_ms"`
 	Queries    int `json:"queries"`
 	Percentiles
+	// Refusals counts them by kind, such as "count overloaded".
+	Refusals map[string]int `json:"refusals,omitempty"`
 }
 
 // Second counts the queries that were sent in one second, and those answered in time or replied to late.
@@ -66,7 +69,7 @@ func bySecond(records []check.Record) (seconds []Second) {
 func (r *Report) addReplies(records []check.Record, from time.Duration) {
 	r.RefusalsByReason, r.LeastSpareMs = map[api.Reason]int{}, api.MaxDeadlineMs
 	var all []time.Duration
-	byDeadline, answers := map[int][]time.Duration{}, 0
+	byDeadline, refusals, answers := map[int][]time.Duration{}, map[int]map[string]int{}, 0
 	for i := range records {
 		c := &records[i]
 		r.LeastSpareMs = min(r.LeastSpareMs, float64(c.Request.DeadlineMs)-milliseconds(c.Received-c.Sent))
@@ -79,7 +82,13 @@ func (r *Report) addReplies(records []check.Record, from time.Duration) {
 		if c.Sent < from {
 			continue
 		}
-		if c.Reply != nil && !refused(c) {
+		if deadline := c.Request.DeadlineMs; refused(c) {
+			if refusals[deadline] == nil {
+				refusals[deadline] = map[string]int{}
+			}
+			aggregate, _, _ := strings.Cut(c.Request.Query, "(")
+			refusals[deadline][aggregate+" "+string(c.Reply.Reason)]++
+		} else if c.Reply != nil {
 			answers++
 		}
 		all = append(all, c.Received-c.Sent)
@@ -89,6 +98,6 @@ func (r *Report) addReplies(records []check.Record, from time.Duration) {
 	r.Percentiles = percentiles(all)
 	for _, deadline := range slices.Sorted(maps.Keys(byDeadline)) {
 		times := byDeadline[deadline]
-		r.ByDeadline = append(r.ByDeadline, DeadlineTimes{deadline, len(times), percentiles(times)})
+		r.ByDeadline = append(r.ByDeadline, DeadlineTimes{deadline, len(times), percentiles(times), refusals[deadline]})
 	}
 }
