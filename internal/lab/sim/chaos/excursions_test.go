@@ -22,6 +22,7 @@ func (s scene) editAt(servers []*server, change func(*inventory.Sensor)) {
 	for i := range sensors {
 		change(&sensors[i])
 	}
+	s.superseded = append(s.superseded, s.catalog)
 	s.catalog, s.version = query.NewCatalog(testtool.MustGet(inventory.New(sensors, nil))), s.version+1
 	s.catalog.Version = s.version
 	for _, server := range servers {

@@ -192,7 +192,7 @@ func (w *World) reload(slow *server, extra time.Duration) {
 
 // publish makes a site the next version.
 func (w *World) publish(site *inventory.Site, slow *server, extra time.Duration) {
-	w.version++
+	w.version, w.superseded = w.version+1, append(w.superseded, w.catalog)
 	w.catalog = query.NewSiteCatalog(site, w.version, w.catalog)
 	catalog := w.catalog
 	for _, s := range w.servers {

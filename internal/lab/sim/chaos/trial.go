@@ -2,7 +2,7 @@ package chaos
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -43,6 +43,15 @@ const (
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
 // five promises. Then it heals everything and demands answers, because refusing all would keep the promises too.
 func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
+	result, err := trial(seed, seams, trace, false)
+	if errors.Is(err, errNoClearInstant) {
+		return trial(seed, seams, trace, true)
+	}
+	return result, err
+}
+
+// trial takes away the distance between the centres if they are to be sideBySide.
+func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
 	divided := seed >= PartitionSeeds
 	seed %= PartitionSeeds
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
@@ -81,7 +90,9 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 		site.editEveryColumn(seed, healed, lasts)
 	}
 	w := newTrialWorld(site, divided, healed)
-	w.Weather = d.weather()
+	if w.Weather = d.weather(); sideBySide {
+		w.Centres.RoundTrip = 0
+	}
 	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
 	for _, f := range d.faults(&site, healed) {
 		if seed >= StandstillSeeds && f.Kind == Suspend || seed >= LoneSeeds && f.Kind == SuspendField {
@@ -166,14 +177,5 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	if err != nil {
 		return result, err
 	}
-	return result, cmp.Or(w.demandAnswers(demands), w.demandPlacement())
-}
-
-func (w *World) demandAnswers(tickets []uint64) error {
-	for _, ticket := range tickets {
-		if r := w.Record(ticket); r.Reply == nil || r.Reply.Status != api.Answer {
-			return fmt.Errorf("the healed site did not answer %s within %v, sent at %v: %+v", r.Request.Query, r.Request.Accuracy, r.Sent, r.Reply)
-		}
-	}
-	return nil
+	return result, cmp.Or(w.demandPlacement(), w.demandAnswers(demands))
 }

@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 )
 
@@ -114,21 +115,15 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 	}
 	delete(w.bases, reply)
 	var servers []int
-	read, whole, terms := map[string]bool{}, true, 0
 	for _, b := range parts {
-		if whole = whole && b.life != nil; b.life != nil {
-			servers, terms = append(servers, b.life.number), terms+len(b.terms)
-		}
-		for index := range b.terms {
-			read[b.rows[index].ID] = true
+		if b.life != nil {
+			servers = append(servers, b.life.number)
 		}
 	}
 	breachf := func(format string, args ...any) {
 		w.breachf(format+" (servers %v, %s, sent at %v)", append(args, servers, c.request.Query, c.sent)...)
 	}
-	if len(read) != terms || terms > reply.Sensors || whole != (terms == reply.Sensors) {
-		breachf("unfounded: %d of %d sensors were read, in %d terms", len(read), reply.Sensors, terms)
-	}
+	w.checkSensors(c, reply, parts, breachf)
 	if reply.InventoryVersion < c.floor.inventory {
 		breachf("old inventory: version %d was used after %d", reply.InventoryVersion, c.floor.inventory)
 	}
@@ -144,6 +139,41 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 	}
 	if from > until {
 		breachf("no instant: one term is of %v or later, and another of %v or earlier", from, until)
+	}
+}
+
+// checkSensors demands a basis for each of the question's partitions. One that did not stand at its limits must have read exactly its own sensors.
+func (w *World) checkSensors(c *call, reply *api.Reply, bases []basis, breachf func(format string, args ...any)) {
+	catalog := w.catalog
+	if reply.InventoryVersion < w.version {
+		catalog = w.superseded[reply.InventoryVersion]
+	}
+	question := mustCode(catalog.Resolve(c.request.Query, c.request.SkipOutOfService))
+	parts := question.Parts
+	if parts == nil {
+		parts = []query.Part{{Question: question}}
+	}
+	if len(bases) != len(parts) {
+		breachf("unfounded: %d of %d partitions were joined", len(bases), len(parts))
+		return
+	}
+	sensors := 0
+	for i, part := range parts {
+		wanted, read := map[string]bool{}, map[string]bool{}
+		for _, set := range part.Question.Sets {
+			for _, sensor := range set.Members {
+				wanted[catalog.Site().Slices()[part.Partition].At(sensor).ID] = true
+			}
+		}
+		for index := range bases[i].terms {
+			read[bases[i].rows[index].ID] = true
+		}
+		if sensors += len(wanted); bases[i].life != nil && !maps.Equal(read, wanted) {
+			breachf("unfounded: partition %d read %v in place of %v", part.Partition, read, wanted)
+		}
+	}
+	if sensors != reply.Sensors {
+		breachf("unfounded: the reply counts %d sensors of %d", reply.Sensors, sensors)
 	}
 }
 

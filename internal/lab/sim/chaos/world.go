@@ -86,12 +86,14 @@ type World struct {
 	random   *rand.Rand
 	dueQueue *sim.Wheel[func()]
 	// whole is the sensors of the latest catalog, as one inventory.
-	whole     *inventory.Inventory
-	catalog   *query.Catalog
-	version   uint64
-	servers   []*server
-	machines  []*machine
-	processes []*process
+	whole   *inventory.Inventory
+	catalog *query.Catalog
+	// superseded has the earlier catalogs, by version.
+	superseded []*query.Catalog
+	version    uint64
+	servers    []*server
+	machines   []*machine
+	processes  []*process
 	// severed counts the faults that stop messages from one machine to another.
 	severed map[route]int
 	// detours is added to every message on a route.

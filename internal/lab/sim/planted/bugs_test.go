@@ -109,6 +109,11 @@ var bugs = []bug{
 		spanning("wrong:"),
 	},
 	{
+		"a partition is left out while another stands at its limits",
+		[]edit{{"span/reply.go", "joined := s.report\n", "if i > 0 && r.shares[0].standIn != nil {\ncontinue\n}\njoined := s.report\n"}},
+		catcher{"lab/sim/chaos", "AcrossPartitions", "partitions were joined"},
+	},
+	{
 		"a coordinator waits for a silent replica",
 		[]edit{{"span/share.go", "overdue := ro", "overdue := false && ro"}},
 		spanning("needless:"),
