@@ -33,8 +33,21 @@ func Reserve(bytes uint64) (reserved uint64) {
 		return 0
 	}
 	pieces := mark(bytes)
-	populate(pieces)
+	populate(withGaps(pieces))
 	return uint64(len(pieces)) * pieceBytes
+}
+
+// withGaps adds the rest of the heap, which lies below the pieces and between them. Its free gaps are too small for a piece, and are the first that Go fills.
+func withGaps(pieces []uintptr) (all []uintptr) {
+	if len(pieces) == 0 {
+		return nil
+	}
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	for below := uintptr(0); below < uintptr(heap.HeapSys+heap.StackSys); below += pieceBytes {
+		all = append(all, pieces[len(pieces)-1]-below)
+	}
+	return all
 }
 
 func mark(bytes uint64) (addresses []uintptr) {
