@@ -118,7 +118,7 @@ func (z *Ask) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 5
 	o = append(o, 0x95)
 	var zb0001 string
-	zb0001, err = toJSON(z.Request)
+	zb0001, err = packRequest(z.Request)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
 		return
@@ -151,7 +151,7 @@ func (z *Ask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Request")
 				return
 			}
-			z.Request, err = fromJSON[api.Request](zb0002)
+			z.Request, err = unpackRequest(zb0002)
 
 			if err != nil {
 				err = msgp.WrapError(err, "Request")
@@ -1685,7 +1685,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		var zb0001 string
-		zb0001, err = toJSON(*z.Reply)
+		zb0001, err = packReply(*z.Reply)
 		if err != nil {
 			err = msgp.WrapError(err, "Reply")
 			return
@@ -1724,7 +1724,7 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Reply")
 					return
 				}
-				*z.Reply, err = fromJSON[api.Reply](zb0002)
+				*z.Reply, err = unpackReply(zb0002)
 
 				if err != nil {
 					err = msgp.WrapError(err, "Reply")
@@ -1796,8 +1796,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.Aim)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1824,6 +1824,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Strain)
 	o = msgp.AppendBool(o, z.Shed)
+	o = msgp.AppendBool(o, z.Cold)
 	return
 }
 
@@ -1990,6 +1991,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Cold, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2012,7 +2021,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.OutOfRange {
 		s += msgp.StringPrefixSize + len(z.OutOfRange[za0002])
 	}
-	s += msgp.DurationSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -21,8 +21,8 @@ import (
 //msgp:vartuple Message Round Caller Open Dating Report Group Offer Explanation Aim Target Ranking Close Ask Reply Roll
 //msgp:replace clock.Time with:int64
 //msgp:replace api.Why with:string
-//msgp:shim api.Request as:string using:toJSON/fromJSON[api.Request] mode:convert
-//msgp:shim api.Reply as:string using:toJSON/fromJSON[api.Reply] mode:convert
+//msgp:shim api.Request as:string using:packRequest/unpackRequest mode:convert
+//msgp:shim api.Reply as:string using:packReply/unpackReply mode:convert
 
 // Message passes between a server that has a query and a replica of one partition. One of its pointers is set, or both Open and Aim.
 // A message with none is a replica's sign of life: it has the round, and nothing new to say.
@@ -124,6 +124,8 @@ type Report struct {
 	Strain time.Duration
 	// Shed says that the report is Void because the replica had no time. The other replicas are unlikely to have more.
 	Shed bool
+	// Cold says that most of the sensors had to be read one by one, as they must while few have promises.
+	Cold bool
 }
 
 // Group is a partition's share of one set. The lists are empty unless they were asked for.

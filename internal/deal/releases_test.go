@@ -7,3 +7,8 @@ import (
 )
 
 func TestMessagesPassBetweenReleases(t *testing.T) { linktest.Check(t, new(Message)) }
+
+func TestPackedMessagesPassBetweenReleases(t *testing.T) {
+	linktest.Check(t, new(packedRequest))
+	linktest.Check(t, new(packedReply))
+}

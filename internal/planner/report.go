@@ -36,10 +36,13 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 		InventoryVersion: w.question.InventoryVersion, Groups: make([]deal.Group, len(r.groups)), Idle: d.idle, Overdrawn: w.overdrawn, Stale: d.stale,
 		Streaming: r.lane.streamingCost, Probed: w.probed, Cost: w.cost, Unreachable: trouble.Unreachable, OutOfRange: trouble.OutOfRange,
 	}
+	slowParts := 0
 	for i := range r.groups {
 		replier.reportGroup(w, &replier.round.groups[i], &report.Groups[i])
 		report.Groups[i].Unreachable = replier.unreachable[i]
+		slowParts += len(r.groups[i].open) + len(r.groups[i].loose)
 	}
+	report.Cold = 2*slowParts > r.lane.parts
 	report.Later, report.Strain = d.proposed.Sub(r.instant.At), d.strain+strainOf(p.Stopwatch().Sub(p.shares.charged))
 	if witness, ok := r.witness.(ReportWitness); ok {
 		witness.Reported(report)

@@ -20,6 +20,8 @@ type Coordinator struct {
 	server Server
 	pacer  *Pacer
 	*roster
+	// recent is the states of the site that it has seen lately, oldest first.
+	recent []*deal.Vantage
 	// last is the latest round that was opened.
 	last   deal.Round
 	lanes  map[laneKey]*lane
@@ -29,13 +31,15 @@ type Coordinator struct {
 	rounds   []*round
 	byName   map[deal.Round]*round
 	cleanup  clock.Time
+	// warm has the partitions whose latest report on a wide question was not Cold.
+	warm map[uint64]bool
 }
 
 // New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
 func New(id uint64, self int, server Server, pacer *Pacer) *Coordinator {
 	return &Coordinator{
 		server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
-		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never,
+		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never, warm: map[uint64]bool{},
 	}
 }
 
@@ -70,14 +74,19 @@ func (c *Coordinator) Take(now clock.Time, from int, m *deal.Message) {
 	}
 	if r := c.byName[m.Round]; r != nil && r.shares != nil {
 		if i, found := r.lane.placeOf[m.Partition]; found && r.shares[i].take(now, from, m) {
-			r.changed = true
+			if r.changed = true; r.lane.sensors > fewSensors {
+				c.warm[m.Partition] = !m.Report.Cold
+			}
 		}
 	}
 }
 
 // Tick does what is due. Call it after each batch of inputs, and every millisecond or two while the coordinator is Busy.
 func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
-	c.site = site
+	if site != c.site {
+		c.site, c.recent = site, append(c.recent, site)
+		c.recent = c.recent[slices.IndexFunc(c.recent, func(v *deal.Vantage) bool { return site.At.Sub(v.At) < datingLife && v.Catalog == site.Catalog }):]
+	}
 	c.arrivals = slices.DeleteFunc(c.arrivals, func(q *Query) bool { return c.admit(now, q) })
 	c.queued = slices.DeleteFunc(c.queued, func(l *lane) bool {
 		if now >= l.nextRound {
@@ -91,7 +100,7 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 			if c.rounds[i] = r; len(r.waiters) == 0 {
 				delete(c.byName, r.name)
 				r.close(c.server)
-				c.pacer.settle(now, r)
+				c.pacer.settle(now, r, c.warm)
 			}
 			r = moved
 		}
@@ -142,6 +151,18 @@ func (c *Coordinator) instantFor(now clock.Time, l *lane, q *Query) clock.Time {
 	return max(at, q.editedAt, c.site.Since, now.Add(-oldestInstant))
 }
 
+// nearestBefore is the best state of the site to date an instant from. A replica must allow for its clock having stood still at any time since that.
+func (c *Coordinator) nearestBefore(instant clock.Time, otherwise *deal.Vantage) *deal.Vantage {
+	for _, v := range slices.Backward(c.recent) {
+		if otherwise.At < v.At && v.At <= instant {
+			return v
+		} else if v.At <= otherwise.At {
+			break
+		}
+	}
+	return otherwise
+}
+
 func (c *Coordinator) open(now clock.Time, l *lane, waiters []*Query, instant clock.Time, dating *deal.Vantage) *round {
 	c.last.Number++
 	r := &round{Arithmetic: l.Arithmetic, name: c.last, lane: l, waiters: waiters, instant: instant, opensAt: max(now, instant), dating: dating, hidden: c.site.Confirmed.Hidden}
@@ -170,9 +191,7 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 		return nil
 	}
 	if r.shares == nil {
-		if c.site.At <= r.instant {
-			r.dating = c.site
-		}
+		r.dating = c.nearestBefore(r.instant, r.dating)
 		if now < r.opensAt {
 			return nil // Only a reading of this clock that has passed can be found on another.
 		}
@@ -184,7 +203,7 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 	wasJoined := r.joined
 	changed := r.join(now, c.roster, c.server)
 	if r.joined && !wasJoined {
-		c.pacer.settle(now, r)
+		c.pacer.settle(now, r, c.warm)
 	}
 	if r.joined && r.passed && changed || now >= r.replyBy || !c.site.InTouch {
 		c.settle(now, r, !c.site.InTouch)
@@ -237,7 +256,6 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 		case over || final || r.meets(q):
 			reply, instant := c.tightest(now, r, q)
 			if reply.Status == api.Answer || final || !spare || r.gathered() {
-				r.answered = reply.Status == api.Answer
 				q.send(c.site, c.server, reply, instant)
 				return true
 			}

@@ -147,13 +147,13 @@ func TestRoundBeginsAgainOnceItsPartitionsHaveReplicas(t *testing.T) {
 
 func TestRoundsThatStrainPartitionsAreSpacedOut(t *testing.T) {
 	s := newScript(3)
-	roundsIn2s := func(strained uint64, probed int) (rounds int) {
+	roundsIn2s := func(strained uint64, cold bool) (rounds int) {
 		for range 2000 {
 			a := s.ask("sum(load)", 10)
 			for _, m := range s.step() {
 				if report := (&deal.Report{Number: 1, InventoryVersion: 1, Groups: []deal.Group{{Total: tally.Total{Tally: a.Empty()}}}}); m.Open != nil {
 					if rounds++; m.Partition <= strained {
-						report.Probed, report.Strain = probed, 25*time.Millisecond
+						report.Cold, report.Probed, report.Strain = cold, 5000, 25*time.Millisecond
 					}
 					s.report(m, report)
 				}
@@ -164,7 +164,7 @@ func TestRoundsThatStrainPartitionsAreSpacedOut(t *testing.T) {
 		}
 		return rounds / 3
 	}
-	one, cold, warm, after := roundsIn2s(1, 0), roundsIn2s(1, 5000), roundsIn2s(3, 0), roundsIn2s(0, 0)
+	one, cold, warm, after := roundsIn2s(1, false), roundsIn2s(1, true), roundsIn2s(3, false), roundsIn2s(0, false)
 	if one != 2000 || cold < 10 || cold > 20 || warm < 30 || warm > 50 || after < 1700 {
 		t.Errorf("%d rounds beside one busy partition, %d beside a cold one, %d when all were busy, and %d after that", one, cold, warm, after)
 	}

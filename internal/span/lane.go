@@ -18,6 +18,8 @@ const (
 	idleLife = 5 * time.Second
 	// Most vouches come within oldestInstant, and a quick sensor's push does not reach back much further.
 	oldestInstant = 200 * time.Millisecond
+	// A round that keeps moving seldom falls over datingLife behind the present.
+	datingLife = 2 * time.Second
 	// floorDoubt allows for a replica's doubt about both the floor and the instant, so that a round with sampled_after seldom has to move.
 	floorDoubt = 8 * time.Millisecond
 )
@@ -62,9 +64,9 @@ type lane struct {
 	nextRound, used clock.Time
 	// probedAt is when a round last needed offers.
 	probedAt clock.Time
-	// strain is that of its last round, once it has been tried. warm says that it was answered with few probes.
-	strain      time.Duration
-	tried, warm bool
+	// strain is that of its last round, once it has been tried.
+	strain time.Duration
+	tried  bool
 }
 
 type lanePart struct {

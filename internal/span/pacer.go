@@ -13,8 +13,8 @@ const (
 	// With five servers and three replicas, that is about a fifth of each replica's time.
 	strainShare = 8
 	strainBurst = 150 * time.Millisecond
-	// A round that is answered with few probes shows a site that is warm, and only busy. It may take warmShare times as much.
-	warmShare, fewProbes = 4, 1000
+	// Partitions that are warm, and only busy, may be strained warmShare times as much.
+	warmShare = 4
 	// unreadStrain stands for that of a partition which was at work, but did not get through a round in all its time.
 	unreadStrain = 5 * time.Millisecond
 	// A question of up to fewSensors strains nothing, however long a starved replica says that it took.
@@ -69,15 +69,12 @@ func (p *Pacer) charge(now clock.Time, r *round) {
 }
 
 // settle charges what a round has taken so far, in place of what it was charged before.
-func (p *Pacer) settle(now clock.Time, r *round) {
+func (p *Pacer) settle(now clock.Time, r *round, warm map[uint64]bool) {
 	l, ended := r.lane, len(r.waiters) == 0
 	if l.sensors <= fewSensors || !r.joined {
 		return
 	}
-	if probed, _ := r.spent(r.payer); ended && (r.answered || !r.moved) {
-		l.warm = r.answered && probed < fewProbes
-	}
-	strain := r.strain()
+	strain := r.strain(warm)
 	if !ended && strain > 0 {
 		strain = max(strain, r.charged) // Most of its steps may be still to come.
 	}
@@ -92,19 +89,21 @@ func (p *Pacer) settle(now clock.Time, r *round) {
 	l.strain, l.tried, r.charged = strain, true, strain
 }
 
-// strain is that of a warm lane's median partition, since any one may have lost its core for a moment.
-// Otherwise it is the greatest. One cold partition among warm ones would get rounds faster than it could read them, and never be dealt a target.
-func (r *round) strain() time.Duration {
+// strain is that of the slowest cold partition, which would otherwise get rounds faster than it could read them, and never be dealt a target.
+// The warm ones count only by their median. Any one may have lost its core for a moment, or be busy with small questions, which no pacing would help.
+func (r *round) strain(warm map[uint64]bool) (strain time.Duration) {
 	all := make([]time.Duration, len(r.shares))
 	for i := range r.shares {
-		if s := &r.shares[i]; s.report != nil {
+		s := &r.shares[i]
+		if s.report != nil {
 			all[i] = s.report.Strain
 		} else if s.shed || !s.hopeless && len(r.waiters) == 0 && !r.moved {
 			all[i] = unreadStrain
 		}
+		if !warm[s.Partition] {
+			strain = max(strain, all[i])
+		}
 	}
-	if slices.Sort(all); r.lane.warm {
-		return all[(len(all)-1)/2] / warmShare
-	}
-	return all[len(all)-1]
+	slices.Sort(all)
+	return max(strain, all[(len(all)-1)/2]/warmShare)
 }

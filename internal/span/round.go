@@ -52,8 +52,8 @@ type round struct {
 	blame  *tally.Blame
 	blamed []api.Group
 	// nextDeal is when to deal again, even if nothing has changed.
-	nextDeal                   clock.Time
-	overdrawn, answered, moved bool
+	nextDeal         clock.Time
+	overdrawn, moved bool
 	// payer is the waiter for which the partitions have last been asked to probe.
 	payer *Query
 	// paidProbes and paidCost is what they had spent by then, which earlier payers have been charged.
