@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// copies is how many servers hold each partition, if the site has that many.
-const copies = 3
+// Copies is how many servers hold each partition, if the site has that many.
+const Copies = 3
 
 // home is where a partition belongs. The replicas are dealt to the centres in turn, and within each centre to its servers in turn.
 // With fewer than three centres no placement could survive the loss of each, so every server then counts as a centre.
@@ -16,11 +16,11 @@ func (t *Table) home(partition uint64, voters []int) (servers []int) {
 		byName[t.centre(server)] = append(byName[t.centre(server)], server)
 	}
 	centres := slices.SortedFunc(maps.Values(byName), slices.Compare)
-	if len(centres) < copies {
+	if len(centres) < Copies {
 		centres = slices.Collect(slices.Chunk(voters, 1))
 	}
-	for i := range min(copies, len(voters)) {
-		turn := int(partition-1)*copies + i
+	for i := range min(Copies, len(voters)) {
+		turn := int(partition-1)*Copies + i
 		centre := centres[turn%len(centres)]
 		servers = append(servers, centre[turn/len(centres)%len(centre)])
 	}

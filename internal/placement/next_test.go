@@ -65,7 +65,7 @@ func TestReplicasMoveOneSeatAtATimeUntilTheyAreEven(t *testing.T) {
 			table = settle(t, table, site)
 			load := make([]int, len(site.Voters))
 			for _, r := range table.Partitions {
-				if n := min(copies, len(site.Voters)); len(r.Seats) != n || r.voting(site.Voters) != n {
+				if n := min(Copies, len(site.Voters)); len(r.Seats) != n || r.voting(site.Voters) != n {
 					t.Fatalf("seed %d: a partition stays on %v of %v", seed, r.Servers(), site.Voters)
 				}
 				for _, server := range r.Servers() {

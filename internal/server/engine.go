@@ -16,7 +16,8 @@ type engine struct {
 	*surveyor
 	host  *host.Host
 	front *host.Front
-	self  int
+	// servers is how many it was told of when it started.
+	self, servers int
 
 	wanted   chan wantedQuestion
 	resolver *resolver.Resolver

@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/memory"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/placement"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -17,8 +18,15 @@ import (
 // agreeWithin is longer than the servers wait for one that is slow to build an inventory.
 const agreeWithin = 6 * time.Second
 
-// reservedPerSensor is about what the heap grows by, garbage included, if this server holds half of the sensors.
-const reservedPerSensor = 3000
+// heapGrowth is about what a server's heap grows by once it has a site, garbage included. Most is for the sensors that it holds.
+func heapGrowth(site *inventory.Site, servers int) uint64 {
+	const perSensor, perHeldSensor = 300, 2500
+	held := site.Size()
+	if site.IsSplit() {
+		held = held / max(servers, placement.Copies) * placement.Copies
+	}
+	return uint64(site.Size())*perSensor + uint64(held)*perHeldSensor
+}
 
 // adopt waits until the node answers from this inventory, unless the node is not ready: it may need the log to go on first.
 // So the registry can be ahead of the node, and whoever acknowledges a change must look at the Status too.
@@ -27,7 +35,7 @@ func (e *engine) adopt(site *inventory.Site, version uint64) {
 	first := e.host.Newest().Site.Site().Size() == 0
 	e.resolver.Limiter.SetPartitions(len(site.Slices()))
 	if first {
-		memory.Reserve(uint64(site.Size()) * reservedPerSensor)
+		memory.Reserve(heapGrowth(site, e.servers))
 	}
 	grid := e.host.Prepare(catalog)
 	if grid.HasOwnStore() || first {

@@ -185,6 +185,7 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 
 func (s *server) assemble(ctx context.Context, c *Config, guards security, fail func(error)) (err error) {
 	e := s.engine
+	e.servers = len(c.Peers)
 	if s.registry, err = registry.New(e.adopt, fail); err != nil {
 		return err
 	}
