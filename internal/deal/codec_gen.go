@@ -867,8 +867,8 @@ func (z *Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Partition)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -942,6 +942,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Roll.Numbers[za0001])
 		}
 	}
+	o = msgp.AppendUint8(o, z.Load)
 	return
 }
 
@@ -1192,6 +1193,14 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Load, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Load")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1242,6 +1251,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Roll.Numbers) * (msgp.Uint64Size))
 	}
+	s += msgp.Uint8Size
 	return
 }
 

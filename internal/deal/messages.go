@@ -44,6 +44,9 @@ type Message struct {
 	Ask   *Ask
 	Reply *Reply
 	Roll  *Roll
+
+	// Load is the percentage of the time that a replica has been at work lately.
+	Load uint8
 }
 
 // Round names one question at one instant, or one query that is passed on whole. Another instant is another round.

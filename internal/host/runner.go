@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +11,11 @@ import (
 	"halden.example/bracket/internal/placement"
 )
 
-const wallClockEvery = time.Second
+const (
+	wallClockEvery = time.Second
+	// loadMemory is about how far back a node's load is measured.
+	loadMemory = 500 * time.Millisecond
+)
 
 // Input is one call of a node, made during its turn.
 type Input func(n *node.Node, now clock.Time)
@@ -42,6 +47,10 @@ type Runner struct {
 	// edition is the last that a partition's node was given, as grid.
 	edition *edition
 	grid    atomic.Pointer[node.Grid]
+
+	// load is the share of the time that went on its turns, as of the end of the last at turnedAt.
+	load     float64
+	turnedAt clock.Time
 
 	nextWallClock, nextWish clock.Time
 	published               atomic.Pointer[published]
@@ -85,6 +94,7 @@ func (r *Runner) Turn() (behind bool) {
 	if r != h.site {
 		r.takeEditions()
 	}
+	began := c.Now()
 	r.loop.Take(r.Node)
 	r.Node.SetLedger(ledger)
 	now := c.Now()
@@ -103,6 +113,7 @@ func (r *Runner) Turn() (behind bool) {
 		behind = r.Node.Tick(now)
 		r.publish(r.Node.Status(now, r.Status()))
 		r.wish(now)
+		r.noteTurn(began, c.Now())
 		return behind
 	}
 	r.Node.WantCheck(h.wantedCheck())
@@ -114,6 +125,12 @@ func (r *Runner) Turn() (behind bool) {
 		h.front.SiteTurned(now, r.Node, r.Node.Grid.Site)
 	}
 	return behind
+}
+
+func (r *Runner) noteTurn(began, ended clock.Time) {
+	kept := func(d time.Duration) float64 { return math.Exp(-float64(max(0, d)) / float64(loadMemory)) }
+	r.load, r.turnedAt = 1-(1-r.load*kept(began.Sub(r.turnedAt)))*kept(ended.Sub(began)), ended
+	r.Node.SetLoad(r.load)
 }
 
 func (r *Runner) tellMembers(now clock.Time) {

@@ -119,6 +119,8 @@ type Node struct {
 	// behind says that the last tick left frames or queries waiting.
 	visits, visited int
 	behind          bool
+	// load is as in a deal.Message.
+	load uint8
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
 	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time

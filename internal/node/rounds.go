@@ -24,6 +24,7 @@ func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budg
 		if a.Partition, a.Round, a.FromReplica, a.Unready = partition, round, true, n.unready() || era != n.Era(); a.Reply != nil {
 			a.Reply.Sent = n.now
 		}
+		a.Load = n.load
 		send(a)
 	}
 	if era != n.Era() || (m.Open != nil || m.Ask != nil) && n.unready() {
@@ -33,6 +34,9 @@ func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budg
 		n.planner.Take(now, planner.Letter{Message: m, Arrived: min(arrived, now), Budgets: budgets, Answer: answer})
 	}
 }
+
+// SetLoad takes the share of the time that its turns have taken lately.
+func (n *Node) SetLoad(share float64) { n.load = uint8(100 * share) }
 
 // unready is false of a node that is only working off a backlog. The other replicas may well have one too, and asking them all would treble it.
 func (n *Node) unready() bool {

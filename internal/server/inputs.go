@@ -37,6 +37,9 @@ func (e *engine) adopt(site *inventory.Site, version uint64) {
 	if first {
 		memory.Reserve(heapGrowth(site, e.servers))
 	}
+	if site.IsSplit() {
+		findQuantities(catalog)
+	}
 	grid := e.host.Prepare(catalog)
 	if grid.HasOwnStore() || first {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.
@@ -53,6 +56,14 @@ func (e *engine) adopt(site *inventory.Site, version uint64) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// findQuantities looks up the widest selectors before any query needs them. Among millions of sensors, one can take most of a short deadline.
+func findQuantities(catalog *query.Catalog) {
+	const most = 100 // With more, each has few sensors.
+	for _, quantity := range catalog.Site().Quantities().Values(most) {
+		_, _ = catalog.Resolve("max("+quantity+")", false) // The query that needs it will meet any error again.
 	}
 }
 

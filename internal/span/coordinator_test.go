@@ -215,3 +215,22 @@ func BenchmarkWideRound(b *testing.B) {
 	}
 	b.ReportMetric(float64(messages)/float64(b.N), "messages/op")
 }
+
+func TestBusyReplicaLosesQuestionsToNearOnesInProportion(t *testing.T) {
+	moved := func(own, other uint8, trip time.Duration) (percent int) {
+		ro := newRoster(1)
+		ro.site = &deal.Vantage{Peers: []deal.Peer{{Origin: 2, Trip: trip}}}
+		ro.of(1, 1).hear(0, &deal.Message{Load: own})
+		ro.of(1, 2).hear(0, &deal.Message{Load: other})
+		for feeder := range 100 {
+			if ro.rank(0, fmt.Sprint("feeder ", feeder), 1, []int{1, 2})[0] == 2 {
+				percent++
+			}
+		}
+		return percent
+	}
+	calm, even, some, all, far := moved(30, 0, 0), moved(90, 90, 0), moved(80, 60, 0), moved(95, 20, 0), moved(95, 20, 10*time.Millisecond)
+	if calm+even+far != 0 || some < 35 || some > 65 || all != 100 {
+		t.Errorf("%d%% left a calm replica, %d%% an equal one, %d%% and %d%% a busier one, and %d%% the centre", calm, even, some, all, far)
+	}
+}

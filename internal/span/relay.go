@@ -62,7 +62,7 @@ func (r *Relay) lineTo(to address) *line {
 // Ask takes a query that has one part. A Tick must have come before.
 func (r *Relay) Ask(now clock.Time, q *Query) {
 	partition := q.parts()[0].Partition
-	servers := r.rank(now, partition, r.server.Servers(partition))
+	servers := r.rank(now, q.Question.Key, partition, r.server.Servers(partition))
 	if len(servers) == 0 {
 		r.server.Coordinate(q)
 		return

@@ -2,6 +2,7 @@ package span
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	slowFor = 400 * time.Millisecond
 	// Round trips that differ by less than nearBy are taken to be within one centre.
 	nearBy = 3 * time.Millisecond
+	// A replica whose load is over busyLoad percent loses questions to the others. What it told of that counts for loadLife.
+	busyLoad, loadLife = 40, time.Second
 	// unreachableAfter is promise 5's.
 	unreachableAfter = 5 * time.Second
 	// handOver is allowed for a message's wait at both ends, on top of its round trip.
@@ -38,7 +41,11 @@ type roster struct {
 	owedSince map[uint64]clock.Time
 }
 
-type record struct{ heardAt, shunnedUntil clock.Time }
+type record struct {
+	heardAt, shunnedUntil clock.Time
+	// load is as in its last message.
+	load uint8
+}
 
 func newRoster(self int) *roster {
 	return &roster{self: self, replicas: map[address]*record{}, owedSince: map[uint64]clock.Time{}}
@@ -47,7 +54,7 @@ func newRoster(self int) *roster {
 func (ro *roster) of(partition uint64, server int) *record {
 	r := ro.replicas[address{partition, server}]
 	if r == nil {
-		r = &record{-clock.Never, -clock.Never}
+		r = &record{heardAt: -clock.Never, shunnedUntil: -clock.Never}
 		ro.replicas[address{partition, server}] = r
 	}
 	return r
@@ -58,7 +65,7 @@ func (r *record) shun(now clock.Time) { r.shunnedUntil = now.Add(shunFor) }
 // hear counts a replica that is not ready only if it has done some work. One that is far behind is both.
 func (r *record) hear(now clock.Time, m *deal.Message) {
 	if !m.Unready || m.Report != nil && !m.Report.Void || m.Reply != nil && m.Reply.Instant != clock.Never {
-		r.heardAt = now
+		r.heardAt, r.load = now, m.Load
 	}
 }
 
@@ -96,7 +103,7 @@ func (ro *roster) trip(server int) time.Duration {
 
 // rank puts a partition's servers in the order in which to try them: this one, then the nearest, and those in doubt last.
 // Equals are in an order that differs between servers and partitions, which spreads the load.
-func (ro *roster) rank(now clock.Time, partition uint64, servers []int) []int {
+func (ro *roster) rank(now clock.Time, question string, partition uint64, servers []int) []int {
 	first := (ro.self + int(partition)) % max(1, len(servers))
 	servers, nearest := slices.Concat(servers[first:], servers[:first]), silentAfter
 	for _, server := range servers {
@@ -116,7 +123,21 @@ func (ro *roster) rank(now clock.Time, partition uint64, servers []int) []int {
 		return (ro.trip(server) - nearest).Truncate(nearBy)
 	}
 	slices.SortStableFunc(servers, func(x, y int) int { return cmp.Compare(distance(x), distance(y)) })
+	// Each question moves at a difference of its own. So only as many go as even the load out, and the others keep their rounds together.
+	for i := 1; i < len(servers) && distance(servers[i]) < time.Hour && ro.trip(servers[i]) < ro.trip(servers[0])+nearBy; i++ {
+		load := ro.of(partition, servers[0]).loadAt(now)
+		if load > busyLoad && load-ro.of(partition, servers[i]).loadAt(now) > int(crc32.ChecksumIEEE([]byte(question))%busyLoad) {
+			servers[0], servers[i] = servers[i], servers[0]
+		}
+	}
 	return servers
+}
+
+func (r *record) loadAt(now clock.Time) int {
+	if now >= r.heardAt.Add(loadLife) {
+		return 0
+	}
+	return int(r.load)
 }
 
 // lostSince is for a partition that has said nothing since it was asked. It may be known to have been lost for longer:

@@ -55,7 +55,7 @@ func (r *replica) usable() bool { return !r.failed && !r.void }
 
 func (s *share) begin(now clock.Time, ro *roster, servers []int, first deal.Target) {
 	s.replicas = make([]replica, 0, len(servers))
-	for _, server := range ro.rank(now, s.Partition, servers) {
+	for _, server := range ro.rank(now, s.Question.Key, s.Partition, servers) {
 		s.replicas = append(s.replicas, replica{server: server, record: ro.of(s.Partition, server), failed: ro.silent(server)})
 	}
 	if s.unsent, s.owedSince, s.waitingSince, s.silentSince = true, clock.Never, now, now; len(servers) > 0 {

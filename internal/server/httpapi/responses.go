@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/tagged"
 )
@@ -50,10 +51,38 @@ func (s *stream) ready(p *response) {
 	s.responses.Put(p)
 }
 
+// unwritten has the interim refusals go first. They keep the deadlines of any replies that are late because the writer is behind.
+type unwritten struct{ interims, others []*response }
+
+// next takes more responses, and returns those for one write.
+func (u *unwritten) next(ready []*response) []*response {
+	for _, p := range ready {
+		if p.reply != nil && p.Ticket() == 0 {
+			u.interims = append(u.interims, p)
+		} else {
+			u.others = append(u.others, p)
+		}
+	}
+	interims := min(len(u.interims), writeEvery)
+	others := min(len(u.others), writeEvery-interims)
+	batch := slices.Concat(u.interims[:interims], u.others[:others])
+	u.interims, u.others = slices.Delete(u.interims, 0, interims), slices.Delete(u.others, 0, others)
+	return batch
+}
+
+// more is next for as long as any are left over.
+func (u *unwritten) more(ready *mailbox.Box[*response]) []*response {
+	if len(u.interims)+len(u.others) == 0 {
+		return nil
+	}
+	return u.next(ready.Take())
+}
+
 // write returns once reading has ended and nothing is owed.
 func (s *stream) write(read <-chan struct{}) {
 	var out []byte
 	var next clock.Time
+	var waiting unwritten
 	for read != nil || s.owed.Load() > 0 {
 		select {
 		case <-read:
@@ -61,7 +90,7 @@ func (s *stream) write(read <-chan struct{}) {
 		case <-s.responses.Ready():
 		}
 		time.Sleep(min(writeGap, next.Sub(clock.Now())))
-		for batch := range slices.Chunk(s.responses.Take(), writeEvery) {
+		for batch := waiting.next(s.responses.Take()); len(batch) > 0; batch = waiting.more(s.responses) {
 			began := clock.Now()
 			out = out[:0]
 			for _, p := range batch {

@@ -4,6 +4,7 @@ package resolver
 import (
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"halden.example/bracket/api"
@@ -33,10 +34,12 @@ type Caller struct {
 type Resolver struct {
 	// Limiter is the server's only one, which all other work is charged to as well.
 	Limiter *share.Limiter
+	// searches has a channel for each that others may follow, which is closed at its end.
+	searches sync.Map
 }
 
 // New starts with an empty limiter.
-func New() *Resolver { return &Resolver{share.ForThisMachine()} }
+func New() *Resolver { return &Resolver{Limiter: share.ForThisMachine()} }
 
 var errTooSlow = &api.Error{Code: query.CodeSelectorTooSlow, Message: "the selector's sensors could not be found within the deadline; " +
 	"list the names, use a label, or allow more time"}
@@ -47,7 +50,11 @@ var ErrBusy = errors.New("this server is too busy to look up a new selector with
 // Check is Catalog.Check, which stops working and returns at about giveUp.
 func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Caller, giveUp time.Time) (*query.Question, error) {
 	holding := share.Work{Caller: caller.Caller, Kind: share.Search}
+	var done func()
 	defer func() {
+		if done != nil {
+			done()
+		}
 		if holding.Memory > 0 {
 			r.Limiter.Release(&holding)
 		}
@@ -63,6 +70,10 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 	}
 	// The cost is counted and not timed. A clock would charge a stall of the server to whoever it caught.
 	return catalog.CheckPausing(request, func(cost time.Duration) error {
+		// A pattern must have its own try, which alone can show that it is too slow.
+		if done == nil && !query.HasPattern(request.Query) {
+			done = r.follow(search{catalog, request.Query, request.SkipOutOfService}, caller.Gone, giveUp)
+		}
 		if spent += cost; spent > grace && !time.Now().Before(giveUp) {
 			return outOfTime()
 		}

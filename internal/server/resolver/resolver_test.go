@@ -30,7 +30,7 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 	catalog := fleet()
 	synctest.Test(t, func(t *testing.T) {
 		const allowed = 150 * time.Millisecond
-		r, began := &Resolver{share.NewLimiter(1, 1000)}, time.Now()
+		r, began := &Resolver{Limiter: share.NewLimiter(1, 1000)}, time.Now()
 		check := func(text string, caller Caller) error {
 			_, err := r.Check(catalog, &api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 200}, caller, began.Add(allowed))
 			return err
@@ -57,7 +57,7 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 }
 
 func TestSelectorIsChargedToItsCaller(t *testing.T) {
-	r, caller := &Resolver{share.NewLimiter(1e-6, 1000)}, Caller{Caller: share.Caller{Name: "script"}}
+	r, caller := &Resolver{Limiter: share.NewLimiter(1e-6, 1000)}, Caller{Caller: share.Caller{Name: "script"}}
 	request := &api.Request{Query: `sum(q{id=~".*7"})`, Accuracy: api.Within(1), DeadlineMs: 200}
 	_, _ = r.Check(fleet(), request, caller, time.Now().Add(time.Second)) // Either outcome has been charged.
 	if _, admitted := r.Limiter.Admit(clock.Now(), &share.Work{Caller: caller.Caller, Cost: time.Microsecond, Kind: share.Search}, time.Second); admitted {
@@ -75,7 +75,7 @@ func TestPatternIsBlamedOnlyIfItHadItsDeadline(t *testing.T) {
 			spentMs int
 			want    error
 		}{{0, errTooSlow}, {140, ErrBusy}} {
-			r := &Resolver{share.NewLimiter(0.02, 1000)}
+			r := &Resolver{Limiter: share.NewLimiter(0.02, 1000)}
 			request := &api.Request{Query: `sum(q{id=~".*7.*1|.*3.*2.*|.*5.*8"})`, Accuracy: api.Within(1), DeadlineMs: 200, SpentMs: try.spentMs}
 			if _, err := r.Check(catalog, request, Caller{}, time.Now().Add(timetable.ToResolve(request))); !errors.Is(err, try.want) {
 				t.Errorf("with %d ms spent, got %v", try.spentMs, err)

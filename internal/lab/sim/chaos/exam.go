@@ -34,12 +34,13 @@ func (w *World) demandAnswers(tickets []uint64) (err error) {
 }
 
 // onlyBoundariesBlock reports whether each blocker of a refusal is known to within two neighbouring samples of the query's window.
+// One that replied just before the second of those is not probed again, and has no bound for it.
 func (w *World) onlyBoundariesBlock(r *check.Record) bool {
 	straddling := 0
 	for _, x := range r.Reply.Explain {
 		sensor, _ := w.Inventory.Find(x.Sensor)
 		row := &w.Inventory.List()[sensor]
-		values, takenAt, straddles := w.deviceOf(row).Values, w.sampleTimes(row), false
+		values, takenAt, straddles := w.deviceOf(row).Values, w.sampleTimes(row), x.Why == api.WhyExact
 		for k := 1; k < len(values) && takenAt(int64(k-1)) <= r.Received; k++ {
 			both := interval.Point(values[k-1]).Hull(interval.Point(values[k]))
 			straddles = straddles || takenAt(int64(k+1)) >= r.Sent && both.Contains(x.Low) && both.Contains(x.High)
