@@ -7,3 +7,13 @@ Each question here was written down before machines were borrowed for it.
 `bench` plays distance and loss with relays on loopback. That leaves out TLS, the packets of 1,200 links, separate clocks, and what TCP does when packets vanish.
 The released build failed this on 19 machines, with 9 late replies and 1,419 extra refusals. The smallest like cluster is 20 machines:
 five servers of four cores in centres of 2, 2 and 1, two senders, and 13 field hosts with 1,201 field processes.
+
+All runs used `day` at a seed that nothing was tuned on, with 10 ms between centres and `--near`. Every packet to and from the first centre's two servers was dropped for 15 s.
+The machines were virtual, with tunnels between them that use their own cores. Their hosts took 1 to 19% of their time. NTP held each clock to 3 ms before the delay was added, and to 6 ms with it.
+
+| run | caller | result |
+| --- | --- | --- |
+| 1 | library | **Not valid.** Nothing was wrong or late, and the cut had 36 refusals. But the centre's *return* had 2,950, over 7 s. The worst class was 78%. Cost 9,649, and 661 kB/s. |
+| 2 | plain, centres in turn | **Not valid.** The cut had about 170 refusals. The return had 613 in one second, and nearly all of the 452 late replies. The cold start had 10 late. Cost 11,064. |
+
+**Wrong guess.** All our work had gone into the loss. The relays had shown no trouble at the return.
