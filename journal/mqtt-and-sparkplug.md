@@ -54,13 +54,14 @@ The last two have tests of their own. The simulated broker catches up too quickl
 
 - **A pause shows as a late answer.** It may begin just after one answer and end just after the next ping. We first had two rules, one for each case, and a search over all pauses and phases found a hole between them at 170 ms.
   One rule replaced both: the broker may have been paused ever since its last answer.
-- **Each late answer should put the date off again.** At 100,000 topics on busy cores every answer was late, so the date stood still and every sensor was refused for good. Now a date waits only for the stalls that came before it.
+- **Each late answer should put the date off again.** If every answer was late, the date then stood still. Now a date waits only for the stalls that came before it.
+  We found that while asking why 100,000 topics a second were all refused. They still are on busy cores, where the station spent 20 s of a 30 s run waiting for a core.
 - **A birth can be asked for as soon as a sensor is added.** It was then dated from a ping before the sensor was taken up, did not count, and was asked for again. Following the guide showed that in the log.
 
 ## Speed
 
 A message takes 1.1 µs from bytes to value, or 4.3 µs as JSON with a timestamp (`BenchmarkMessageToValue`). [Performance](../docs/performance.md) has whole sites.
-At 100,000 topics a second Mosquitto itself is near the end of its one core, so we did not tune the parsing.
+At 100,000 topics a second Mosquitto itself is near the end of its one core, so we did not tune the parsing. Moving that off the station's one goroutine would be the next step.
 
 ## Left
 
