@@ -17,3 +17,8 @@ The machines were virtual, with tunnels between them that use their own cores. T
 | 2 | plain, centres in turn | **Not valid.** The cut had about 170 refusals. The return had 613 in one second, and nearly all of the 452 late replies. The cold start had 10 late. Cost 11,064. |
 
 **Wrong guess.** All our work had gone into the loss. The relays had shown no trouble at the return.
+
+## What stops five million sensors on nine servers?
+
+A million sensors and their simulated field already fill a machine of 32 cores. The smallest cluster for five million has nine servers of eight cores,
+four senders for 30,000 queries a second, and 24 field hosts of three cores.
