@@ -53,3 +53,5 @@ The copy was expected to win, since it keeps the loop to two streams. But a ques
 - A decision that its blockers keep open sent no probes, so the verdict of its reachable sensors was `unknown` whenever their bands straddled the limit.
   They are now probed for their own verdict, once no blocker may yet be heard. On three replays of decisions under faults, that changed nothing in two.
   On `railway` the field cost rose from 1,843 to 1,858, and five more queries were answered.
+- Two of 2,400 seeds gave a group a reachable part that was made of its own named blocker. A silent partition's sensor had the factor 0 and so was not named,
+  and the refusal fell back on naming the sensors that were only unprobed. Such a group now has no reachable part.

@@ -151,11 +151,15 @@ func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally
 		if groups != nil && groups[i].Status == api.Answer {
 			continue
 		}
-		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, func(unprobed bool) {
+		named := len(blame.Sensors)
+		heldUp := blame.AddSet(r.Arithmetic, i, &r.groups[i].total, func(unprobed bool) {
 			for _, p := range r.lane.places[i] {
 				c.blameShare(now, r, p, unprobed, blame)
 			}
 		})
+		if !heldUp && len(blame.Sensors) > named {
+			continue // Those that were only unprobed are named, and a reachable part would be made of them.
+		}
 		if blame.HasRoom() && slices.ContainsFunc(r.lane.places[i], func(p place) bool { return !c.hasNamedAll(r, p) }) {
 			blame.Incomplete(r.Arithmetic, i, &r.groups[i].total)
 		}

@@ -12,3 +12,6 @@ func TestPromisesHoldForEachSensorsOwnNumbers(t *testing.T) {
 		}
 	}
 }
+
+// In this seed a silent partition's only sensor in a group has the factor 0, so the refusal names the group's other sensor.
+func TestReachablePartIsNeverMadeOfANamedBlocker(t *testing.T) { runTrials(t, 109125001018, 1) }
