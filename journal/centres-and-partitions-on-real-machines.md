@@ -22,3 +22,12 @@ The machines were virtual, with tunnels between them that use their own cores. T
 
 A million sensors and their simulated field already fill a machine of 32 cores. The smallest cluster for five million has nine servers of eight cores,
 four senders for 30,000 queries a second, and 24 field hosts of three cores.
+
+One run was made, of 80 s of the built-in grid, in 25 partitions and under TLS. A server lost its power at 60 s, and was started again 6 s later.
+
+**It was not valid.** No reply of 2,397,258 was wrong, and 96.7% were answered after the warm-up. But 1,255 got no reply from any server, and the worst class, sums with 200 ms, was 86% good.
+The first import took 57 s. The field cost 184,000 a second, of which two thirds were vouches.
+
+- The servers were 55 to 85% busy, and the host of one took up to 43% of its time. Refusals were most frequent while that lasted, and fell to about 0.4% afterwards.
+- The loss of power cost about 500 refusals in its first four seconds. Some 35,000 followed in the 16 s around and after the restart. We did not trace them.
+- Placement made three fixed groups of three servers. So two servers took all of the lost one's work, and served all its copies.
