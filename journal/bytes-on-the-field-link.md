@@ -108,3 +108,37 @@ Three servers, TLS, 200 sensors, and the kernel's traffic shaper in a network na
 One of the last eight kept runs, on a shared line, refused again after its first answers.
 Learning from pings gained little, and on uneven links made a process too slow to leave a cut one: `TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare` failed.
 Dropping the post-quantum key exchange saves 2 to 8 s more. We kept it, since that would weaken every site for the sake of the thinnest.
+
+## A thousand links
+
+With 1,200 links under TLS, `day` carried 519 kB/s on 19 machines, where a plain stream is 400. The aim was 250. This is where the bytes went, in a replay of `day` from 30 to 120 s with three servers and library callers.
+
+| kB/s | before | terse |
+| --- | --- | --- |
+| TLS, at 22 bytes a message | 252 | 143 |
+| lengths, clocks and other heads | 58 | 34 |
+| acknowledgements | 2 | 3 |
+| contacts | 48 | 48 |
+| all | 360 | 228 |
+| messages a second | 11,457 | 6,495 |
+
+So a better encoding could win almost nothing, and only the number of messages matters. **The floor** is one message for each of 4,000 vouches, two for each of 450 probes and one for each of 1,150 pushes.
+That is 6,050 messages, or about 210 kB/s. A process has three or four stations with their own phases, so joining their vouches would hold them for hundreds of milliseconds.
+
+| change, each on top of the last | library, three servers | plain callers, five servers |
+| --- | --- | --- |
+| A vouch's acknowledgement waits for the link's next message, and a push waits for its vouch. | 228 | 262 |
+| So does the acknowledgement of a probe's reply, which no sensor ever gets. | | 244 |
+
+The first row's two parts were not run apart. By their counts, held acknowledgements saved 3,900 messages a second, and waiting pushes 1,050. Field cost went from 7,623 to 7,649, which is less than seeds differ by.
+On real processes with TLS, on one machine of 32 cores, five servers carried **236 kB/s** for plain callers from 30 to 60 s. That run was valid, with a field cost of 7,939.
+A valid run with the library carried 216, but its machine was short of CPU.
+
+**Acknowledgements also told a process that its link worked.** Without them, only the servers could notice a cut, once a vouch was overdue, and that is too late for a 200 ms query.
+But TCP acknowledges every segment anyway. So the process now asks its kernel after 30 ms and two round trips, and the server's kernel is told not to delay that acknowledgement.
+A server that is paused still acknowledges, but its peers call its processes in any case.
+
+A proxy acknowledges too, and there the quick check is lost. That is why links are terse only from 100 on: below that there is less to gain, and each link matters more.
+Counting TCP and IP, the gain is smaller than these figures, since each vouch still brings one packet back.
+
+**A mistake on the way.** Running every scenario with links forced to be terse showed refusals at 100 ms. Where all of a station's sensors had pushed, there was nothing left to vouch for, so the pushes waited out their 85 ms.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/socket"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -60,6 +61,8 @@ type link struct {
 	// kept is the witness that the process has, or nil until one has been judged. used says that it may be using this link.
 	kept atomic.Pointer[Witness]
 	used atomic.Bool
+	// terse says that the process has been told so.
+	terse atomic.Bool
 	// shows limits the signatures that one process can have checked.
 	shows *rate.Limiter
 }
@@ -82,8 +85,11 @@ func (h *Hub) Send(number uint64, down *wire.Down) {
 	if !ok {
 		return
 	}
-	queued := clock.Now()
-	value.(*link).send(func(c *wire.Connection, to []byte) []byte {
+	l, queued := value.(*link), clock.Now()
+	if down.Terse {
+		l.terse.Store(true)
+	}
+	l.send(func(c *wire.Connection, to []byte) []byte {
 		// Time in the queue would otherwise count as part of a round trip, and so as doubt about the station's clock.
 		sent := *down
 		sent.Sent = sent.Sent.Add(clock.Now().Sub(queued))
@@ -153,6 +159,7 @@ func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 		return nil, err
 	}
 	l.stream = newStream(ctx, conn, &h.writers)
+	l.raw = rawOf(socket.Conn)
 	return l, nil
 }
 
@@ -192,7 +199,9 @@ func (h *Hub) carry(number uint64, l *link) error {
 			usedFor = up.Partition
 			l.used.Store(up.Move != 0)
 		}
-		h.handler.FromField(number, up)
+		if h.handler.FromField(number, up); l.terse.Load() && up.Routine() {
+			socket.AcknowledgeNow(l.raw)
+		}
 		return nil
 	}))
 }

@@ -84,6 +84,14 @@ func (l *Links) Redial(server int) {
 	}
 }
 
+// Received reports whether the server's machine has taken what was sent so long ago, and the link's usual round trip.
+func (l *Links) Received(server int, ago time.Duration) (received bool, trip time.Duration) {
+	if s := l.streams[server].Load(); s != nil {
+		return socket.Received(s.raw, ago)
+	}
+	return false, 0
+}
+
 // Inbox delivers what the servers send. It is never closed.
 func (l *Links) Inbox() <-chan Incoming { return l.inbox }
 
@@ -129,6 +137,7 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 		return err
 	}
 	s := newStream(ctx, conn, &l.writers)
+	s.raw = rawOf(tcp)
 	go func() {
 		for clock.Sleep(s.ctx, recheckEvery) {
 			if err := stillTrusted(); err != nil {

@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"halden.example/bracket/internal/socket"
@@ -50,6 +51,7 @@ func recycle(b *bytes.Buffer) {
 // stream is one connection, seen from either end.
 type stream struct {
 	conn    net.Conn
+	raw     syscall.RawConn
 	writers *writers
 	// fail closes the connection, and run returns the first cause.
 	fail func(error)
@@ -92,6 +94,8 @@ func newStream(ctx context.Context, conn net.Conn, w *writers) *stream {
 	context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 	return s
 }
+
+func rawOf(conn net.Conn) syscall.RawConn { return conn.(*socket.Conn).Raw }
 
 func giveUpWhenUnheard(conn net.Conn) error {
 	// One lost check now ends a link. Links that opened together must not all be checked together, and overflow a queue.

@@ -34,6 +34,9 @@ type link struct {
 	// used says that its process may be using it.
 	greeted, used, pinged, closed bool
 	toldDistant                   bool
+	// It has been told that it is terse, and in its last message to keep a gap.
+	terse, toldGap bool
+	held           heldAcks
 	// move is the process's latest Move on this link. spare is the link that its orders took before this one, if any.
 	move  uint64
 	spare *link

@@ -30,6 +30,8 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 		g.AskSnapshot(now, station)
 	case outcome == evidence.Repeated:
 		g.orderFor(station).Ack = s.Seq
+	case g.holdAck(now, l, station, f):
+		g.acknowledgeExcused(now, station, f)
 	default:
 		order, first := g.orderFor(station), g.store.Inventory.Stations[station].First
 		if order.Ack = f.Seq; f.Snapshot && g.isNewSite() && g.store.HasFed(station) {
@@ -46,9 +48,14 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 				order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
 			}
 		}
-		for i := range f.Health { // A jump that is excused needs no commit.
-			g.acknowledgeLate(now, first+int32(f.Health[i].Sensor))
-		}
+		g.acknowledgeExcused(now, station, f)
+	}
+}
+
+// acknowledgeExcused answers the pushes whose jumps a frame has excused, since those need no commit.
+func (g *Gateway) acknowledgeExcused(now clock.Time, station int32, f *wire.Frame) {
+	for i := range f.Health {
+		g.acknowledgeLate(now, g.store.Inventory.Stations[station].First+int32(f.Health[i].Sensor))
 	}
 }
 

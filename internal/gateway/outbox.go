@@ -42,6 +42,7 @@ func (box *outbox) add(l *link, order wire.Order) {
 // sendOrders keeps back those of the links whose gap has not passed. Later orders for the same stations join them.
 // A link that has brought frames does not wait: its process keeps the gap, and a prompt answer spares TCP a packet of its own.
 func (g *Gateway) sendOrders(now clock.Time) {
+	g.releaseAcks(now)
 	box, gap := &g.outbox, g.Gap(now)
 	waits := func(l *link) bool { return now.Sub(l.orderedAt) < gap && !l.spoke }
 	kept := 0

@@ -22,6 +22,7 @@ func (g *Gateway) send(now clock.Time, l *link, d *wire.Down) {
 		l.servedIn = d.Generation
 	}
 	l.toldDistant = d.Distant
+	g.tellTerse(l, d)
 	commands := 0
 	for i := range d.Orders {
 		commands += len(d.Orders[i].Commands)

@@ -70,6 +70,8 @@ type Config struct {
 	Stopwatch func() clock.Time
 	// Piece is as in planner.Config.
 	Piece int
+	// ManyLinks, unless it is zero, is how many field links it takes to make them terse.
+	ManyLinks int
 	// FieldBytes, unless it is nil, is what this server's field links have carried.
 	FieldBytes func() uint64
 	// Witness is nil except in a simulation.
@@ -150,6 +152,9 @@ func New(now clock.Time, config Config) (*Node, error) {
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
 	n.copiedAt = -clock.Never
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
+	if config.ManyLinks > 0 {
+		n.gateway.SetManyLinks(config.ManyLinks)
+	}
 	n.ledger, n.fromLog = &breach.Ledger{}, &breach.Ledger{}
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil

@@ -41,18 +41,39 @@ func GiveUpWhenUnheard(raw syscall.RawConn, limit time.Duration) error {
 	return errors.Join(err, refused)
 }
 
-// Delays returns how long ago data last came on a connection, and the connection's least round trip. Both err low.
-func Delays(raw syscall.RawConn) (sinceData, roundTrip time.Duration) {
-	const tick = 4 * time.Millisecond  // The kernel counts the first in ticks.
+// The kernel counts how long ago something happened in ticks, which usually last kernelTick.
+const kernelTick = 4 * time.Millisecond
+
+func infoOf(raw syscall.RawConn) (info unix.TCPInfo, ok bool) {
 	_ = raw.Control(func(fd uintptr) { // Either call fails only on a closed connection.
-		var info unix.TCPInfo
 		size := uint32(unix.SizeofTCPInfo)
 		// It is a raw call for the reason that Conn gives.
 		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-		if errno == 0 && info.Min_rtt <= info.Rtt {
-			sinceData = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-tick)
-			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
-		}
+		ok = errno == 0
 	})
-	return sinceData, roundTrip
+	return info, ok
+}
+
+// Delays returns how long ago data last came on a connection, and the connection's least round trip. Both err low.
+func Delays(raw syscall.RawConn) (sinceData, roundTrip time.Duration) {
+	if info, ok := infoOf(raw); ok && info.Min_rtt <= info.Rtt {
+		return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick), time.Duration(info.Min_rtt) * time.Microsecond
+	}
+	return 0, 0
+}
+
+// Received reports whether the other machine has acknowledged all that was written, or anything within the given time.
+// trip is the connection's smoothed round trip.
+func Received(raw syscall.RawConn, within time.Duration) (received bool, trip time.Duration) {
+	const coarsestTick = 10 * time.Millisecond
+	info, ok := infoOf(raw)
+	return ok && (info.Unacked == 0 || time.Duration(info.Last_ack_recv)*time.Millisecond+coarsestTick < within), time.Duration(info.Rtt) * time.Microsecond
+}
+
+// AcknowledgeNow has the kernel acknowledge what has been read, where it might have waited for a reply to carry that.
+func AcknowledgeNow(raw syscall.RawConn) {
+	_ = raw.Control(func(fd uintptr) { // Either call fails only on a closed connection.
+		on := int32(1)
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
+	})
 }

@@ -23,3 +23,9 @@ func GiveUpWhenUnheard(syscall.RawConn, time.Duration) error { return nil }
 
 // Delays needs a Linux socket option.
 func Delays(syscall.RawConn) (sinceData, roundTrip time.Duration) { return 0, 0 }
+
+// Received needs a Linux socket option. Elsewhere only the servers notice that a terse link has failed.
+func Received(syscall.RawConn, time.Duration) (received bool, trip time.Duration) { return true, 0 }
+
+// AcknowledgeNow needs a Linux socket option.
+func AcknowledgeNow(syscall.RawConn) {}

@@ -136,7 +136,7 @@ func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 		m.report(&s.reports[len(s.reports)-1], sampling)
 		s.noteExcursion(int(r.Sensor))
 		s.followUp(m, sampling)
-		if s.reportBy = min(s.reportBy, sampling.Add(gatherPushes)); !s.local || !r.Pushed {
+		if s.reportBy = min(s.reportBy, s.pushBy(m, r, sampling)); !r.Pushed {
 			s.reportBy = sampling
 		}
 	}
@@ -304,7 +304,8 @@ func (r *route) tick(now clock.Time) (next clock.Time) {
 			r.sentAt = now
 		}
 	}
-	return min(next, r.checkLinks(now))
+	r.checkReceipt(now)
+	return min(next, r.checkLinks(now), r.receipts.checkAt)
 }
 
 func (h *Host) look(now clock.Time, index int) *wire.Frame {
@@ -313,6 +314,7 @@ func (h *Host) look(now clock.Time, index int) *wire.Frame {
 	}
 	s, r, sampling := &h.stations[index], h.routeOf[index], h.Driver.Sampling(index, now)
 	h.noteTurns(index, sampling)
+	s.terse = r.terse()
 	frame, wake := s.next(sampling, r.answeredAt >= h.spokeAt[index] && now.Add(-2*r.waits.patience()) >= h.spokeAt[index])
 	switch {
 	case s.resendDue > 0 && s.welcomed:

@@ -31,6 +31,7 @@ type link struct {
 	// That begins again from zero when the server does, which can only hide a stop.
 	stops   clock.Stops
 	witness int
+	terse   bool
 }
 
 // route is a host's choice of link for one partition. A wrong move costs a resend, and nothing else.
@@ -57,6 +58,7 @@ type route struct {
 	answeredAt, pingAt clock.Time
 	pings              int
 	waits              waits
+	receipts           receipts
 	// noneServes says that no server that serves has been heard since the last search.
 	noneServes bool
 	// While no link is usable, those that answer are next dialled afresh at elsewhereAt, which is elsewhereGap after the last time.
@@ -73,7 +75,8 @@ func newRoute(h *Host, partition, generation uint64) *route {
 	return &route{
 		host: h, partition: partition, generation: generation, recalled: generation != 0, aheadAt: clock.Never,
 		links: slices.Repeat([]link{{pingedAt: clock.Never}}, h.Servers), inUse: none, chooseAt: clock.Never,
-		sentAt: -clock.Never, answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
+		sentAt: -clock.Never, answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), receipts: receipts{checkAt: clock.Never},
+		homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
 	}
 }
 
@@ -133,7 +136,7 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 	if index == r.inUse && down.Distant && !l.last.Distant {
 		r.homeAt = now
 	}
-	l.last, l.heardAt = *down, now
+	l.last, l.heardAt, l.terse = *down, now, l.terse || down.Terse
 	if l.last.Orders = nil; bare {
 		l.pingedAt = clock.Never
 	}
@@ -151,7 +154,11 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 	case index == r.inUse:
 		// Probes may still come when nothing gets back.
 		if r.usable(l) && (bare || slices.ContainsFunc(down.Orders, func(o wire.Order) bool { return o.Ack != 0 || o.Incarnation != 0 || o.Unlisted })) {
-			r.answeredAt, r.pingAt, r.pings, l.pingedAt = now, clock.Never, 0, clock.Never
+			heardAt := now
+			if l.terse && !bare && r.waits.since == clock.Never {
+				heardAt = max(r.answeredAt, r.sentAt) // The acknowledgement was held, and the next ping must not be.
+			}
+			r.answeredAt, r.pingAt, r.pings, l.pingedAt, r.receipts.checkAt = heardAt, clock.Never, 0, clock.Never, clock.Never
 			r.waits.end(now, !bare)
 		}
 		if r.usable(l) && bare && wasPinged && !down.Call {
@@ -200,7 +207,7 @@ func (r *route) chooseLink(now clock.Time) {
 func (r *route) move(now clock.Time, index int) {
 	afresh := r.inUse == none
 	r.inUse, r.moves, r.chooseAt, r.pings, r.homeBy = index, r.moves+1, clock.Never, 0, -clock.Never
-	r.answeredAt, r.pingAt = now, clock.Never
+	r.answeredAt, r.pingAt, r.receipts = now, clock.Never, receipts{checkAt: clock.Never}
 	r.homeAt = now.Add(r.homeGap + time.Duration(r.host.random.Int64N(int64(r.homeGap))))
 	r.waits.end(now, false)
 	r.send(now, index, nil)
@@ -229,8 +236,15 @@ func (r *route) tellTheTime(now clock.Time, index int, ask *wire.Down) {
 
 // send sends frames, or a ping if there are none.
 func (r *route) send(now clock.Time, index int, frames []wire.Frame) {
-	l, up := &r.links[index], r.message(now, index)
-	if up.Ping, up.Frames = frames == nil, frames; up.Ping {
+	up := r.message(now, index)
+	if up.Ping, up.Frames = frames == nil, frames; !r.awaitReceipt(now, up) {
+		r.awaitAnswer(now, index, up.Ping)
+	}
+	r.host.Uplink.Send(index, up)
+}
+
+func (r *route) awaitAnswer(now clock.Time, index int, ping bool) {
+	if l := &r.links[index]; ping {
 		l.pingedAt = min(l.pingedAt, now)
 	} else {
 		r.waits.begin(now)
@@ -238,5 +252,4 @@ func (r *route) send(now clock.Time, index int, frames []wire.Frame) {
 	if index == r.inUse && r.pingAt == clock.Never {
 		r.pingAt = now.Add(r.waits.patience())
 	}
-	r.host.Uplink.Send(index, up)
 }

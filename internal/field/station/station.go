@@ -43,6 +43,8 @@ type station struct {
 	linked bool
 	// verdictDue says that some member's jump may be waiting for one.
 	verdictDue bool
+	// terse is that of the link in use.
+	terse bool
 	vouching
 	carrying
 
@@ -177,7 +179,7 @@ func (s *station) keepOnly(wanted func(*wire.Frame) bool) {
 
 // resend arranges to send again all that was not acknowledged, or a snapshot if some of that is too old.
 func (s *station) resend(sampling clock.Time) {
-	s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor })
+	s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor+s.ackDelay() })
 	s.resendDue, s.resentAt = len(s.unacked), sampling
 	if s.acked < s.sent && (len(s.unacked) == 0 || !s.unacked[0].Snapshot && s.unacked[0].Seq != s.acked+1) {
 		s.snapshotDue = true
@@ -209,7 +211,7 @@ func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, w
 		frame, wake = s.speak(sampling)
 	}
 	if frame != nil {
-		s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor })
+		s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor+s.ackDelay() })
 		s.unacked = append(s.unacked, *frame)
 	}
 	return frame, wake
@@ -223,8 +225,8 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 	mustSpeak := sampling >= min(s.speakBy, s.knockAt, s.reportBy)
 	due, wake := s.vouchDue(sampling)
 	if due {
-		// A lapse is news even when it leaves nothing to vouch for.
-		mustSpeak = mustSpeak || s.asked || s.any((*member).lapsed)
+		// A lapse is news even when it leaves nothing to vouch for, and so is a push that has waited for the vouch.
+		mustSpeak = mustSpeak || s.asked || s.terse && !s.local && len(s.reports) > 0 || s.any((*member).lapsed)
 		// A reply to VouchNow is owed until a beat reaches the newest sample.
 		s.asked = s.asked && s.beat < s.latestBoundary(sampling)
 		rows = s.rows((*member).carried)
@@ -238,6 +240,9 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 		}
 		if due || slices.ContainsFunc(frame.Reports, func(r wire.Report) bool { return !r.Pushed }) {
 			s.tellUnread(frame, sampling)
+		}
+		if frame.Routine() {
+			s.knockAt = s.knockAt.Add(s.ackDelay())
 		}
 		s.weigh(frame, sampling)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -44,6 +45,14 @@ func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 type uplink struct{ *Field }
 
 func (f uplink) Redial(server int) { f.config.Uplink.Redial(server) }
+
+func (f uplink) Received(server int, ago time.Duration) (received bool, trip time.Duration) {
+	received = true
+	if transport, ok := f.config.Uplink.(station.Transport); ok {
+		received, trip = transport.Received(server, ago)
+	}
+	return received && !f.faults.allCut, trip
+}
 
 func (f uplink) Send(server int, up *wire.Up) {
 	f.meter.up(server, up)

@@ -131,6 +131,7 @@ func (m *meter) link(index int) *linkAccount {
 // up counts a message's bytes, and prices the part that belongs to no station.
 func (m *meter) up(link int, up *wire.Up) {
 	l := m.link(link)
+	m.totals.Messages++
 	if !m.unsized {
 		m.encoded = l.Up.AppendUp(m.encoded[:0], up)
 	}
@@ -145,6 +146,7 @@ func (m *meter) up(link int, up *wire.Up) {
 // down is like up. The reply to a ping is part of that exchange, and a request for the time is paid for by its answer.
 func (m *meter) down(link int, down *wire.Down) {
 	l := m.link(link)
+	m.totals.Messages++
 	if !m.unsized {
 		m.encoded = l.Down.AppendDown(m.encoded[:0], down)
 	}

@@ -22,12 +22,17 @@ type Totals struct {
 	Signals      uint64 `json:"signals"`
 	// Bytes is the links' messages, both ways. Over real sockets it is all that those carry, which adds TLS.
 	Bytes uint64 `json:"bytes"`
+	// Messages counts those. Under TLS each takes RecordBytes more, unless several leave at once.
+	Messages uint64 `json:"messages"`
 	// Datagrams is those of the sensor link, both ways. Their bytes are without headers or DTLS.
 	Datagrams     uint64 `json:"datagrams,omitempty"`
 	DatagramBytes uint64 `json:"datagram_bytes,omitempty"`
 	// Behind is the mean of a part's field processes. It is zero in virtual time.
 	Behind Behind `json:"behind_ns"`
 }
+
+// RecordBytes is what TLS 1.3 adds to each write.
+const RecordBytes = 22
 
 // Lags are the steps by which a field's own lateness is measured.
 var Lags = [...]time.Duration{5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond}
@@ -78,7 +83,7 @@ func (t *Totals) combine(u Totals, sign int) {
 }
 
 func (t *Totals) counts() []*uint64 {
-	return []*uint64{&t.Probes, &t.Pushes, &t.Retries, &t.Vouches, &t.BareFrames, &t.BareOrders, &t.DoubleProbes, &t.Signals, &t.Bytes, &t.Datagrams, &t.DatagramBytes}
+	return []*uint64{&t.Probes, &t.Pushes, &t.Retries, &t.Vouches, &t.BareFrames, &t.BareOrders, &t.DoubleProbes, &t.Signals, &t.Bytes, &t.Messages, &t.Datagrams, &t.DatagramBytes}
 }
 
 // FieldCost is the figure that policies are compared by.

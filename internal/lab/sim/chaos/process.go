@@ -33,6 +33,8 @@ type connection struct {
 	life    *life
 	// closed says that the server has noticed its end.
 	closed bool
+	// The latest message to reach the server's machine left at arrivedFrom, and took so long.
+	arrivedFrom, took time.Duration
 }
 
 func (m *machine) startProcess() *process {
@@ -135,14 +137,25 @@ func (p *process) Send(server int, up *wire.Up) {
 	if p.key = up.Process; c == nil {
 		return
 	}
+	sent := w.Now()
 	send(w, route{p.machine.number, server + 1}, &upMessage{up}, func(m *upMessage) {
 		up := m.Up
+		c.arrivedFrom, c.took = max(c.arrivedFrom, sent), w.Now()-sent
 		if w.Seams.Up == nil {
 			c.deliver(up)
 			return
 		}
 		w.after(w.Seams.Up(up, c.sendDown), func() { c.deliver(up) })
 	})
+}
+
+// Received is what TCP would say. A machine acknowledges even while its server is paused.
+func (p *process) Received(server int, ago time.Duration) (received bool, trip time.Duration) {
+	w, c := p.world, p.connections[server]
+	if c == nil {
+		return false, 0
+	}
+	return c.arrivedFrom >= w.Now()-ago-step && w.severed[route{server + 1, p.machine.number}] == 0, 2 * c.took
 }
 
 func (c *connection) deliver(up *wire.Up) {

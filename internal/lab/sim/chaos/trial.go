@@ -38,6 +38,8 @@ const (
 	EditSeeds = 500_000_000
 	// PartitionSeeds may be added to all of those. The same trial then has several partitions, and their faults too.
 	PartitionSeeds = 100_000_000_000
+	// TerseSeeds may be added too. The field links are then terse, however few they are.
+	TerseSeeds = 10_000_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -52,6 +54,8 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 
 // trial takes away the distance between the centres if they are to be sideBySide.
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
+	terse := seed >= TerseSeeds
+	seed %= TerseSeeds
 	divided := seed >= PartitionSeeds
 	seed %= PartitionSeeds
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
@@ -85,6 +89,9 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 		site.Servers, site.Spares = 1, 0
 	}
 	site.Seed, site.Seams, site.Trace, site.Piece = seed, seams, trace, pieceFor(seed)
+	if terse {
+		site.ManyLinks = 1
+	}
 	edited := seed%OnDemandSeeds >= EditSeeds
 	if edited {
 		site.editEveryColumn(seed, healed, lasts)

@@ -61,6 +61,12 @@ func TestPromisesHoldWhileClocksStopInDistantCentres(t *testing.T) {
 	runTrials(t, PartitionSeeds+CentreSeeds+*firstSeed, *seeds/30)
 }
 
+func TestPromisesHoldOnTerseLinks(t *testing.T) {
+	for _, kind := range []uint64{0, LateReadSeeds + EditSeeds, AnyStopSeeds, PartitionSeeds} {
+		runTrials(t, TerseSeeds+kind+*firstSeed, *seeds/20)
+	}
+}
+
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
 	if count == 1 {

@@ -52,8 +52,8 @@ type Site struct {
 	Drifting bool
 	// Quick is for large sites. Messages are not encoded and take one step, work takes no time, and only replies are checked.
 	Quick bool
-	// Piece is as in planner.Config.
-	Piece int
+	// These are as in node.Config.
+	Piece, ManyLinks int
 	// Unacknowledged leaves Acks empty, which saves memory if no reply is to be explained.
 	Unacknowledged bool
 	// Trace, if set, is told of every fault, change of leader and reply.

@@ -30,11 +30,13 @@ func TestLossOfAMinorityOrARestartCausesNoRefusals(t *testing.T) {
 		"the server with most stations":       {Servers: 3, Faults: inTurn([]int{workload.Leader}, losses...)},
 		"Raft's leader":                       {Servers: 3, Faults: inTurn([]int{workload.RaftLeader}, losses...)},
 		"two of five":                         {Servers: 5, Faults: inTurn([]int{1, 4}, losses...)},
+		"terse links":                         {Servers: 3, Processes: 100, Faults: inTurn([]int{workload.Leader}, losses...)},
 		"rolling restart and new inventories": {Servers: 3, Faults: changes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: 0.02, Duration: firstFault + 5*faultGap, QPS: 600}))
+			scale := max(0.02, float64(o.Processes)/4000) // Each process needs a station.
+			w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: scale, Duration: firstFault + 5*faultGap, QPS: 600}))
 			o.ExplainEvery = 20
 			struck := testtool.MustGet(Run(t.Context(), w, o))
 			o.SpareServers = true
