@@ -82,7 +82,7 @@ Clients and field processes now take `--near`, and so does replay. These are sin
 | a,b,c | yes | 123 | 13 | 99.20% | 7,945 |
 | a,a,b,b,c | yes | 43 | 2 | 99.73% | 7,712 |
 
-Staying near takes 40% off the cost. None of the three is valid. The late replies that were read are those of cause 5, which the model may overstate, and `bench` cannot yet add distance to check that.
+Staying near takes 40% off the cost. None of the three is valid. The late replies that were read are those of cause 5, which the model may overstate, and `bench` could not then add distance to check that.
 The two preferences were not measured apart.
 
 A list of addresses was chosen over measuring round trips, because a script's first query has nothing measured, and a busy near server must not seem far.
@@ -140,3 +140,40 @@ Five more ideas were tried at 24 ms, where the counts are larger. With none of t
 | That overtime, and a second last call for the follow-up. | 77 | no |
 
 All of this applies only where the round trip to a majority is 8 ms or more, so replays of one centre did not change.
+
+### On real processes
+
+`bench` now plays the distance and the loss through relays. These are single runs of `day` on 32 quiet cores, with `--near`.
+
+| relays | centres | round trip | caller | extra refusals | late | worst class | valid |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| in the sender | a,b,c | 20 ms | library | 27 | 0 | 99.77% | yes |
+| in the sender | a,b,c | 20 ms | plain | 293 | 14 | 97.90% | no |
+| in the sender | a,a,b,b,c | 20 ms | plain | 2,538 | 96 | 87.33% | no |
+| in their own process | a,b,c | 20 ms | plain | 181 | 4 | 98.98% | no |
+| in their own process | a,a,b,b,c | 20 ms | plain | 2,227 | 53 | 89.39% | no |
+| in their own process | a,b,c,a,b | 10 ms | plain | 4 | 9 | 99.91% | no |
+| and quick to open | a,b,c | 20 ms | plain | 125 | 0 | 99.13% | yes |
+| and quick to open | a,a,b,b,c | 20 ms | plain | 1,883 | 17 | 88.72% | no |
+
+The first three rows lack the two ideas that were kept from the table above. Most of the late replies went with two mends of the harness. The relays shared the sender's process,
+and their delay left plain callers no time to open their connections before the run. Of the last row's 17, the five that were read fell within 0.1 s of the cut's end, when the relays deliver all that they have held. We did not trace them further.
+
+### The return, on 20 machines
+
+With 1,201 links and 10 ms between centres, the cut itself refused only 36 queries. But its end refused 2,950 over 7 s, at every server, and then stopped within a second.
+The guesses were that stations went home too early, that sockets were still backing off, or that 2,400 handshakes were to blame. None fits a median reply of 177 ms everywhere, on machines that were not short of CPU.
+
+A gateway's gap does fit. Three servers were carrying all the links, near the 10,000 messages a second at which a gap begins. A gap makes every vouch late, late vouches bring last calls, and those keep the gap open.
+We replayed that at a quarter of the size, with the limit scaled down to match, and a pause of 0.4 s as the shock.
+
+| | how long the gap lasted | refusals after the first second |
+| --- | --- | --- |
+| as it was | until the queries ended, 7 s later | 99 |
+| no last call while there is a gap | 2 s | 2 |
+| and terse links | just over 1 s | 0 |
+
+With a limit that was a fifth higher, even the first row recovered in 2 s. So this shows that the loop exists, and not that it was the only cause.
+
+The shock was probably the copy, since healthy servers gave `no_quorum` for 0.3 s as it began. Both returning servers ask the same peer, which sent up to 16 parts of 4,096 sensors in as many ticks.
+Parts now leave 16 ms apart, and wait while a barrier is late. In a test where each takes 25 ms of its server's network, the longest wait of a beat fell from 186 ms to 50 or less.

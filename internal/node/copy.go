@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	askCopyAgain = 200 * time.Millisecond
 	// A request is for twice as many parts as the last, up to mostParts, if those came within askCopyAgain each. A thin link gets one at a time.
 	mostParts = 16
+	// A part is most of a megabyte, and shares its server's network with the beats and the field. So parts leave partGap apart,
+	// whoever they are for. While a barrier is over queuedFor late, they wait for up to longestPartGap.
+	partGap, queuedFor, longestPartGap = 16 * time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond
 )
 
 // copying is this server's copy of another's evidence, part by part, and the parts that others want of its own.
@@ -27,6 +31,8 @@ type copying struct {
 	wanted   []*wantedCopy
 	// answered has each server's last request. A thin link cannot afford a part that is sent again while it is on its way.
 	answered map[int]CopyRequest
+	// sentAt is when the last part left, if answered is not nil.
+	sentAt clock.Time
 }
 
 type wantedCopy struct {
@@ -35,6 +41,8 @@ type wantedCopy struct {
 	at     clock.Time
 	// So many parts have been sent, with so many stations.
 	parts, stations int
+	// barrier is how long the first took to pass, before any of these parts could hold it up.
+	barrier time.Duration
 }
 
 // takeCopyRequest waits for a barrier, which brings in all that the asker has skipped, and for a check of the clock that the copy's times rest on.
@@ -64,10 +72,13 @@ func (n *Node) copy(checked clock.Instant) {
 	confirmed := min(r.Confirmed(), checked.At)
 	n.wanted = slices.DeleteFunc(n.wanted, func(w *wantedCopy) bool {
 		if w.at <= confirmed && w.Generation == r.Generation() && w.Start == r.Self().Start {
-			return !n.sendCopy(clock.Instant{At: confirmed, Hidden: checked.Hidden}, w)
+			return n.partIsDue(w, confirmed) && !n.sendCopy(clock.Instant{At: confirmed, Hidden: checked.Hidden}, w)
 		}
 		return w.at <= confirmed
 	})
+	if slices.ContainsFunc(n.wanted, func(w *wantedCopy) bool { return w.Extra > 0 || w.barrier > 0 }) {
+		r.Confirm() // A later barrier dates the next part more closely, and shows whether the last has left a queue.
+	}
 	source, attempt := r.Source()
 	if source == 0 {
 		return
@@ -82,7 +93,17 @@ func (n *Node) copy(checked clock.Instant) {
 	}
 }
 
-// sendCopy sends one part, and reports whether another is due in the next tick.
+func (n *Node) partIsDue(w *wantedCopy, confirmed clock.Time) bool {
+	w.barrier = cmp.Or(w.barrier, n.now.Sub(w.at))
+	since, queued := n.now.Sub(n.sentAt), n.now.Sub(confirmed) > w.barrier+queuedFor
+	if n.answered != nil && (since < partGap || queued && since < longestPartGap) {
+		return false
+	}
+	n.sentAt = n.now
+	return true
+}
+
+// sendCopy sends one part, and reports whether another is to follow.
 func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) (more bool) {
 	c := &Copy{Request: w.CopyRequest, At: at.At, Offset: w.stations}
 	next := w.From + w.stations
@@ -96,7 +117,6 @@ func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) (more bool) {
 	}
 	if c.More = !c.Last && w.parts < w.Extra; c.More {
 		w.parts, w.stations = w.parts+1, w.stations+len(c.Stations)
-		n.replica.Confirm() // A later barrier dates the next part more closely.
 	} else {
 		n.answered[w.server] = w.CopyRequest
 	}

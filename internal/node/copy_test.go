@@ -83,3 +83,20 @@ func TestCopyOverALongLinkKeepsSeveralPartsOnTheirWay(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyDoesNotFillItsSourcesNetwork(t *testing.T) {
+	const parts, eachTakes = 15, 25 * time.Millisecond
+	g, longest := newRig(t, parts*copySensors/(perStation+1)), time.Duration(0)
+	freeAt := map[int]clock.Time{}
+	g.delay = func(from, _ int, m *Message) time.Duration {
+		if freeAt[from] = max(freeAt[from], g.now); m.Copy != nil {
+			freeAt[from] = freeAt[from].Add(eachTakes)
+		} else {
+			longest = max(longest, freeAt[from].Sub(g.now))
+		}
+		return freeAt[from].Sub(g.now) + 5*time.Millisecond
+	}
+	if g.mustRejoin(3, 10*time.Second); longest > 2*eachTakes {
+		t.Errorf("a beat waited %v behind the copy", longest)
+	}
+}

@@ -20,7 +20,7 @@ const (
 
 // lastCallAt is when to make one for the view's sample, or Never.
 func (s *Setting) lastCallAt() clock.Time {
-	if !s.Apart || !s.View.Known || s.SampleGroup.Timed() || s.Station.Patience <= NoPatience {
+	if !s.Apart || !s.Station.Synced || !s.View.Known || s.SampleGroup.Timed() || s.Station.Patience <= NoPatience {
 		return clock.Never
 	}
 	at := s.ReplyBy.Add(s.Overtime - s.LinkTrip - callLead)
@@ -30,6 +30,8 @@ func (s *Setting) lastCallAt() clock.Time {
 		return clock.Never // The round's own slowest signals would still be missing.
 	case stationWaits < Lucky(s.SampleGroup.SlowestLag):
 		return clock.Never // It would cut off the usual signals too, and so split every vouch in two.
+	case s.Station.Process.Gap > 0:
+		return clock.Never // Its gateway is crowded, so every vouch is late, and more messages would keep it so.
 	case s.Station.AskedAt >= at || s.Now > at.Add(2*callLead):
 		return clock.Never
 	}
