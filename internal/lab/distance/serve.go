@@ -8,7 +8,7 @@ import (
 )
 
 // Serve reads a list of relays as JSON, and writes a line once they all listen. Each true that it reads afterwards
-// silences those that have a Cut, and each false mends them. It returns when the input ends.
+// silences them, and each false mends them. It returns when the input ends.
 func Serve(ctx context.Context, in io.Reader, out io.Writer) error {
 	var relays []Relay
 	orders, cut := json.NewDecoder(in), new(Cut)
@@ -16,9 +16,7 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	for _, r := range relays {
-		if r.Cut != nil {
-			r.Cut = cut
-		}
+		r.Cut = cut
 		if err := r.Start(ctx); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 // relays gives each centre a way to each port of each server.
-func (s *System) relays() (all []distance.Relay) {
+func (s *System) relays() (kept, lost []distance.Relay) {
 	c := s.config.Centres
 	for from := range c.Relayed() {
 		fromLost := c.OfServer[slices.Index(c.Numbers(), from)] == c.Lost
@@ -25,42 +26,52 @@ func (s *System) relays() (all []distance.Relay) {
 				}
 				// The callers and the field near a lost centre still reach the other centres. Only its servers do not.
 				if c.OfServer[i] == c.Lost || fromLost && address == s.ports.peer(i+1) {
-					relay.Cut = new(distance.Cut)
+					lost = append(lost, relay)
+				} else {
+					kept = append(kept, relay)
 				}
-				all = append(all, relay)
 			}
 		}
 	}
-	return all
+	return kept, lost
 }
 
-// startRelays gives them a process of their own, since the end of a cut wakes thousands at once, which must not hold the callers up.
+// startRelays gives those that will be cut a process of their own. The end of a cut wakes thousands at once, which must not hold the others up.
 func (s *System) startRelays() (err error) {
-	relays, cmd := s.relays(), exec.Command(s.config.Program, "relays")
-	if relays == nil {
-		return nil
+	kept, lost := s.relays()
+	if _, err := s.spawnRelays("relays", kept); err != nil {
+		return err
 	}
+	s.toRelays, err = s.spawnRelays("lost-relays", lost)
+	return err
+}
+
+func (s *System) spawnRelays(name string, relays []distance.Relay) (orders *json.Encoder, _ error) {
+	if relays == nil {
+		return json.NewEncoder(io.Discard), nil
+	}
+	cmd := exec.Command(s.config.Program, "relays")
 	input, errInput := cmd.StdinPipe()
 	output, errOutput := cmd.StdoutPipe()
 	if err := errors.Join(errInput, errOutput); err != nil {
-		return err
+		return nil, err
 	}
-	process, err := s.exits.spawn(s.config.Data, "relays", mostThreads, cmd)
+	process, err := s.exits.spawn(s.config.Data, name, mostThreads, cmd)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.tasks.Go(func() {
 		<-s.ctx.Done()
 		process.kill()
 	})
-	s.toRelays = json.NewEncoder(input)
-	if err := s.toRelays.Encode(relays); err != nil {
-		return err
+	orders = json.NewEncoder(input)
+	if err := orders.Encode(relays); err != nil {
+		return nil, err
 	}
 	if _, err := output.Read(make([]byte, 1)); err != nil {
-		return <-s.exits
+		return nil, <-s.exits
 	}
-	return nil
+	return orders, nil
 }
 
 // peerAddress is where one server reaches another.
