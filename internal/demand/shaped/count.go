@@ -25,6 +25,11 @@ const (
 	rateMemory = 40
 	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
 	discount = 0.5
+	// A probe brings spares, copies and requests for vouches, which make it probeExtras times as dear as a push.
+	probeExtras = 1.3
+	// A threshold's price is averaged with those of up to poolSide others on each side, within poolReach of the range,
+	// unless their numbers of episodes differ by over poolDeviations standard deviations.
+	poolSide, poolReach, poolDeviations = 4, 0.005, 2.5
 	// priceLife is short against a sample, in which prices move little.
 	priceLife = 50 * time.Millisecond
 )
@@ -115,14 +120,14 @@ func (s *threshold) shares() (paid [costLevels]float32) {
 
 // rate is how many episodes a second to expect.
 func (t *thresholds) rate(now clock.Time, s *threshold) float64 {
-	overAll := (s.episodes - discount) / (min(now.Sub(t.born), thresholdMemory) + 2*t.period).Seconds()
+	overAll := (s.episodes - discount) / (t.watched(now, s.first) + 2*t.period).Seconds()
 	sinceFirst := (s.episodes - 2) / (now.Sub(s.first) + t.period).Seconds()
 	return min(max(overAll, sinceFirst), 3/max(now.Sub(s.last), 3*t.period).Seconds())
 }
 
 // price is what straddling the threshold costs, per second and in contacts, a sensor at each level of cost.
 func (t *thresholds) price(now clock.Time, s *threshold) (price [costLevels]float32) {
-	paid, rate := s.paid, float32(t.rate(now, s))
+	paid, rate := s.paid, float32(probeExtras*t.rate(now, s))
 	if s.episodes < slackMemory {
 		paid = s.shares()
 	}
@@ -140,8 +145,40 @@ func (t *thresholds) reprice(now clock.Time) {
 		for i := range t.seen {
 			t.prices[i] = t.price(now, &t.seen[i])
 		}
+		t.pool()
 		t.pricedAt = now
 	}
+}
+
+// pool evens out the luck of thresholds that are drawn from one distribution. Otherwise bands would crowd over
+// those that happen not to have been asked lately, which are as likely as any to be asked next.
+func (t *thresholds) pool() {
+	// own keeps the prices that have been replaced, for as long as they are neighbours.
+	var own [poolSide + 1][costLevels]float32
+	for i := range t.seen {
+		own[i%len(own)] = t.prices[i]
+		sum, pooled := [costLevels]float32{}, float32(0)
+		for j := max(0, i-poolSide); j < min(len(t.seen), i+poolSide+1); j++ {
+			price := &t.prices[j]
+			if j < i {
+				price = &own[j%len(own)]
+			}
+			if t.alike(&t.seen[i], &t.seen[j]) {
+				for level := range sum {
+					sum[level] += price[level]
+				}
+				pooled++
+			}
+		}
+		for level := range sum {
+			t.prices[i][level] = sum[level] / pooled
+		}
+	}
+}
+
+func (t *thresholds) alike(a, b *threshold) bool {
+	apart := a.episodes - b.episodes
+	return math.Abs(a.at-b.at) <= poolReach*t.limits.Width() && apart*apart <= poolDeviations*poolDeviations*(a.episodes+b.episodes)
 }
 
 // near returns the thresholds near a sensor, and a price on width for those that are not listed.

@@ -1,9 +1,15 @@
 package shaped
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -13,5 +19,34 @@ func TestMarksOfTwoCountsStayInOrderAndAreJoinedAtOnePlace(t *testing.T) {
 	want := []wire.Mark{a[0], b[0], {At: 3, Rate: 0.75}, b[2], a[2]}
 	if one, other := merged(a, b), merged(b, a); !slices.Equal(one, want) || !slices.Equal(other, want) {
 		t.Errorf("got %v and %v", one, other)
+	}
+}
+
+// After five calm minutes with one standing threshold, 500 others are each asked in a third of the samples.
+func TestRushOfRandomThresholdsIsPricedWithinSeconds(t *testing.T) {
+	const standing, rush, until = 95, 300 * time.Second, 308 * time.Second
+	known := thresholds{novelty: novelty{limits: interval.Interval{Lo: -40, Hi: 180}, period: time.Second}}
+	ask := func(at time.Duration, limit float64) {
+		test := query.Comparison{Operator: query.Above, Limit: limit}
+		known.asked(clock.Time(at), test)
+		known.probed(test, 1)
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for at := time.Duration(0); at < until; at += 5 * time.Millisecond {
+		if ask(at, standing); at > rush {
+			ask(at, math.Round(600+500*random.Float64())/10)
+		}
+	}
+	known.reprice(clock.Time(until))
+	near := 0
+	for i, s := range known.seen {
+		if price := known.prices[i][0]; s.at == standing && price < 0.9 {
+			t.Errorf("the standing threshold has a price of %g", price)
+		} else if price > 0.2 && price < 0.45 {
+			near++
+		}
+	}
+	if near < len(known.seen)*9/10 {
+		t.Errorf("only %d of %d prices are near a third", near, len(known.seen))
 	}
 }

@@ -16,6 +16,10 @@ const (
 	// Before any has been seen, priorNovelty new thresholds a second are expected, anywhere in the range.
 	// Those that follow a first are expected within about priorSpread of the range from it.
 	priorNovelty, priorSpread = 0.02, 0.1
+	// The pace of new thresholds rests on the last paceMemory of them at most, so that a rush shows at once.
+	paceMemory = 16
+	// A rush has begun if, at that pace, all the thresholds so far would have come rushRatio times sooner than they did.
+	rushRatio = 3
 	// There are two grains to each power of ten, such as 10 and 5, from the range's own downwards.
 	grains = 7
 	// People are taken to keep to a grain that roundShare of their thresholds were on.
@@ -32,6 +36,10 @@ type novelty struct {
 	// weight counts first sightings, fading since at. sum and squares add up their places.
 	weight, sum, squares float64
 	at                   clock.Time
+	// crowdedOut is the share of the memory's time whose sightings have given way to later ones. It fades as they do.
+	crowdedOut float64
+	// calmFor is how long after born the latest rush began.
+	calmFor time.Duration
 	// Of all the sightings, onGrain[i] were multiples of grain i. The next is expected to compare as the latest did.
 	sightings float64
 	onGrain   [grains]float64
@@ -60,6 +68,8 @@ func (n *novelty) note(now clock.Time, test query.Comparison) {
 	if now.Sub(n.born) < warmSamples*n.period {
 		weight = firstSightings
 	}
+	kept := 1 - weight/paceMemory
+	n.crowdedOut, fade = 1-(1-n.crowdedOut*fade)*kept, fade*kept
 	n.weight, n.at = n.weight*fade+weight, now
 	n.sum, n.squares = n.sum*fade+weight*place, n.squares*fade+weight*place*place
 	n.sightings, n.operator = n.sightings+1, test.Operator
@@ -69,6 +79,23 @@ func (n *novelty) note(now clock.Time, test query.Comparison) {
 		}
 	}
 	n.usual, n.usualChance = n.usualGrain()
+	if took := n.sightings / n.pace(now, 1); n.weight > paceMemory/2 && rushRatio*took < (now.Sub(n.born)-n.calmFor).Seconds() {
+		n.calmFor = now.Sub(n.born) - time.Duration(took*float64(time.Second))
+	}
+}
+
+// pace is how many new thresholds a second have lately come, given how far their sightings have faded.
+func (n *novelty) pace(now clock.Time, fade float64) float64 {
+	return n.weight * fade / max(n.memory(now)*(1-n.crowdedOut*fade), priceLife.Seconds())
+}
+
+// watched is the time over which a threshold that was first seen then might have been asked. The calm before a rush says nothing of the rush's thresholds.
+func (n *novelty) watched(now, first clock.Time) time.Duration {
+	since := n.born.Add(n.calmFor)
+	if first < since {
+		since = n.born
+	}
+	return min(now.Sub(since), thresholdMemory)
 }
 
 // memory grows with the demand's age, so that the thresholds seen at its start soon stop counting as news.
@@ -93,7 +120,10 @@ func (n *novelty) density(now clock.Time, v float64) float64 {
 		// The tails are heavy, since the next threshold may be well outside those seen.
 		z := (v - n.limits.Lo - mean) / spread
 		tail := 1 + z*z/5
-		density += discount * n.weight * n.fade(now) / n.memory(now) * 0.38 / spread / (tail * tail * tail)
+		// A few sightings may be standing thresholds, but many in a row are not.
+		fade := n.fade(now)
+		trust := discount + (1-discount)*n.weight*fade/paceMemory
+		density += trust * n.pace(now, fade) * 0.38 / spread / (tail * tail * tail)
 	}
 	return density
 }
