@@ -16,24 +16,33 @@ const (
 	fastestPace = 3
 )
 
-// Pace is how many times as fast as usual so many more probes should go, to leave within the given time.
-// It is 1 if they cannot, since they then serve only later queries.
-func (p *Pending) Pace(now clock.Time, probes int, within time.Duration) float64 {
-	takes := max(p.probesClearAt.Sub(now), -probeBurst) + time.Duration(probes)*probeGap
-	if takes <= within || takes > fastestPace*within {
-		return 1
+// Pace is when the probes of one large plan leave.
+type Pace struct {
+	// Overlong says that they cannot all leave in time. They then serve only later queries, and so wait for their turns.
+	Overlong bool
+	// Otherwise each leaves in its turn, or sooner if it must to keep this gap.
+	gap time.Duration
+}
+
+// PaceOf is for so many probes that must leave within the given time. It takes no notice of those that are waiting already:
+// a plan that is made late by them is made again by the next query, and the queue would never clear.
+func PaceOf(probes int, within time.Duration) Pace {
+	takes := time.Duration(probes)*probeGap - probeBurst
+	return Pace{Overlong: takes > fastestPace*max(0, within), gap: max(0, within) / time.Duration(max(1, probes))}
+}
+
+// NextTurn is how long a probe should wait, if so many of its plan have gone before.
+func (p *Pending) NextTurn(now clock.Time, pace Pace, before int) time.Duration {
+	turn := max(0, p.probesClearAt.Sub(now))
+	if pace.Overlong {
+		return turn
 	}
-	return float64(takes) / float64(max(within, 1))
+	return min(turn, time.Duration(before)*pace.gap)
 }
 
-// NextTurn is how long one more probe should wait at a pace.
-func (p *Pending) NextTurn(now clock.Time, pace float64) time.Duration {
-	return time.Duration(float64(max(0, p.probesClearAt.Sub(now))) / pace)
-}
-
-// takeTurn counts a probe that left out of turn only against the next moment, or many of those could hold all others up for good.
+// takeTurn counts a probe that leaves out of turn only against the moment after, or many of those could hold all others up for good.
 func (p *Pending) takeTurn(now clock.Time, wait time.Duration) {
-	if wait > 0 || p.probesClearAt < now.Add(probeBurst) {
+	if p.probesClearAt < now.Add(wait+probeBurst) {
 		p.probesClearAt = max(p.probesClearAt, now.Add(-probeBurst)).Add(probeGap)
 	}
 }

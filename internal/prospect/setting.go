@@ -29,7 +29,7 @@ type Round struct {
 	Floored bool
 	// Large says that some slow sensor is always missing, so that few are waited for.
 	Large bool
-	// Paced says that it has sent a plan too large to leave at once.
+	// Paced says that it has sent a plan too large to leave in time.
 	Paced bool
 	// Rereads says that devices which were read a moment ago may be read again.
 	Rereads bool
