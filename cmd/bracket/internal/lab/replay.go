@@ -24,6 +24,7 @@ type replayCommand struct {
 	distanceFlags
 	Plain        bool    `help:"Call as a script with no client library would, as bench --plain does."`
 	SensorLoss   float64 `help:"Share of the datagrams to lose, for sensors whose source is sensor://, such as 0.05." placeholder:"SHARE"`
+	CPUTime      float64 `help:"Let the engines' work take this many times its real CPU time, each on a core of its own. Runs then differ." name:"cpu-time" placeholder:"FACTOR"`
 	ServerFaults bool    `help:"Play the faults of servers. Without them, their times are still reported on." default:"true" negatable:""`
 	Trace        bool    `help:"Print every fault and reply on standard error."`
 	CPUProfile   string  `help:"File to write a CPU profile to." name:"cpuprofile" type:"path" placeholder:"FILE"`
@@ -47,7 +48,7 @@ func (c *replayCommand) Run(ctx context.Context) (err error) {
 	}
 	options := replay.Options{
 		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check, SensorLoss: c.SensorLoss,
-		Servers: c.Servers, Processes: c.Processes, Partitions: c.Partitions, SpareServers: !c.ServerFaults, Plain: c.Plain,
+		Servers: c.Servers, Processes: c.Processes, Partitions: c.Partitions, SpareServers: !c.ServerFaults, Plain: c.Plain, CPUTime: c.CPUTime,
 		Centres: c.between(c.Centres),
 	}
 	if c.Trace {

@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"time"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
@@ -61,6 +63,9 @@ func newLife(s *server) (*life, error) {
 			return &basis{life: l, store: store, inventory: store.InventoryVersion, terms: map[int32]term{}}
 		}
 	}
+	if w.CPUTime > 0 {
+		config.Stopwatch = w.cpuTime
+	}
 	l.host = host.New(host.Config{
 		Now: s.now, UnixMs: s.unixMs,
 		Applied:   func() cluster.Applied { return l.member.Applied() },
@@ -111,9 +116,7 @@ func (l *life) tick(now clock.Time) {
 func (l *life) tickNode(now clock.Time) {
 	drain(&l.unread, now)
 	l.look(now)
-	if l.siteLoop.stalled == 0 {
-		l.Turn()
-	}
+	l.siteLoop.turn(l.Runner)
 	if l.tickPartitions(now); l.coordinatorStalled == 0 {
 		l.front.Turn(0)
 	}
@@ -142,6 +145,9 @@ type nodeLoop struct {
 	// runner is nil for the site's loop. stalled counts the faults that keep it from its turns.
 	runner  *host.Runner
 	stalled int
+	// These are of its latest turn, if work takes CPU time.
+	began clock.Time
+	lasts time.Duration
 }
 
 func (l *nodeLoop) Feed(input host.Input)        { l.inbox = append(l.inbox, input) }

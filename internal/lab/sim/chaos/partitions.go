@@ -131,8 +131,7 @@ func (l *life) tickPartitions(now clock.Time) {
 	l.loops = slices.DeleteFunc(l.loops, func(loop *nodeLoop) bool { return loop.runner.Dropped() })
 	l.world.random.Shuffle(len(l.loops), func(i, j int) { l.loops[i], l.loops[j] = l.loops[j], l.loops[i] })
 	for _, loop := range l.loops {
-		if loop.stalled == 0 {
-			loop.runner.Turn()
+		if loop.turn(loop.runner) {
 			l.checkClocks(now, loop.runner.Node)
 		}
 	}

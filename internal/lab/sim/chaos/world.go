@@ -54,6 +54,8 @@ type Site struct {
 	Quick bool
 	// These are as in node.Config.
 	Piece, ManyLinks int
+	// CPUTime, unless it is zero, makes each turn of a node last so many times the CPU time that it takes. Runs then differ.
+	CPUTime float64
 	// Unacknowledged leaves Acks empty, which saves memory if no reply is to be explained.
 	Unacknowledged bool
 	// Trace, if set, is told of every fault, change of leader and reply.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ type Options struct {
 	Plain bool
 	// SensorLoss is the share of the sensor link's datagrams that are lost.
 	SensorLoss float64
+	// CPUTime is as in chaos.Site.
+	CPUTime float64
 	// Faults come on top of the workload's.
 	Faults []workload.Fault
 	// SpareServers leaves out the faults of servers but still reports on their times, which shows what they add.
@@ -77,7 +80,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	site := chaos.Site{
 		Seed: o.Seed, Servers: cmp.Or(o.Servers, 1), Policy: o.Policy, Inventory: w.Inventory, Readings: truth, Truth: truth,
 		Processes: cmp.Or(o.Processes, 1), Start: -headStart, Quick: true, Unacknowledged: o.ExplainEvery == 0, Trace: o.Trace,
-		SensorLink: &sim.SensorLink{Loss: o.SensorLoss},
+		SensorLink: &sim.SensorLink{Loss: o.SensorLoss}, CPUTime: o.CPUTime,
 	}
 	if site.Servers < 1 || site.Servers > cluster.MaxServers || site.Processes < 1 {
 		return nil, fmt.Errorf("a replay needs 1 to %d servers, and at least one field process", cluster.MaxServers)
@@ -92,6 +95,10 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	}
 	site.Centres = numbered(o.Centres)
 	site.Processes = min(site.Processes, len(w.Inventory.Stations))
+	if o.CPUTime > 0 {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+	}
 	result, world := &Result{}, chaos.NewWorld(site)
 	var struck []workload.Fault
 	for _, f := range slices.Concat(faults, o.Faults, lossOf(o.Centres)) {

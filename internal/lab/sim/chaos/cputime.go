@@ -1,0 +1,38 @@
+package chaos
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/host"
+)
+
+// restAfter is how long a real server's loop gathers inputs after a turn that left nothing undone.
+const restAfter = 2 * time.Millisecond
+
+// cpuTime is what this thread has used, times the site's CPUTime. The world must stay on one thread.
+func (w *World) cpuTime() clock.Time {
+	_, used := clock.ThreadTime()
+	return clock.Time(float64(used) * w.CPUTime)
+}
+
+// turn is skipped while the loop is stalled, or while its last turn would still be running on a core of its own.
+func (l *nodeLoop) turn(runner *host.Runner) (taken bool) {
+	w := l.world
+	switch {
+	case l.stalled > 0:
+		return false
+	case w.CPUTime == 0:
+		runner.Turn()
+	case l.lasts > 0 && w.now < l.began.Add(l.lasts):
+		return false
+	default:
+		before := w.cpuTime()
+		behind := runner.Turn()
+		if l.began, l.lasts = w.now, w.cpuTime().Sub(before); !behind {
+			l.lasts = max(l.lasts, restAfter)
+		}
+		l.lasts -= step / 4 // It ends at the nearest step.
+	}
+	return true
+}
