@@ -42,7 +42,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 func (p *Planner) recallWaiters() []*waiter {
 	waiters := p.unfound
 	for _, l := range p.queued {
-		waiters, l.waiters = append(waiters, l.waiters...), nil
+		waiters, l.waiters, l.screened = append(waiters, l.waiters...), nil, screened{}
 	}
 	for _, r := range p.rounds {
 		p.abandon(r)

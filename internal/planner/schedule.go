@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"cmp"
+	"container/heap"
 	"math"
 	"slices"
 	"time"
@@ -31,6 +31,26 @@ type task struct {
 	round *round
 	lane  *lane
 	turn  time.Duration
+	// order settles ties, so that the longest in hand goes first.
+	order int
+}
+
+// agenda is a heap of tasks. A planner that is behind does few of them in a tick, so sorting all would be wasted.
+type agenda []task
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a agenda) Less(i, j int) bool {
+	return a[i].turn < a[j].turn || a[i].turn == a[j].turn && a[i].order < a[j].order
+}
+func (a *agenda) Push(t any) { *a = append(*a, t.(task)) }
+
+// Pop returns nil, which spares an allocation.
+func (a *agenda) Pop() any { *a = slices.Delete(*a, len(*a)-1, len(*a)); return nil }
+
+// canWait reports whether a task is left for the next tick once the time is spent.
+func (t task) canWait(now clock.Time) bool {
+	return t.round == nil || t.round.step == nil && now < t.round.replyBy
 }
 
 // slack is how much longer work can wait that has been ready since then.
@@ -38,16 +58,27 @@ func slack(now, ready, replyBy clock.Time) time.Duration {
 	return min(max(0, ready.Add((replyBy.Sub(ready)-promptTime)/slackShare).Sub(now)), mostSlack)
 }
 
+// leeway is slack, but is below zero once time is short. Otherwise work for a long deadline that had used up the slack
+// of one step would count the same as work that is about to be too late.
+func leeway(now, ready, replyBy clock.Time) time.Duration {
+	return slack(now, ready, replyBy) + min(0, max(0, replyBy.Sub(now))-promptTime)/2
+}
+
 // turn is lower for a waiter that should go sooner. One that has been begun on goes first, so that no work is wasted.
 func (w *waiter) turn(now clock.Time) time.Duration {
 	if w.rounds > 0 {
-		return 0
+		return -promptTime
 	}
-	return slack(now, w.arrived, w.replyBy) + w.payer.name.used + w.clientUsed()
+	return leeway(now, w.arrived, w.replyBy) + w.payer.name.used + w.clientUsed()
 }
 
 func (w *waiter) clientUsed() time.Duration {
-	return time.Duration(math.Ldexp(float64(w.payer.client.used), -w.Priority))
+	return w.payer.client.used << max(0, -w.Priority) >> max(0, w.Priority)
+}
+
+// weighed is the slack that some work counts as. A large round that many share is cheap for each of them.
+func weighed(work time.Duration, waiters int) time.Duration {
+	return workWeight * work / time.Duration(max(1, waiters))
 }
 
 func openingTime(q *query.Question) (t time.Duration) {
@@ -59,11 +90,14 @@ func openingTime(q *query.Question) (t time.Duration) {
 
 // work does the tasks that are due, for about one slice of time, and reports whether it left any.
 func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
-	tasks := p.dueLanes(now, touchedAt, p.dueRounds(now, p.tasks[:0]))
-	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Compare(a.turn, b.turn) })
-	opened, resumed := false, false
+	p.tasks = p.dueLanes(now, touchedAt, p.dueRounds(now, p.tasks))
+	heap.Init(&p.tasks)
+	p.shares.begin(p.Stopwatch())
+	opened, resumed, pruned := false, false, false
 	p.pauseAt, p.paused = p.shares.began.Add(p.shares.slice), false
-	for _, t := range tasks {
+	for len(p.tasks) > 0 {
+		t := p.tasks[0]
+		heap.Pop(&p.tasks)
 		// One round is opened whatever the time, or those under way could keep all others out. So too, one step goes on.
 		noRoom := p.paused && p.isLarge(t.lane)
 		switch r, spent := t.round, p.shares.spent() || noRoom; {
@@ -83,12 +117,17 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 		case spent && opened || noRoom:
 			behind = true
 		default:
+			t.lane.screened = screened{} // Some may have run out of time since.
+			p.screen(now, t.lane, touchedAt)
 			p.open(now, t.lane)
 			opened = true
 		}
+		if left := len(p.tasks); opened && !pruned && p.shares.spent() {
+			p.tasks, pruned = slices.DeleteFunc(p.tasks, func(t task) bool { return t.canWait(now) }), true
+			behind = behind || len(p.tasks) < left
+			heap.Init(&p.tasks)
+		}
 	}
-	clear(tasks)
-	p.tasks = tasks
 	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return len(r.waiters) == 0 && r.step == nil })
 	p.queued = slices.DeleteFunc(p.queued, func(l *lane) bool {
 		l.queued = len(l.waiters) > 0
@@ -100,9 +139,9 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 	for _, r := range p.rounds {
 		if r.step != nil {
-			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.step.turn(now, r)})
+			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.step.turn(now, r), order: len(tasks)})
 		} else if now >= r.nextLook || p.checkHasCome(r) {
-			tasks = append(tasks, task{round: r, lane: r.lane, turn: slack(now, r.nextLook, r.replyBy) + workWeight*r.took})
+			tasks = append(tasks, task{round: r, lane: r.lane, turn: leeway(now, r.nextLook, r.replyBy) + weighed(r.took, len(r.waiters)), order: len(tasks)})
 		}
 	}
 	return tasks
@@ -113,7 +152,8 @@ func (p *Planner) dueLanes(now, touchedAt clock.Time, tasks []task) []task {
 	first, least := len(tasks), time.Duration(math.MaxInt64)
 	for _, l := range p.queued {
 		if w := p.screen(now, l, touchedAt); w != nil && now >= l.nextRound {
-			tasks, least = append(tasks, task{lane: l, turn: w.turn(now) + workWeight*l.openingTime}), min(least, w.clientUsed())
+			tasks = append(tasks, task{lane: l, turn: w.turn(now) + weighed(l.openingTime, l.screened.count), order: len(tasks)})
+			least = min(least, w.clientUsed())
 		}
 	}
 	for i := first; i < len(tasks); i++ {

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/prospect"
 )
 
 // The opening of a large round, or a look at it, can take hundreds of milliseconds. So such a step runs as a coroutine,
@@ -20,8 +21,8 @@ import (
 // usualPiece is the work between two chances to pause. Reading one sensor is a unit of work, and takes 20 to 200 ns.
 const usualPiece = 2048
 
-// largeSlice is the most of a tick that goes on such steps, after their first piece.
-const largeSlice = 1500 * time.Microsecond
+// largeShare is the most of a slice that goes on such steps, after their first piece.
+const largeShare = 0.75
 
 // Sending a probe takes as long as reading probeWork sensors.
 const probeWork = 4
@@ -67,7 +68,7 @@ func (p *Planner) isLarge(l *lane) bool { return l.openingTime > time.Duration(p
 // mustPause reports whether large work has had its share of this tick. The time since the last charge is then nobody else's.
 func (p *Planner) mustPause() bool {
 	stopwatch := p.Stopwatch()
-	if p.pauseAt = min(p.pauseAt, stopwatch.Add(largeSlice)); stopwatch < p.pauseAt {
+	if p.pauseAt = min(p.pauseAt, stopwatch.Add(prospect.Scaled(p.shares.slice, largeShare))); stopwatch < p.pauseAt {
 		return false
 	}
 	p.shares.charged, p.paused = stopwatch, true
@@ -172,5 +173,5 @@ func (p *Planner) Close() {
 
 // turn is that of a new round of the same lane, less the time that the step has taken. So steps end in about the order that they began.
 func (s *step) turn(now clock.Time, r *round) time.Duration {
-	return slack(now, s.began, r.lastReplyBy) + workWeight*r.lane.openingTime - now.Sub(s.began)
+	return leeway(now, s.began, r.lastReplyBy) + weighed(r.lane.openingTime, len(r.waiters)) - now.Sub(s.began)
 }

@@ -14,6 +14,8 @@ const (
 	probeGap, probeBurst = 30 * time.Microsecond, 30 * time.Millisecond
 	// A plan that would otherwise be late may go up to fastestPace times as fast, which takes most of a server's core.
 	fastestPace = 3
+	// The replies to so many probes can wait replyQueue to be applied and read.
+	replyQueue = 50 * time.Millisecond
 )
 
 // Pace is when the probes of one large plan leave.
@@ -28,7 +30,8 @@ type Pace struct {
 // a plan that is made late by them is made again by the next query, and the queue would never clear.
 func PaceOf(probes int, within time.Duration) Pace {
 	takes := time.Duration(probes)*probeGap - probeBurst
-	return Pace{Overlong: takes > fastestPace*max(0, within), gap: max(0, within) / time.Duration(max(1, probes))}
+	within = max(0, within)
+	return Pace{Overlong: takes > fastestPace*within, gap: max(within/2, within-replyQueue) / time.Duration(max(1, probes))}
 }
 
 // NextTurn is how long a probe should wait, if so many of its plan have gone before.

@@ -1,0 +1,74 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+func TestQueryThatIsShortOfTimeGoesBeforeLongOnesThatHaveUsedUpTheirSlack(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(2100 * ms)
+	b.slowly()
+	for i := range 600 {
+		b.askAll(1, fmt.Sprint("script ", i), 1000)
+	}
+	b.runUntil(2400 * ms)
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 200), Left: 165 * ms}, clock.Never)
+	if b.runUntil(2440 * ms); !b.answersSum() {
+		t.Error("it is still waiting")
+	}
+}
+
+func TestLargeRoundThatManyShareIsNotKeptOutBySmallOnes(t *testing.T) {
+	b := newBench(t, slices.Repeat([]meter{within(1)}, 50)...)
+	b.runUntil(2100 * ms)
+	b.slowly()
+	for i := range 100 {
+		b.Ask(b.now, 0, Ask{Request: request(fmt.Sprintf(`count(load{station="m000"} > 60.%d1)`, i), 0, 200), Left: 165 * ms}, clock.Never)
+		b.Ask(b.now, 0, Ask{Request: request("sum(load)", 500, 200), Left: 165 * ms}, clock.Never)
+	}
+	if b.step(); !b.answersSum() {
+		t.Error("a round for one query went first")
+	}
+}
+
+func TestMoreQueriesMakeLargerRoundsAndNotMoreOfThem(t *testing.T) {
+	const questions = 20
+	b := newBench(t, within(5).away(300*ms))
+	b.runUntil(2200 * ms)
+	for range 200 {
+		for i := range questions {
+			b.Ask(b.now, 0, Ask{Request: request(fmt.Sprintf("count(load > 50.%d1)", i), 0, 1000), Left: 965 * ms}, clock.Never)
+		}
+		b.step()
+	}
+	if len(b.rounds) > 4*fewRounds {
+		t.Errorf("%d queries are in %d rounds", b.Pending(), len(b.rounds))
+	}
+	if b.await(); slices.ContainsFunc(b.replies, func(r *api.Reply) bool { return r.Status != api.Answer }) {
+		t.Error("some were refused")
+	}
+}
+
+func TestQueriesThatGetNoTurnAreRefusedWellBeforeTheirDeadlines(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(2100 * ms)
+	b.slowly()
+	b.askAll(1000, "", 200)
+	if b.runUntil(2230 * ms); b.Pending() > 0 || len(b.replies) != 1000 {
+		t.Errorf("%d still wait, and %d have replies", b.Pending(), len(b.replies))
+	}
+}
+
+func TestDearRoundWithAShortDeadlineIsLookedAtInTimeForASecondPlan(t *testing.T) {
+	b := newBench(t, within(5))
+	b.runUntil(2500 * ms)
+	b.slowly()
+	if took := b.expect(2500*ms, request("sum(load)", 0, 200), api.Answer, 0); took > 50*ms {
+		t.Errorf("its probe took 20 ms, and its reply %v", took)
+	}
+}
