@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -131,4 +132,18 @@ func (rd *reader) draw(r *round, g *group, index int32) {
 		p.idle = rd.store.Vouched(summary.row, members) &^ rd.probed(summary, members, summary.from)
 		p.leastDeadlineMs = summary.leastDeadlineMs(time.Duration(summary.lagMs) * time.Millisecond)
 	}
+}
+
+// inStep keeps a count of a planner that is behind from going back before the last one's instant. Counts then take their turns
+// out of order, and each would have to draw again every part whose sample lies between. Second tries keep their instants.
+func (p *Planner) inStep(l *lane, waiters []*waiter, at clock.Time) clock.Time {
+	if l.Question.Aggregate != query.Count || !p.isLarge(l) {
+		return at
+	}
+	set := l.layouts[0]
+	set.countedAt = min(max(at, set.countedAt), p.confirmed.At)
+	if !p.behind || slices.ContainsFunc(waiters, func(w *waiter) bool { return w.rounds > 0 || w.Request.AgeMs > 0 }) {
+		return at
+	}
+	return set.countedAt
 }

@@ -18,7 +18,8 @@ type layout struct {
 	// slowest is the longest round trip that the inventory gives for a member.
 	slowest       time.Duration
 	streamingCost float64
-	used          clock.Time
+	// countedAt is the latest instant of a count.
+	used, countedAt clock.Time
 	// periodic, onDemand and fed say that some member is.
 	periodic, onDemand, fed bool
 	memories                map[string]*memory
@@ -73,7 +74,7 @@ func (rd *reader) layoutOf(now clock.Time, set *query.Set) *layout {
 }
 
 func newLayout(members []int32) *layout {
-	return &layout{members: members, memories: map[string]*memory{}, parts: make([]part, 0, len(members)/usualPart+1)}
+	return &layout{members: members, countedAt: -clock.Never, memories: map[string]*memory{}, parts: make([]part, 0, len(members)/usualPart+1)}
 }
 
 func (rd *reader) layOut(members []int32) *layout {

@@ -48,9 +48,14 @@ func (a *agenda) Push(t any) { *a = append(*a, t.(task)) }
 // Pop returns nil, which spares an allocation.
 func (a *agenda) Pop() any { *a = slices.Delete(*a, len(*a)-1, len(*a)); return nil }
 
-// canWait reports whether a task is left for the next tick once the time is spent.
-func (t task) canWait(now clock.Time) bool {
-	return t.round == nil || t.round.step == nil && now < t.round.replyBy
+// putOff leaves the tasks of some lanes for the next tick, and reports whether there were any. It keeps steps, and rounds that are overdue.
+func (a *agenda) putOff(now clock.Time, of func(*lane) bool) bool {
+	had := len(*a)
+	*a = slices.DeleteFunc(*a, func(t task) bool {
+		return of(t.lane) && (t.round == nil || t.round.step == nil && now < t.round.replyBy)
+	})
+	heap.Init(a)
+	return len(*a) < had
 }
 
 // slack is how much longer work can wait that has been ready since then.
@@ -96,7 +101,7 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 	opened, resumed, pruned := false, false, false
 	p.pauseAt, p.paused = p.shares.began.Add(p.shares.slice), false
 	for len(p.tasks) > 0 {
-		t := p.tasks[0]
+		t, wasPaused := p.tasks[0], p.paused
 		heap.Pop(&p.tasks)
 		// One round is opened whatever the time, or those under way could keep all others out. So too, one step goes on.
 		noRoom := p.paused && p.isLarge(t.lane)
@@ -122,10 +127,10 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 			p.open(now, t.lane)
 			opened = true
 		}
-		if left := len(p.tasks); opened && !pruned && p.shares.spent() {
-			p.tasks, pruned = slices.DeleteFunc(p.tasks, func(t task) bool { return t.canWait(now) }), true
-			behind = behind || len(p.tasks) < left
-			heap.Init(&p.tasks)
+		if opened && !pruned && p.shares.spent() {
+			behind, pruned = p.tasks.putOff(now, func(*lane) bool { return true }) || behind, true
+		} else if p.paused && !wasPaused {
+			p.tasks.putOff(now, p.isLarge)
 		}
 	}
 	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return len(r.waiters) == 0 && r.step == nil })
