@@ -20,9 +20,9 @@ const (
 	wasteCost = 300 * time.Microsecond
 	// workPerMemory makes a large reply hold more of the limiter's memory, up to mostMemory, which an idle server has room for.
 	workPerMemory, mostMemory = 64 * time.Microsecond, 1 << 13
-	// firstPlanCost is for each sensor of a selection that is new. It is high because every server's one planning goroutine
-	// pays it. Selections of up to fewSensors cost about what their query does.
-	firstPlanCost, fewSensors = time.Microsecond, 4000
+	// firstPlanCost is for each sensor of a selection that is new. It is twice what BenchmarkNewQuestion gives for a sum with probes,
+	// since one goroutine pays it and the limiter counts several cores. Selections of up to fewSensors cost about what their query does.
+	firstPlanCost, fewSensors = 250 * time.Nanosecond, 4000
 	// plannedSelections is how many large ones are remembered as paid for.
 	plannedSelections = 1 << 14
 )
