@@ -72,3 +72,18 @@ func TestDearRoundWithAShortDeadlineIsLookedAtInTimeForASecondPlan(t *testing.T)
 		t.Errorf("its probe took 20 ms, and its reply %v", took)
 	}
 }
+
+func TestCallersOwnShortDeadlinesDoNotKeepItsLongOnesOut(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(2100 * ms)
+	b.slowly()
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 1000), Left: 965 * ms}, clock.Never)
+	b.askAll(50, "", 200)
+	for range 700 {
+		b.askAll(1, "", 200)
+		b.step()
+	}
+	if !b.answersSum() {
+		t.Error("it was never begun")
+	}
+}

@@ -63,10 +63,10 @@ func slack(now, ready, replyBy clock.Time) time.Duration {
 	return min(max(0, ready.Add((replyBy.Sub(ready)-promptTime)/slackShare).Sub(now)), mostSlack)
 }
 
-// leeway is slack, but is below zero once time is short. Otherwise work for a long deadline that had used up the slack
+// haste is how far work moves ahead once its time is short. Otherwise work for a long deadline that had used up the slack
 // of one step would count the same as work that is about to be too late.
-func leeway(now, ready, replyBy clock.Time) time.Duration {
-	return slack(now, ready, replyBy) + min(0, max(0, replyBy.Sub(now))-promptTime)/2
+func haste(now, replyBy clock.Time) time.Duration {
+	return max(0, promptTime-max(0, replyBy.Sub(now))) / 2
 }
 
 // turn is lower for a waiter that should go sooner. One that has been begun on goes first, so that no work is wasted.
@@ -74,7 +74,9 @@ func (w *waiter) turn(now clock.Time) time.Duration {
 	if w.rounds > 0 {
 		return -promptTime
 	}
-	return leeway(now, w.arrived, w.replyBy) + w.payer.name.used + w.clientUsed()
+	// It is given up with a third of its time left, so a long deadline runs short that much sooner than a short one.
+	sooner := max(0, w.Left-promptTime) / 3
+	return slack(now, w.arrived, w.replyBy) - haste(now, w.replyBy.Add(-sooner)) + w.payer.name.used + w.clientUsed()
 }
 
 func (w *waiter) clientUsed() time.Duration {
@@ -146,7 +148,7 @@ func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 		if r.step != nil {
 			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.step.turn(now, r), order: len(tasks)})
 		} else if now >= r.nextLook || p.checkHasCome(r) {
-			tasks = append(tasks, task{round: r, lane: r.lane, turn: leeway(now, r.nextLook, r.replyBy) + weighed(r.took, len(r.waiters)), order: len(tasks)})
+			tasks = append(tasks, task{round: r, lane: r.lane, turn: slack(now, r.nextLook, r.replyBy) - haste(now, r.replyBy) + weighed(r.took, len(r.waiters)), order: len(tasks)})
 		}
 	}
 	return tasks

@@ -173,5 +173,5 @@ func (p *Planner) Close() {
 
 // turn is that of a new round of the same lane, less the time that the step has taken. So steps end in about the order that they began.
 func (s *step) turn(now clock.Time, r *round) time.Duration {
-	return leeway(now, s.began, r.lastReplyBy) + weighed(r.lane.openingTime, len(r.waiters)) - now.Sub(s.began)
+	return slack(now, s.began, r.lastReplyBy) - haste(now, r.lastReplyBy) + weighed(r.lane.openingTime, len(r.waiters)) - now.Sub(s.began)
 }
