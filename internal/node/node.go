@@ -293,8 +293,8 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		n.gateway.Flush(now, -clock.Never)
 		return n.planner.Tick(now, evidence.Instant{At: -clock.Never}, -clock.Never)
 	}
-	if arrivals := n.gateway.Arrivals(now); len(arrivals) > 0 {
-		n.append(&evidence.Batch{Arrivals: arrivals})
+	for _, batch := range n.store.Batches(n.gateway.Arrivals(now)) {
+		n.append(batch)
 	}
 	if now.Sub(n.touchedAt) > replica.SuspectAfter {
 		n.store.Absent(now)
@@ -325,6 +325,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if !n.Ready(now) && !r.InTouch(now, outOfTouch) {
 		touchedAt = -clock.Never
 	}
+	n.planner.SetFramesWaiting(behind)
 	n.repriceBeside(func() { behind = n.planner.Tick(now, instant, touchedAt) || behind })
 	n.behind = behind
 	n.shapePromises()

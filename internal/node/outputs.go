@@ -37,9 +37,10 @@ func (n outputs) Held(_ replica.Identity, e replica.Entry) {
 	}
 }
 
-func (n outputs) Apply(stream replica.Identity, e replica.Entry) {
+func (n outputs) Apply(stream replica.Identity, e replica.Entry) (work int) {
 	n.takeStable(e.Batch.Ledger)
 	n.store.Take(n.now, stream.Server, e.Sealed, e.Batch, n)
+	return n.store.Work(e.Batch)
 }
 
 func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f *wire.Frame, outcome evidence.Outcome) {

@@ -11,6 +11,8 @@ const (
 	// A slice is as long as the server's other work took since the last, within these bounds. So the planner
 	// gets at least half of a server that is behind, and keeps no beat waiting for long.
 	shortestSlice, longestSlice = 2 * time.Millisecond, 8 * time.Millisecond
+	// While frames wait, it is only briefSlice. Rounds would take the evidence in those for late, and probe for it.
+	briefSlice = time.Millisecond
 	// shareHalfLife is how long a caller's use of time is held against it.
 	shareHalfLife = time.Second
 )
@@ -22,6 +24,7 @@ type shares struct {
 	began, charged clock.Time
 	fadedAt        clock.Time
 	slice          time.Duration
+	framesWaiting  bool
 }
 
 // caller is a client, or one name of a client.
@@ -46,6 +49,9 @@ func (s *shares) of(client, name string) payer {
 
 func (s *shares) begin(stopwatch clock.Time) {
 	s.slice = min(max(stopwatch.Sub(s.charged), shortestSlice), longestSlice)
+	if s.framesWaiting {
+		s.slice = briefSlice
+	}
 	s.began, s.charged = stopwatch, stopwatch
 }
 
@@ -75,3 +81,6 @@ func (s *shares) fade(now clock.Time) {
 		return one.used < time.Microsecond
 	})
 }
+
+// SetFramesWaiting tells the next tick whether some frames have come that the store has yet to take.
+func (p *Planner) SetFramesWaiting(waiting bool) { p.shares.framesWaiting = waiting }

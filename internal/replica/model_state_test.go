@@ -9,9 +9,9 @@ import (
 
 type modelOutputs struct{ server *modelServer }
 
-func (o modelOutputs) Apply(stream Identity, e Entry) { o.server.Apply(stream, e) }
-func (modelOutputs) Send(int, *Beat)                  {}
-func (modelOutputs) Held(Identity, Entry)             {}
+func (o modelOutputs) Apply(stream Identity, e Entry) int { return o.server.Apply(stream, e) }
+func (modelOutputs) Send(int, *Beat)                      {}
+func (modelOutputs) Held(Identity, Entry)                 {}
 
 // clone shares only what a replica never changes in place.
 func (s *modelServer) clone() *modelServer {

@@ -58,7 +58,10 @@ type modelQuery struct {
 	applied, used uint64
 }
 
-func (s *modelServer) Apply(_ Identity, e Entry) { s.evidence |= 1 << e.Batch.Bytes }
+func (s *modelServer) Apply(_ Identity, e Entry) int {
+	s.evidence |= 1 << e.Batch.Bytes
+	return e.Batch.Size()
+}
 
 func begin(b bounds) *state {
 	s := &state{left: b}

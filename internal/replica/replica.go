@@ -18,8 +18,8 @@ type Outputs interface {
 	Send(server int, b *Beat)
 	// Held shows another server's entry as it arrives. It may never become stable.
 	Held(stream Identity, e Entry)
-	// Apply takes each stream's stable entries in order.
-	Apply(stream Identity, e Entry)
+	// Apply takes each stream's stable entries in order. It returns their work, which is at least the batch's size.
+	Apply(stream Identity, e Entry) (work int)
 }
 
 // Members is the cluster as the registry's log has it.

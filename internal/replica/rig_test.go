@@ -115,8 +115,11 @@ func (s *rigServer) Send(server int, b *Beat) {
 	}
 }
 
-func (s *rigServer) Held(Identity, Entry)      {}
-func (s *rigServer) Apply(_ Identity, e Entry) { s.applied = append(s.applied, e) }
+func (s *rigServer) Held(Identity, Entry) {}
+func (s *rigServer) Apply(_ Identity, e Entry) int {
+	s.applied = append(s.applied, e)
+	return e.Batch.Size()
+}
 
 func (g *rig) write(server int, batch uint32) {
 	s := g.servers[server]

@@ -13,7 +13,7 @@ const (
 	// beatSize bounds the work in one beat, in sensors spoken of, so that catching up starves nothing else.
 	beatSize = 8192
 	// applySize bounds what is applied of a stream at a time, so that a server that is behind still beats.
-	applySize = 1024
+	applySize = 4096
 )
 
 // stream is this server's unbroken prefix of one stream.
@@ -96,9 +96,7 @@ func (r *Replica) applyStable(s *stream) (behind bool) {
 			return true
 		}
 		s.applied++
-		e := s.at(s.applied).Entry
-		room -= e.Batch.Size()
-		r.out.Apply(s.Identity, e)
+		room -= r.out.Apply(s.Identity, s.at(s.applied).Entry)
 	}
 	return false
 }
