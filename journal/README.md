@@ -141,6 +141,8 @@ Three changes outdated many entries, which are marked:
 - [Centres and partitions on real machines](centres-and-partitions-on-real-machines.md)
 - [Columns and an index](columns-and-an-index.md)
 - [No long step](no-long-step.md)
+- [Overload that fed itself](overload-that-fed-itself.md)
+- [A generator trips](a-generator-trips.md)
 - [Bytes for each sensor](bytes-for-each-sensor.md)
 - [Following the bottleneck](following-the-bottleneck.md). Replaced: **leader**.
 - [A million sensors](a-million-sensors.md). Replaced: **leader**.
