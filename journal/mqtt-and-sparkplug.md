@@ -58,6 +58,17 @@ The last two have tests of their own. The simulated broker catches up too quickl
   We found that while asking why 100,000 topics a second were all refused. They still are on busy cores, where the station spent 20 s of a 30 s run waiting for a core.
 - **A birth can be asked for as soon as a sensor is added.** It was then dated from a ping before the sensor was taken up, did not count, and was asked for again. Following the guide showed that in the log.
 
+## Two wrong answers that a tester found
+
+The simulation had missed both. Its publishers stamped in milliseconds, its nodes stamped a payload when they queued it, and no check said that a replaced value must stay replaced.
+With those added, the old rules fail 26 seeds of 150. The new ones pass, and answer 13,909 of about 51,000 queries where the old answered 13,930.
+
+- **A retained value came back after a reconnection,** although a will or a value with the same timestamp had replaced it. We had let the order of arrival break ties, but a retained message arrives again at every subscription.
+  Now a retained message wins no tie, and after a will it must be stamped later than the will came. Ignoring every tie would have hidden a real change within one second.
+- **A queued Sparkplug message renewed the other metrics as of its arrival.** We had trusted the payload's timestamp, which may be missing or be the time of sending. Births and a device's death had the same hole.
+  One date now serves the whole message: the newest timestamp of any metric since the birth, or the payload's if that is earlier. The oldest would be needlessly early, since a birth may give each metric's last change.
+  A birth with only old timestamps looks like a queued one, so it now waits for the next message.
+
 ## Speed
 
 A message takes 1.1 µs from bytes to value, or 4.3 µs as JSON with a timestamp (`BenchmarkMessageToValue`). [Performance](../docs/performance.md) has whole sites.

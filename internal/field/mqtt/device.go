@@ -63,7 +63,7 @@ func (d *device) lose(now clock.Time, cause error) {
 }
 
 // takeBirth dates values by the message, since a metric's own timestamp may be that of its last change.
-func (d *device) takeBirth(m *message, p sparkplug.Payload) {
+func (d *device) takeBirth(m *message, p sparkplug.Payload, made time.Time) {
 	d.absent, d.byAlias = nil, map[uint64]*metric{}
 	for _, held := range d.metrics {
 		*held = metric{address: held.address, known: true, bad: errNotInBirth}
@@ -74,7 +74,7 @@ func (d *device) takeBirth(m *message, p sparkplug.Payload) {
 			ambiguous = append(ambiguous, held)
 		} else if held != nil {
 			held.declared, held.bornAs = true, told.Type
-			if d.set(held, &told, p); told.HasAlias {
+			if d.set(m, held, &told, made); told.HasAlias {
 				d.byAlias[told.Alias] = held
 			}
 		}
@@ -88,18 +88,23 @@ func (d *device) takeBirth(m *message, p sparkplug.Payload) {
 		held.declared, held.bad = false, errAmbiguous
 	}
 	for _, held := range d.metrics {
-		d.node.config.Put(m.now, held.address, m.value(held.number, held.bad, d.node.timeOf(p.Stamp)))
+		d.node.put(m, held, made)
 	}
 }
 
-func (d *device) set(held *metric, told *sparkplug.Metric, p sparkplug.Payload) {
-	held.stamp, held.givenBy = d.node.timeOf(cmp.Or(told.Stamp, p.Stamp)), d.node.messages
+func (d *device) set(m *message, held *metric, told *sparkplug.Metric, made time.Time) {
+	stamp := cmp.Or(d.node.timeOf(told.Stamp), made)
+	if held.givenBy = d.node.messages; m.isAhead(stamp) {
+		held.bad = errAhead
+		return
+	}
+	held.stamp = stamp
 	if held.number, held.bad = told.Number(held.bornAs); told.Historical {
 		held.bad = errHistorical
 	}
 }
 
-func (d *device) takeData(m *message, p sparkplug.Payload) error {
+func (d *device) takeData(m *message, p sparkplug.Payload, made time.Time) error {
 	if d.absent != nil {
 		d.node.needsBirth = true
 		return nil
@@ -118,10 +123,8 @@ func (d *device) takeData(m *message, p sparkplug.Payload) error {
 		case isWellBefore(stamp, held.stamp):
 			return errBackwards
 		default:
-			d.set(held, &told, p)
-			v := m.value(held.number, held.bad, held.stamp)
-			v.Age = max(v.Age, m.age(d.node.timeOf(p.Stamp)))
-			d.node.config.Put(m.now, held.address, v)
+			d.set(m, held, &told, made)
+			d.node.put(m, held, earlier(held.stamp, made))
 		}
 	}
 	return nil

@@ -21,11 +21,14 @@
 //   - It is born at any time, with other metrics, types or aliases than before. So is a device behind it.
 //   - It dies, and its will comes at once, late, after its next birth, or never.
 //   - It ignores a request for a birth, skips or repeats a number of its sequence, or sends what it queued while it was cut off.
+//   - If it stamps its metrics, it stamps each payload as that is made, as it is sent, or not at all.
 //   - It sends historical values, nulls and bad qualities, and compresses any payload.
 //
 // # What is taken on trust
 //
 //   - A message that tells no time reached the broker promptly, once, and in order. Queues of publishers and bridges cannot be seen.
+//   - Values of one topic with the same timestamp are published in order, and none again after the next.
+//   - A Sparkplug payload whose metrics tell no time was stamped when it was made.
 //   - A broker's answer to a ping overtakes no message, except while it catches up after a stall. That takes no longer than the stall did, and at most a second.
 //   - A clock that stamps messages agrees with the station's to within feed.Prompt. Only one that is over a second ahead is noticed.
 //   - A node reports each change beyond its deadband before it sends anything else, and tells of a device that it has lost.

@@ -163,6 +163,28 @@ func TestPayloadGivesItsNumberAndAgeOrTheCause(t *testing.T) {
 	}
 }
 
+func TestCopyOfAMessageDoesNotUndoWhatFollowedIt(t *testing.T) {
+	live := func(value string, ago int64) []byte {
+		return publication("t", fmt.Appendf(nil, `{"v": %s, "t": %d}`, value, noon.Unix()-ago))
+	}
+	retained := func(value string, ago int64) []byte { return append([]byte{0x31}, live(value, ago)[1:]...) }
+	will := publication("t", []byte("offline"))
+	for i, c := range []struct {
+		second, third []byte
+		want          string
+	}{
+		{will, retained("10", 5), "not a JSON"}, {will, live("10", 5), "not a JSON"}, {will, retained("20", 4), "not a JSON"},
+		{live("90", 5), retained("10", 5), "90 of 5s"}, {live("null", 5), retained("10", 5), "not a finite"},
+		{will, live("20", 4), "20 of 4s"}, {will, retained("20", -1), "20 of 0s"}, {live("90", 5), retained("20", 4), "20 of 4s"},
+	} {
+		const text = "mqtt://b/t?json=v&time=t"
+		y := newYard(text)
+		if y.tell(Received, slices.Concat(live("10", 5), c.second, c.third)); !strings.Contains(y.shown(text), c.want) {
+			t.Errorf("case %d gave %s, want %s", i, y.shown(text), c.want)
+		}
+	}
+}
+
 func nodeCases() map[string]struct {
 	data []byte
 	want string
@@ -182,6 +204,14 @@ func nodeCases() map[string]struct {
 		"a retained birth":       {append([]byte{0x31}, birth[1:]...), "nothing"},
 		"data with no birth":     {fromNode("NDATA", 0, int16Metric("m", 1, 10)), "nothing"},
 		"another metric's data":  {then(fromNode("NDATA", 0, ago(1, 2), int16Metric("", 2, 20))), "10 of 2s"},
+		"another's queued data":  {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 2, 20, ago(3, 3)))), "10 of 3s"},
+		"a queue with no stamp":  {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3)))), "10 of 3s"},
+		"a death in a queue":     {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3))), publication("spBv1.0/g/DDEATH/n/d", whole(3, 1))), "10 of 3s"},
+		"a birth sent late":      {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, 60)), int16Metric("up", 2, 1, ago(3, 4))), "10 of 4s"},
+		"a birth sent again":     {then(fromNode("NDATA", 0, int16Metric("", 1, 20, ago(3, 1))), fromNode("NBIRTH", 0, int16Metric("m", 1, 10, ago(3, 5)))), "backwards"},
+		"a metric that is ahead": {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, -3600)))), "ahead"},
+		"one that is born ahead": {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, -3600))), "ahead"},
+		"another that is ahead":  {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 2, 20, ago(3, -3600)))), "10 of 5s"},
 		"a short sign":           {then(fromNode("NDATA", 0, int16Metric("", 1, 0xffff))), "-1 of 0s"},
 		"too many bits":          {then(fromNode("NDATA", 0, int16Metric("", 1, 70000))), "too large for"},
 		"an earlier measurement": {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, 3)))), "20 of 3s"},

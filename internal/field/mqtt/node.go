@@ -63,6 +63,10 @@ type node struct {
 	// life is the bdSeq of its birth, or NaN. stamp is the latest of any message.
 	life  float64
 	stamp time.Time
+	// measured is the latest timestamp of any metric since its birth, and measuredBefore the latest of its earlier lives.
+	measured, measuredBefore time.Time
+	// byMetrics says that its last message was dated so.
+	byMetrics bool
 	// All its values were last given to the sampler as of renewed.
 	renewed clock.Time
 
@@ -165,17 +169,18 @@ func (n *node) follow(m *message, kind string, d *device) error {
 	if err := n.advance(m, p, kind == "NBIRTH"); err != nil {
 		return err
 	}
+	made := n.date(m, p, kind)
 	switch {
 	case d == nil:
 	case kind == "DDEATH":
 		d.lose(m.now, errDeviceDead)
 	case kind == "NBIRTH" || kind == "DBIRTH":
-		d.takeBirth(m, p)
+		d.takeBirth(m, p, made)
 	default:
-		err = d.takeData(m, p)
+		err = d.takeData(m, p, made)
 	}
 	if err == nil {
-		n.renew(m, n.timeOf(p.Stamp))
+		n.renew(m, made)
 	}
 	return err
 }
@@ -193,16 +198,56 @@ func (n *node) advance(m *message, p sparkplug.Payload, isBirth bool) error {
 	case isBirth:
 		n.interrupt(m.now, errDeviceUnborn)
 		n.broken, n.needsBirth, n.life, n.renewed = nil, false, lifeOf(p), -clock.Never
+		n.measured, n.measuredBefore = time.Unix(0, 0), later(n.measured, n.measuredBefore)
 	case n.broken != nil:
 		return n.broken
 	case uint8(p.Seq) != n.nextSeq:
 		return errGap
 	}
 	n.messages++
-	if n.nextSeq = uint8(p.Seq) + 1; stamp.After(n.stamp) {
-		n.stamp = stamp
-	}
+	n.nextSeq, n.stamp = uint8(p.Seq)+1, later(n.stamp, stamp)
 	return nil
+}
+
+// date returns the earliest time at which the next message can have been made, or zero if it tells none.
+// A payload may be stamped as it leaves a queue, so its own timestamp is trusted only if no metric has one.
+func (n *node) date(m *message, p sparkplug.Payload, kind string) time.Time {
+	// A death has no metrics that could show it to be part of a backlog.
+	n.byMetrics = n.byMetrics && kind == "DDEATH"
+	for told := range p.Metrics {
+		stamp := n.timeOf(told.Stamp)
+		if n.byMetrics = n.byMetrics || !stamp.IsZero(); !m.isAhead(stamp) {
+			n.measured = later(n.measured, stamp)
+		}
+	}
+	if n.byMetrics {
+		return earlier(n.timeOf(p.Stamp), n.measured)
+	}
+	return n.timeOf(p.Stamp)
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// earlier passes over a timestamp that is missing.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// put holds back a value from before the node's last life ended. Its birth may be an old one that has come again, and it would inherit a later date.
+func (n *node) put(m *message, held *metric, stamp time.Time) {
+	if isWellBefore(stamp, n.measuredBefore) {
+		n.config.Put(m.now, held.address, withdrawal(m.now, cmp.Or(held.bad, errBackwards)))
+	} else {
+		n.config.Put(m.now, held.address, m.value(held.number, held.bad, stamp))
+	}
 }
 
 // isWellBefore allows for a node whose threads stamp messages before they number them.
@@ -231,7 +276,7 @@ func (n *node) renew(m *message, stamp time.Time) {
 	for _, d := range n.devices {
 		for _, held := range d.metrics {
 			if held.known && held.givenBy != n.messages {
-				n.config.Put(m.now, held.address, m.value(held.number, held.bad, stamp))
+				n.put(m, held, stamp)
 			}
 		}
 	}

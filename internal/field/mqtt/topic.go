@@ -3,6 +3,7 @@ package mqtt
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ var (
 	ErrNoMessage = errors.New("nothing has been published to its topic")
 	ErrRetained  = errors.New("a retained message may be of any age, so it counts only if the source names its time")
 	errEarlier   = errors.New("a message is stamped earlier than the one before it")
+	errReplaced  = errors.New("a message may be a copy of one that has since been replaced")
 )
 
 // topic is a listener for plain messages.
@@ -26,8 +28,11 @@ type topic struct {
 // field is one number in them.
 type field struct {
 	address, name, timeName string
-	// stamp is the latest that has been given to the sampler.
-	stamp time.Time
+	// stamp is the latest that has been given to the sampler. It came with number, which is NaN for a bad value.
+	stamp  time.Time
+	number float64
+	// withdrawnAt is when a message with no usable timestamp took that value back, or zero if none has.
+	withdrawnAt time.Time
 	// skipped is why the last message gave nothing, or nil.
 	skipped error
 }
@@ -78,12 +83,26 @@ func (t *topic) takeField(f *field, m *message, content *document) (skipped erro
 	}
 	switch stamp, undated := content.time(f.timeName); {
 	case undated != nil || m.isAhead(stamp):
+		f.withdrawnAt = m.wall
 		t.config.Put(m.now, f.address, withdrawal(m.now, cmp.Or(bad, undated, errAhead)))
 	case stamp.Before(f.stamp):
 		return errEarlier
+	case bad == nil && f.mayHaveReplaced(m, number, stamp):
+		return errReplaced
 	default:
-		f.stamp = stamp
+		if f.stamp, f.number, f.withdrawnAt = stamp, number, (time.Time{}); bad != nil {
+			f.number = math.NaN()
+		}
 		t.config.Put(m.now, f.address, m.value(number, bad, stamp))
 	}
 	return nil
+}
+
+// mayHaveReplaced is for a value that is stamped no earlier than the last. A retained one comes again
+// at each subscription, so its place in the stream does not show that it is the newer.
+func (f *field) mayHaveReplaced(m *message, number float64, stamp time.Time) bool {
+	if f.withdrawnAt.IsZero() {
+		return m.retained && stamp.Equal(f.stamp) && number != f.number
+	}
+	return stamp.Equal(f.stamp) || m.retained && !stamp.After(f.withdrawnAt)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -217,8 +218,23 @@ func (p *process) checkAndPut(now clock.Time, address string, v *feed.Value) fee
 		if late := v.After.Add(-v.Age).Sub(p.machine.reading(measured)); told && late > feed.Prompt && v.Bad == "" && strings.Contains(address, q.id) {
 			p.failf("%s was published at %v, and dated %v later", q.id, measured.Sub(0), late)
 		}
+		if strings.HasPrefix(address, "mqtt:") && strings.Contains(address, q.id) {
+			p.checkNoReturn(q, v)
+		}
 	}
 	return p.sampler.Put(now, address, v)
+}
+
+// checkNoReturn wants a topic's value to stay replaced. No two measurements have the same number.
+func (p *process) checkNoReturn(q *quantity, v *feed.Value) {
+	number := v.Number
+	if v.Bad != "" {
+		number = math.NaN()
+	}
+	if slices.Contains(q.put, number) && q.put[len(q.put)-1] != number {
+		p.failf("%s has its value of %v again, which had been replaced", q.id, q.told[number].Sub(0))
+	}
+	q.put = append(q.put, number)
 }
 
 func (s sockets) Open(id uint64, _ source.Broker) {

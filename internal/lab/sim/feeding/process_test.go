@@ -42,6 +42,7 @@ type process struct {
 	sampler     *feed.Sampler
 	programs    *feed.Programs
 	sensors     [len(stations)][]wire.Spec
+	subscribed  [len(stations)][]wire.Spec
 	pipes       []*pipe
 	inbox       []*wire.Down
 	replies     [len(stations)][]*wire.Report
@@ -78,7 +79,7 @@ func (w *world) startProcess() {
 	p.sampler.Ask, p.sampler.AskAgain, w.process = p.programs.Ask, p.programs.AskAgain, p
 	p.startClient()
 	for _, q := range w.quantities {
-		q.come = nil
+		q.come, q.put = nil, nil
 	}
 	w.node.LinkUp(w.now, w.link)
 }
@@ -154,11 +155,17 @@ func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := p.sensors[station]
 	p.sensors[station], p.replies[station] = sensorList, nil
 	p.sampler.Enrol(p.machine.now(), station, sensorList, kept)
-	p.client.Enrol(p.machine.now(), station, sensorList)
+	if p.client.Enrol(p.machine.now(), station, sensorList); len(sensorList) > 0 {
+		p.subscribed[station] = sensorList
+	}
 	p.hub.Enrol(p.machine.now(), station, sensorList, kept)
 	for _, q := range p.quantities {
-		if is := func(s wire.Spec) bool { return s.ID == q.id }; len(sensorList) > 0 && slices.ContainsFunc(old, is) && !slices.ContainsFunc(sensorList, is) {
+		is := func(s wire.Spec) bool { return s.ID == q.id }
+		if len(sensorList) > 0 && slices.ContainsFunc(old, is) && !slices.ContainsFunc(sensorList, is) {
 			q.come = nil
+		}
+		if !slices.ContainsFunc(slices.Concat(p.subscribed[:]...), is) {
+			q.put = nil
 		}
 	}
 }

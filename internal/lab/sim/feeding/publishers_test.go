@@ -15,6 +15,7 @@ func (b *broker) addPublishers() {
 	b.nodes = []*edgeNode{{name: "alone"}, {name: "gateway", device: "/meter"}}
 	for _, n := range b.nodes {
 		n.broker, n.gap, n.birthDue, n.reported = b, b.between(30*ms, 500*ms), true, map[*quantity]float64{}
+		n.stamping = oneOf(b.world, whenQueued, whenQueued, whenSent, never)
 	}
 	for _, q := range b.quantities {
 		q.onDemand = false
@@ -22,19 +23,21 @@ func (b *broker) addPublishers() {
 			n := b.nodes[kind]
 			n.metrics, b.sources[q] = append(n.metrics, q), fmt.Sprintf("sparkplug://broker/g/%s%s?metric=%s&", n.name, n.device, q.id)
 		} else {
-			b.publishers = append(b.publishers, &publisher{broker: b, of: q, timed: kind == 3, gap: b.between(30*ms, 500*ms)})
+			b.publishers = append(b.publishers, &publisher{broker: b, of: q, timed: kind == 3, gap: b.between(30*ms, 500*ms), grain: oneOf(b.world, ms, ms, 400*ms)})
 			b.sources[q] = "mqtt://broker/" + q.id + []string{"?", "?json=v&time=t&"}[kind-2]
 		}
 	}
 }
 
-// publisher has one plain topic. If its messages tell their time, they come late, twice and out of order.
+// publisher has one plain topic. If its messages tell their time exactly, they come late, twice and out of order.
 type publisher struct {
 	*broker
 	of    *quantity
 	timed bool
 	gap   time.Duration
 	next  clock.Time
+	// Its timestamps are rounded down to a multiple of grain.
+	grain time.Duration
 }
 
 func (p *publisher) turn() {
@@ -43,7 +46,7 @@ func (p *publisher) turn() {
 	}
 	m := publication{topic: p.of.id, payload: fmt.Append(nil, p.number(p.of, p.now)), retain: p.IntN(4) == 0, news: []*quantity{p.of}, measured: p.now}
 	if p.next = p.now.Add(p.gap); p.timed {
-		m.payload = fmt.Appendf(nil, `{"v": %s, "t": %d}`, m.payload, p.wall(p.now).UnixMilli())
+		m.payload = fmt.Appendf(nil, `{"v": %s, "t": %d}`, m.payload, p.wall(p.now).Truncate(p.grain).UnixMilli())
 	}
 	switch draw := p.IntN(40); {
 	case p.healed:
@@ -51,13 +54,24 @@ func (p *publisher) turn() {
 		p.next = p.now.Add(p.between(p.gap, 10*time.Second))
 	case draw == 1:
 		m.payload, m.news = []byte(oneOf(p.world, "", "offline", "{", `{"v": 7}`, `{"v": 7, "t": 1900000000}`)), nil
-	case draw < 15 && p.timed:
-		if p.after(p.between(ms, 10*time.Second), func() { p.publish(m) }); draw < 10 {
+	case draw == 2:
+		m.payload, m.news, p.next = []byte("offline"), nil, p.now.Add(p.between(p.gap, 10*time.Second))
+	case draw < 16 && p.timed && p.grain == ms:
+		if p.after(p.between(ms, 10*time.Second), func() { p.publish(m) }); draw < 11 {
 			return
 		}
 	}
 	p.publish(m)
 }
+
+// stamping is when a node stamps a payload. Each metric has the time of its measurement in any case.
+type stamping int
+
+const (
+	whenQueued stamping = iota
+	whenSent
+	never
+)
 
 // edgeNode reports by exception. Its metrics are its own, or else all of one device.
 type edgeNode struct {
@@ -67,6 +81,7 @@ type edgeNode struct {
 	reported     map[*quantity]float64
 	aliases      []int
 	gap          time.Duration
+	stamping     stamping
 	life, seq    uint64
 	sent         []publication
 
@@ -130,6 +145,9 @@ func (n *edgeNode) turn() {
 		n.report(nil)
 	}
 	for ; len(n.queued) > 0 && !n.during(n.queuedUntil); n.queued = n.queued[1:] {
+		if n.stamping == whenSent {
+			n.queued[0].payload = slices.Concat(whole(1, n.stamp()), n.queued[0].payload)
+		}
 		n.publish(n.queued[0])
 	}
 }
@@ -152,6 +170,9 @@ func (n *edgeNode) report(metrics []byte) {
 		}
 	}
 	if n.device == "" || len(metrics) == 0 {
+		if n.stamping != whenQueued {
+			metrics = append(metrics, nested(2, nested(1, []byte("uptime")), whole(3, n.stamp()), double(1))...)
+		}
 		n.emit("NDATA", metrics, changed)
 	} else {
 		n.emit("DDATA", metrics, changed)
@@ -163,14 +184,17 @@ func (n *edgeNode) emit(kind string, metrics []byte, news []*quantity) {
 	for q, number := range n.reported {
 		q.told[number] = n.now
 	}
-	m := publication{topic: n.topic(kind), payload: slices.Concat(whole(1, n.stamp()), metrics, whole(3, n.seq)), retain: n.IntN(10) == 0, news: news, measured: n.now}
+	if n.stamping == whenQueued {
+		metrics = slices.Concat(whole(1, n.stamp()), metrics)
+	}
+	m := publication{topic: n.topic(kind), payload: slices.Concat(metrics, whole(3, n.seq)), retain: n.IntN(10) == 0, news: news, measured: n.now}
 	n.seq, n.sent, n.queued = (n.seq+1)%256, append(n.sent, m), append(n.queued, m)
 }
 
 func (n *edgeNode) stamp() uint64 { return uint64(n.wall(n.now).UnixMilli()) }
 
 func (n *edgeNode) lifeMetric() []byte {
-	return nested(2, nested(1, []byte("bdSeq")), whole(4, 8), whole(11, n.life))
+	return nested(2, nested(1, []byte("bdSeq")), whole(3, n.stamp()), whole(4, 8), whole(11, n.life))
 }
 
 func whole(field protowire.Number, v uint64) []byte {

@@ -44,7 +44,9 @@ type quantity struct {
 	// told is its measurements, by the numbers that feeders gave for them.
 	told map[float64]clock.Time
 	// come is the lines that the station's present process has been given since it listed the key.
-	come    []delivery
+	come []delivery
+	// put is the numbers that its topic has given that process since then, with NaN for a bad one.
+	put     []float64
 	samples []sample
 	// newest is the latest time at which one of those was measured.
 	newest clock.Time
