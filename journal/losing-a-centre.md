@@ -155,9 +155,16 @@ All of this applies only where the round trip to a majority is 8 ms or more, so 
 | in their own process | a,b,c,a,b | 10 ms | plain | 4 | 9 | 99.91% | no |
 | and quick to open | a,b,c | 20 ms | plain | 125 | 0 | 99.13% | yes |
 | and quick to open | a,a,b,b,c | 20 ms | plain | 1,883 | 17 | 88.72% | no |
+| and the lost ones apart | a,a,b,b,c | 20 ms | plain | 2,017 | 0 | 88.35% | no |
+| and the lost ones apart | a,b,c,a,b | 10 ms | plain | 8 | 0 | 99.89% | yes |
 
-The first three rows lack the two ideas that were kept from the table above. Most of the late replies went with two mends of the harness. The relays shared the sender's process,
-and their delay left plain callers no time to open their connections before the run. Of the last row's 17, the five that were read fell within 0.1 s of the cut's end, when the relays deliver all that they have held. We did not trace them further.
+The first three rows lack the two ideas that were kept from the table above. The late replies went with three mends of the harness. The relays shared the sender's process.
+Their delay left plain callers no time to open their connections before the run. And at the cut's end, the relays that delivered all they had held shared a process with the sound ones.
+The machine was short of CPU in the last row but one.
+
+In replay at full size, the library was valid at 20 ms on three seeds, with 13 to 18 refusals. Plain callers were valid on two of those three, with 82 to 122. With the two later ideas, the seed that had failed
+and one other were both valid, with 48 and 58. A plain caller's second try is close to what physics allows there: it has 116 ms, of which the distance takes 44 and a slow signal 60 to 90.
+At 10 ms the library's field cost was 7,656, against 7,387 in one centre. Plain callers pay about a third more at 10 ms than in one centre, since their later tries still probe. That was not mended.
 
 ### The return, on 20 machines
 
