@@ -15,6 +15,11 @@ The machines were virtual, with tunnels between them that use their own cores. T
 | --- | --- | --- |
 | 1 | library | **Not valid.** Nothing was wrong or late, and the cut had 36 refusals. But the centre's *return* had 2,950, over 7 s. The worst class was 78%. Cost 9,649, and 661 kB/s. |
 | 2 | plain, centres in turn | **Not valid.** The cut had about 170 refusals. The return had 613 in one second, and nearly all of the 452 late replies. The cold start had 10 late. Cost 11,064. |
+| 3 | library | **Not valid, by one reply.** A query sent at the instant of the cut heard from no server. There were 19 extra refusals, and the worst class was 99.84%. Cost 8,421, and 462 kB/s. |
+| 4 | plain, centres in turn | **Valid,** with 1.8 ms to spare. There were 18 extra refusals, and the worst class was 99.87%. Cost 10,869, and 531 kB/s. |
+
+Runs 3 and 4 had [the fixes for a return](losing-a-centre.md) and terse links. They were also on new machines, with eight cores for each server and sender, so they do not show what the fixes gain alone.
+The judge allowed 5 ms between clocks in all four, which is less than NTP could prove.
 
 **Wrong guess.** All our work had gone into the loss. The relays had shown no trouble at the return.
 
@@ -31,3 +36,8 @@ The first import took 57 s. The field cost 184,000 a second, of which two thirds
 - The servers were 55 to 85% busy, and the host of one took up to 43% of its time. Refusals were most frequent while that lasted, and fell to about 0.4% afterwards.
 - The loss of power cost about 500 refusals in its first four seconds. Some 35,000 followed in the 16 s around and after the restart. We did not trace them.
 - Placement made three fixed groups of three servers. So two servers took all of the lost one's work, and served all its copies.
+
+## Do the brief's faults hold on 100 machines?
+
+No run has parted field machines from a real network, and one machine cannot show what their links do when they return.
+This is also the rehearsal for 1,000 machines: five servers and two senders of eight cores, and 93 field hosts of one core, with 930 field processes.
