@@ -50,11 +50,12 @@ func (c distantCarrier) ask(request []byte, deadline time.Time, done func([]byte
 }
 
 func TestCentreThatIsLostAtTheLastMomentIsCoveredByAFarServer(t *testing.T) {
-	const trip = 20 * time.Millisecond
+	// The far server waits for a barrier, and is busy with the lost centre's links.
+	const trip, busy = 20 * time.Millisecond, 20 * time.Millisecond
 	p := newPool([]string{"a", "b", "c"}, func(*server) carrier { return cannedCarrier("") })
 	far := p.servers[2]
 	p.servers[0].near, p.servers[1].near, far.far = true, true, true
-	far.carrier = distantCarrier{cannedCarrier(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`), trip}
+	far.carrier = distantCarrier{cannedCarrier(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`), trip + busy}
 	far.trips.note(trip)
 	synctest.Test(t, func(t *testing.T) {
 		reply, err := newRace(p, aQuestion, time.Now().Add(200*time.Millisecond)).run(t.Context())

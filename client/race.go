@@ -135,9 +135,9 @@ func (r *race) overdueAt() time.Duration {
 	if r.askedAnother || r.best != nil {
 		return 0
 	}
-	// A server in another centre must be asked sooner, but not before the interim refusal should have come.
+	// A server in another centre is asked as soon as the interim refusal is overdue. If this centre is lost, that one is both far and busy.
 	if another := r.another(); another >= 0 && r.pool.servers[another].far && r.interim.Load() == nil {
-		return r.overdue() + min(r.pool.servers[another].trips.roundTrip(), r.allowed/5)
+		return r.overdue() + max(min(r.allowed/6, longestMargin), min(r.pool.servers[another].trips.roundTrip(), r.allowed/5))
 	}
 	return r.overdue()
 }

@@ -142,3 +142,6 @@ A proxy acknowledges too, and there the quick check is lost. That is why links a
 Counting TCP and IP, the gain is smaller than these figures, since each vouch still brings one packet back.
 
 **A mistake on the way.** Running every scenario with links forced to be terse showed refusals at 100 ms. Where all of a station's sensors had pushed, there was nothing left to vouch for, so the pushes waited out their 85 ms.
+
+**Handshakes.** Two runs on 20 machines that lost a centre of two servers reported 462 and 531 kB/s over 90 s. Its return makes 2,400 links anew. A connection takes about 4.4 kB with a certificate of three stations,
+and 9.6 kB with one of 334, which is about what each of those machines had. That would be some 250 kB/s of the mean. The runs' bytes by the second were not read, so this is arithmetic.

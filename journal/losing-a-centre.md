@@ -184,3 +184,7 @@ With a limit that was a fifth higher, even the first row recovered in 2 s. So th
 
 The shock was probably the copy, since healthy servers gave `no_quorum` for 0.3 s as it began. Both returning servers ask the same peer, which sent up to 16 parts of 4,096 sensors in as many ticks.
 Parts now leave 16 ms apart, and wait while a barrier is late. In a test where each takes 25 ms of its server's network, the longest wait of a beat fell from 186 ms to 50 or less.
+
+The next two runs there, with larger servers, had no trouble at the return. Plain callers were valid, with 18 extra refusals. The library had 19, but one `no_server` at the cut.
+A query sent 0.4 ms after that one had only a far server's last-moment refusal, so we take it that this one's came just too late. The client had left such a refusal about 5 ms of slack.
+It now asks the far server once the interim refusal is 12 ms overdue, which leaves nearly 30.

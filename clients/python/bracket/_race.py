@@ -16,8 +16,9 @@ QUIET_SPELL = 0.01
 LEAST_LEAD = 0.005
 # A spare request leaves its server about this long, which is enough to refuse from the evidence.
 SPARE_TIME = 0.15
-# One to another centre leaves this long before it must, since the race looks only once in each quiet spell.
-FAR_LEAD = 0.018
+# One to another centre leaves this long before it must, since the race looks only now and then,
+# and that server will be busy.
+FAR_LEAD = 0.03
 
 
 class Race:

@@ -55,7 +55,8 @@ func (w *World) Ask(request api.Request) uint64 {
 	r.first, w.races = w.turn, append(w.races, r)
 	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, tightest(cmp.Or(r.interim, r.best), r.best)) })
 	if w.Centres.Near {
-		w.after(c.deadline()-api.WayBack(c.deadline())*4/5-min(w.Centres.RoundTrip, c.deadline()/5), func() { w.askFarServer(r) })
+		sooner := max(min(c.deadline()/6, 50*time.Millisecond), min(w.Centres.RoundTrip, c.deadline()/5))
+		w.after(c.deadline()-api.WayBack(c.deadline())*4/5-sooner, func() { w.askFarServer(r) })
 	}
 	w.advance(r)
 	return c.number
