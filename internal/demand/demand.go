@@ -9,7 +9,6 @@ import (
 	"halden.example/bracket/internal/demand/baseline"
 	"halden.example/bracket/internal/demand/shaped"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -17,8 +16,8 @@ import (
 type Policy interface {
 	// Asked notes demand. An average counts as its sum.
 	Asked(now clock.Time, asked *evidence.Asked)
-	// Probed notes that a count or a sum over set had to be tightened, and the most that a unit of width cost.
-	Probed(now clock.Time, q *query.Question, set *query.Set, dearest float64)
+	// Probed notes that a count or a sum had to be tightened, and the most that a unit of width cost.
+	Probed(now clock.Time, asked *evidence.Asked)
 	// Terms go to a sensor with a probe, or with the acknowledgement of its push. It is called once for each contact.
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
 	// Renewals are sensors to contact although no query needs them. It is called several times a second.
@@ -55,4 +54,4 @@ func (p priceless) Asked(now clock.Time, asked *evidence.Asked) {
 
 func (priceless) Work(clock.Time, int) int { return 0 }
 
-func (priceless) Probed(clock.Time, *query.Question, *query.Set, float64) {}
+func (priceless) Probed(clock.Time, *evidence.Asked) {}

@@ -102,7 +102,7 @@ func (p *Policy) note(now clock.Time, k key, asked *evidence.Asked) *demand {
 	}
 	d.undercut, d.lowest = asked.Undercut, asked.Lowest
 	if d.weights = q.Weights; d.asked(now, max(width, 0), asked.Deadline) {
-		d.price.spare = asked.Spare
+		d.price.beginEpisode(asked.Spare)
 		p.hasten(now, d)
 	}
 	if d.ranks {
@@ -124,9 +124,13 @@ func (p *Policy) thresholdsOf(now clock.Time, d *demand, own *query.OwnTest, lim
 	return d.thresholds
 }
 
-// Probed notes what slack was worth to a count. A sum's price comes from its members' profiles instead.
-func (p *Policy) Probed(_ clock.Time, q *query.Question, set *query.Set, dearest float64) {
+// Probed notes what slack was worth to a count, or width to a sum.
+func (p *Policy) Probed(_ clock.Time, asked *evidence.Asked) {
+	q, set, dearest := asked.Question, asked.Question.Sets[asked.Set], asked.Dearest
 	if q.Aggregate != query.Count {
+		if d := p.demands[keyOf(q, set, asked.Width)]; d != nil {
+			d.price.dearest = max(d.price.dearest, dearest)
+		}
 		return
 	}
 	eachTest(q, set, func(k key, test query.Comparison, _ *query.OwnTest) {

@@ -19,10 +19,6 @@ const (
 	// A width is left to probes once it is worth about rareWaste of a contact. The rest of that is made good by a fresh promise,
 	// which does little for a sum that would probe the sensor again in the next sample: that one has frequentWaste.
 	rareWaste, frequentWaste = 0.45, 0.8
-	// The aim leans against the excess that is really held, averaged over leanMemory samples, each taken as at most mostExcess.
-	leanMemory, mostExcess = 3.0, 0.3
-	// What the tables get wrong for long is learned, by biasGain of each episode's excess, up to mostBias.
-	biasGain, mostBias = 0.15, 0.7
 	// A sum that is asked in renewShare of the samples renews the promises that would repay it within its age, up to mostHorizon samples.
 	renewShare, mostHorizon = 0.6, 80.0
 	// A survey tries no price, and trials prices around the last. Three surveys are enough for a pass.
@@ -40,12 +36,17 @@ type price struct {
 	worth float64
 	// charged is the worth that the charges came from.
 	charged float64
-	// excess is the logarithm of the width that the members have lately held, against their budget, and bias its running total.
-	excess, bias float64
-	// spare says that its latest episode found width to spare.
+	lean    lean
+	// dearest is the most that a probe has paid for a unit of width in the latest episode, and lastDearest in the one before.
+	dearest, lastDearest float64
+	// spare says that its latest episode found width to spare, and that the one before needed no probe.
 	spare bool
 	// charges has one for each member, unless none is charged.
 	charges []charge
+}
+
+func (c *price) beginEpisode(spare bool) {
+	c.dearest, c.lastDearest, c.spare = 0, c.dearest, spare && c.dearest == 0
 }
 
 // sumSurvey adds up what the members would show the sum at each of several worths, of which the first is zero.
@@ -77,6 +78,9 @@ func (p *Policy) beginSum() {
 		s.sum = sumSurvey{tried: 1, sampleGroup: -1}
 	}
 }
+
+// waste is the share of a probe's cost that its fresh promise does not make good.
+func (v *sumSurvey) waste() float64 { return rareWaste + (frequentWaste-rareWaste)*v.chance }
 
 func (v *sumSurvey) restart(centre, ratio float64) {
 	*v = sumSurvey{tried: trials + 1, surveys: v.surveys + 1, sampleGroup: -1}
@@ -126,7 +130,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 	scale := math.Abs(s.weights.Of(s.members[i]))
 	m := member{widths: p.tables.At(s.members[i]), scale: scale, others: others.float() / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
 	if prospect.TimeToProbe(state.Lag) <= s.deadline {
-		m.perCost = scale / state.Cost / (rareWaste + (frequentWaste-rareWaste)*v.chance)
+		m.perCost = scale / state.Cost / v.waste()
 	}
 	if beat, share := a.beat(); share > 0 && !within(v.beat, beat) {
 		m.ease = 2 * shape.Ease(&state.Profile, beat, share)
@@ -187,6 +191,9 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		held := max(0, state.Latest.Width()-fixed)
 		if state.LatestSample != v.asked {
 			held = p.heldAt(state, v.asked)
+		} else if probe := &p.store.Probes[s.members[i]]; held == 0 && s.price.lastDearest > 0 && probe.Sent && probe.Through >= v.asked {
+			// Episodes do not begin with samples, so the last one's probes may have hidden the very excess that caused them.
+			held = p.heldAt(state, v.next)
 		}
 		held *= m.kept(s.price.worth, held)
 		v.known, v.held = v.known+m.scale*span, v.held+m.scale*held
@@ -200,18 +207,12 @@ func (p *Policy) solve() bool {
 	if v.known == 0 {
 		return true
 	}
-	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown)/float64(s.stride)-fill*v.fixed, tiny), c.excess, c.bias
+	budget, lean := max(fill*s.width*v.known/(v.known+v.unknown)/float64(s.stride)-fill*v.fixed, tiny), c.lean
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
-		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)
-		bias = min(max(bias+biasGain*excess, -mostBias), mostBias)
-		if c.worth == 0 {
-			// Others keep the promises narrow, and it pays nothing for that.
-			excess, bias = max(excess, 0), max(bias, min(c.bias, 0))
-		}
-		excess += (c.excess - excess) * math.Exp(-float64(s.lastGap)/float64(s.period)/leanMemory)
+		lean = lean.after(outcome{filled: v.held / budget, worth: c.worth, paid: c.lastDearest * v.waste(), samples: float64(s.lastGap) / float64(s.period)})
 	}
-	target := budget * math.Exp(-excess-bias)
+	target := lean.aim(budget)
 	t := 0
 	for t < v.tried && v.shown[t] > target {
 		t++
@@ -239,8 +240,7 @@ func (p *Policy) solve() bool {
 			return false
 		}
 	}
-	c.bias = bias
-	if c.worth, c.excess = min(worth, math.MaxFloat32), excess; worth > 0 && c.charges == nil {
+	if c.worth, c.lean = min(worth, math.MaxFloat32), lean; worth > 0 && c.charges == nil {
 		c.charges = make([]charge, len(s.members))
 	}
 	return true
@@ -275,7 +275,7 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 	}
 	a.recharge(&c.charges[i], charge{float32(min(own*span, mostCharge)), v.beat})
 	live := p.store.Expected(state).Live()
-	if s.expected*s.period.Seconds() < renewShare || live && c.excess <= 0.02 || !a.drawn || blocks(state) {
+	if s.expected*s.period.Seconds() < renewShare || live && c.lean.excess <= 0.02 || !a.drawn || blocks(state) {
 		return 0
 	}
 	m, price := p.member(i, state, a), a.price.float()/span
