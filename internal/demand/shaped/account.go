@@ -55,8 +55,6 @@ type account struct {
 	wantedUntil, hurriedUntil clock.Time
 	// surcharge is what a push adds to the cost of its station's vouch, which then cannot be priced by this sensor.
 	surcharge float32
-	// unforeseen is like price, for the sums that have yet to be asked.
-	unforeseen float32
 }
 
 // pushCost is what a push adds to the field cost.

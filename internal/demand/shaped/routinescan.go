@@ -28,16 +28,12 @@ func (a *account) unfit(now clock.Time, state *evidence.Sensor) bool {
 // And a vouch costs as much as the cheapest sensor that it speaks for, so that one should hold a promise, and seldom push.
 func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
 	for sampleGroups, seen := 0, int32(0); sampleGroups < len(p.store.SampleGroups) && seen < routineScanSensors; sampleGroups++ {
-		if p.nextSampleGroup == 0 {
-			p.fading.beginLap(now)
-		}
 		sampleGroup := &p.store.SampleGroups[p.nextSampleGroup]
 		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%len(p.store.SampleGroups), seen+sampleGroup.End-sampleGroup.First
 		cheapest, promised, asked, secondCost := sampleGroup.First, int32(-1), total(0), math.Inf(1)
 		grown := int64((grownUp + regrowSpread*time.Duration(p.nextSampleGroup%turns)/turns) / sampleGroup.Period)
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
 			state, a := &p.store.Sensors[i], &p.accounts[i]
-			p.fading.fade(a)
 			a.regrow = a.regrow && a.unfit(now, state)
 			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {
 				sensors, a.regrow = append(sensors, i), false

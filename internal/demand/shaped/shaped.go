@@ -43,7 +43,6 @@ type Policy struct {
 	// renewals is the sensors whose promises are worth a contact to change.
 	renewals        []int32
 	nextSampleGroup int
-	fading          fading
 	// preloaded keeps the compiler from dropping the loads of preload.
 	preloaded int64
 	// born is the first call of Work, and Never until then.
@@ -150,9 +149,6 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	}
 	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, state, period)}
 	marks, price := p.claims.marks(now, sensor, state, period)
-	if a.unforeseen > 0 {
-		price += float64(a.unforeseen) / state.Limits.Width()
-	}
 	if summed := a.price.float() / state.Limits.Width(); summed > 0 {
 		price += summed
 		beat, share := a.beat()

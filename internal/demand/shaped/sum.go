@@ -97,9 +97,6 @@ func (p *Policy) enterSampleGroup(sampleGroup int32) {
 	}
 	period, view := p.store.SampleGroups[sampleGroup].Period, p.store.View(sampleGroup, evidence.Instant{At: s.began})
 	v.sampleGroup, v.beat, v.chance = sampleGroup, wire.Beat{}, min(s.expected*period.Seconds(), 1)
-	if s.episodes == 1 {
-		v.chance /= 2 // The price of unforeseen sums bears the rest.
-	}
 	v.asked, v.next = view.Last, view.Last+int64(max(1, math.Round(s.gap/period.Seconds())))
 	every := int64((s.lastGap + period/2) / period)
 	if s.regular && every > 1 && every <= math.MaxUint8 && (s.lastGap-time.Duration(every)*period).Abs() <= jitter && view.Known &&
@@ -131,7 +128,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 		others -= totalOf(s.price.charges[i].price)
 	}
 	scale := math.Abs(s.weights.Of(s.members[i]))
-	m := member{widths: p.tables.At(s.members[i]), scale: scale, others: (others.float() + float64(a.unforeseen)) / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
+	m := member{widths: p.tables.At(s.members[i]), scale: scale, others: others.float() / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
 	if prospect.TimeToProbe(state.Lag) <= s.deadline {
 		m.perCost = scale / state.Cost / v.waste()
 	}
@@ -276,7 +273,6 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 		width, _ := m.widths.At(m.others + own)
 		own *= m.kept(c.worth, width+m.ease)
 	}
-	p.expectAnother(a, own*span/v.chance)
 	a.recharge(&c.charges[i], charge{float32(min(own*span, mostCharge)), v.beat})
 	live := p.store.Expected(state).Live()
 	if s.expected*s.period.Seconds() < renewShare || live && c.lean.excess <= 0.02 || !a.drawn || blocks(state) {
