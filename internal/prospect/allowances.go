@@ -1,6 +1,11 @@
 package prospect
 
-import "time"
+import (
+	"time"
+
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
+)
 
 // These allowances are made before anything is on its way, or for real devices, so the model of arrival does not give them.
 
@@ -24,6 +29,12 @@ func TimeToProbe(lag time.Duration) time.Duration { return probeLags * lag }
 
 // TimeToLapse is what it allows for the news that a promise has lapsed, and then a probe.
 func TimeToLapse(lag time.Duration) time.Duration { return lapseLags * lag }
+
+// ProbedBeforeVouch reports whether a plan may have to probe a sensor that does not push before it knows if the promise has lapsed.
+// That news comes with the vouch, which waits for the station's slowest signal.
+func ProbedBeforeVouch(lag, slowestLag, deadline time.Duration) bool {
+	return min(wire.SignalDue(slowestLag), PatienceFor(deadline))+BatchTime(2*lag)+2*evidence.Slack > deadline
+}
 
 // PatienceFor is how long a vouch may wait for a missing signal, and still leave time for the reply.
 func PatienceFor(deadline time.Duration) time.Duration {

@@ -103,8 +103,9 @@ func (d *demand) rate(now clock.Time) float64 { return d.odds(now) / d.gap }
 func (d *demand) leastRate() float64 { return leastRate / max(1, d.period.Seconds()) }
 
 // hurries reports whether the deadline leaves a sensor no time to lapse and be probed.
-func (d *demand) hurries(state *evidence.Sensor) bool {
-	return prospect.TimeToLapse(state.Lag) > max(d.deadline/2, min(d.deadline, time.Second))
+func (d *demand) hurries(state *evidence.Sensor, sampleGroup *evidence.SampleGroup) bool {
+	return prospect.TimeToLapse(state.Lag) > max(d.deadline/2, min(d.deadline, time.Second)) ||
+		!sampleGroup.Troubled && prospect.ProbedBeforeVouch(state.Lag, sampleGroup.SlowestLag, d.deadline)
 }
 
 // blocks reports whether no promise of the sensor would count. The planner takes its share out of the widths that it asks for.

@@ -21,7 +21,7 @@ const (
 	// Questions whose widths are within widthStep of each other share a demand.
 	widthStep = 1.15
 	// A sensor pushes if it is asked about in pushShare of its samples, for at least minLease of them.
-	// One that is too slow to lapse and be probed pushes for slowLease.
+	// One that is too slow to lapse and be probed pushes for at least slowLease.
 	pushShare, minLease, slowLease = 0.6, 60, 1000
 	// A server that has just started needs warmSamples to see the demand that the sensors' terms came from.
 	warmSamples = 3
@@ -161,10 +161,10 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 
 	// A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is nearly
 	// free while most samples are asked about, and is needed where a lapse and a probe would not fit a deadline.
-	if now < a.hurriedUntil {
-		terms.PushFor = slowLease
+	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil {
+		terms.PushFor = max(wanted, slowLease)
 	} else if a.asked.chance() >= pushShare {
-		terms.PushFor = max(int64(a.wantedUntil.Sub(now)/period), minLease)
+		terms.PushFor = max(wanted, minLease)
 	}
 	return terms
 }

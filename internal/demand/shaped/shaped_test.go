@@ -273,3 +273,28 @@ func TestBeatBearsItsOwnChargesAndThoseOfItsMultiples(t *testing.T) {
 		t.Errorf("%+v is left", a)
 	}
 }
+
+func TestQuickSensorPushesForLongIfItsVouchWaitsForASlowOne(t *testing.T) {
+	for slowest, long := range map[time.Duration]bool{5 * time.Millisecond: false, 60 * time.Millisecond: true} {
+		s, all := newSite(t, 2), set(0, 2)
+		s.store.SampleGroups[0].SlowestLag = slowest
+		s.pass(5, func() { s.Asked(s.now, count, all, 1, 200*time.Millisecond) })
+		if lease := s.Terms(s.now, 0, false).PushFor; lease >= slowLease != long {
+			t.Errorf("beside a lag of %v it pushes for %d samples", slowest, lease)
+		}
+	}
+}
+
+func TestSumAllowsForWideBandsWhoseProfilesWereLost(t *testing.T) {
+	priceBeside := func(width float64) float64 {
+		s, all := newSite(t, 100), set(0, 100)
+		for _, sensor := range all.Members[50:] {
+			s.store.Sensors[sensor].Profile, s.store.Sensors[sensor].Promise = wire.Profile{}, wire.Promise{Number: 2, Lo: 50, Hi: 50 + width}
+		}
+		s.pass(1, func() { s.Asked(s.now, sum, all, 100, time.Second) })
+		return s.demands[keyOf(sum, all, 100)].price.worth
+	}
+	if even, wide := priceBeside(1), priceBeside(1.4); wide <= even {
+		t.Errorf("the others pay %g beside wide bands, and %g beside even ones", wide, even)
+	}
+}

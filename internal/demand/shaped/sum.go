@@ -58,6 +58,8 @@ type sumSurvey struct {
 	tried, surveys int
 	// known and unknown add up the ranges of the members with and without a profile, and held is what the known showed the last episode.
 	known, unknown, held float64
+	// inherited adds up the ranges of those with a promise but no profile, as after a blackout, and inheritedWidth their bands.
+	inherited, inheritedWidth float64
 
 	// The rest is about the sample group of the member last visited. chance is that of an episode in one of its samples.
 	sampleGroup int32
@@ -176,7 +178,11 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		}
 		if t := p.tables.At(s.members[i]); !a.drawn || t.drawnAt != state.ReadAt && (state.ReadAt-t.drawnAt >= tableLife || !t.Suits(&state.Profile)) {
 			if a.drawn = state.Profile.Known(); !a.drawn {
-				v.unknown += span * math.Abs(s.weights.Of(s.members[i]))
+				if scale := math.Abs(s.weights.Of(s.members[i])); p.store.Expected(state).Live() {
+					v.inherited, v.inheritedWidth = v.inherited+scale*span, v.inheritedWidth+scale*p.heldAt(state, state.LatestSample)
+				} else {
+					v.unknown += scale * span
+				}
 				continue
 			}
 			*p.tables.Make(s.members[i], len(p.accounts)), visits = table{shape.Tabulate(&state.Profile, span), state.ReadAt}, visits+curveVisits
@@ -201,13 +207,21 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 	return visits + (to-from)*(1+v.tried/trials)/s.stride
 }
 
+// budget is the part of a width that the members with a profile may take.
+func (v *sumSurvey) budget(width float64) float64 {
+	// The last to report have the widest bands, so they take more than their share.
+	share := (v.known + v.unknown) / (v.known + v.unknown + v.inherited)
+	left := max(fill*width-v.inheritedWidth, fill*width*share/2)
+	return max(left*v.known/(v.known+v.unknown)-fill*v.fixed, tiny)
+}
+
 // solve takes the price from a survey. It returns false if that lies outside the trials, and another survey has begun.
 func (p *Policy) solve() bool {
 	s, v, c := &p.pass, &p.pass.sum, &p.pass.price
 	if v.known == 0 {
 		return true
 	}
-	budget, lean := max(fill*s.width*v.known/(v.known+v.unknown)/float64(s.stride)-fill*v.fixed, tiny), c.lean
+	budget, lean := v.budget(s.width/float64(s.stride)), c.lean
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
 		lean = lean.after(outcome{filled: v.held / budget, worth: c.worth, paid: c.lastDearest * v.waste(), samples: float64(s.lastGap) / float64(s.period)})

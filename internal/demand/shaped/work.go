@@ -14,8 +14,8 @@ const (
 	mostHeld, leastHeld, demandSize = 128, 1 << 22, 64
 	// A demand is kept for remembered after its last question, so that a slow one is known when it returns.
 	remembered = time.Minute
-	// A demand that is at least likely to go on gives its members a lease, of up to maxLease.
-	likely, maxLease = 0.3, 10 * time.Minute
+	// A demand that is at least likely to go on gives its members a lease of leaseGrowth times its age, up to maxLease.
+	likely, leaseGrowth, maxLease = 0.3, 8, time.Hour
 	// The rule for a valid run looks back familiarFor, to tell whether a question recurs.
 	familiarFor = 30 * time.Second
 	// Unless its price or its rate has moved by rebookRatio, a demand is charged once in chargeEvery of its gaps.
@@ -229,8 +229,8 @@ func (p *Policy) startCharging(now clock.Time, changed bool) {
 // charge enters the demand in the accounts of some of its members, and returns how many visits that took.
 func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 	s := &p.pass
-	// Demand is expected to last about as long again as it already has.
-	wanted := now.Add(min(s.last.Sub(s.since), maxLease))
+	// A lease that outlasts its demand costs one push at most. One that ends too soon has short deadlines probe the sensor, in case it has lapsed.
+	wanted := now.Add(leaseGrowth * min(s.last.Sub(s.since), maxLease/leaseGrowth))
 	hurried := now.Add(max(time.Duration((chargeEvery+2)*s.gap*float64(time.Second)), familiarFor))
 	for i, sensor := range s.members[from:to] {
 		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
@@ -238,7 +238,7 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 		period := p.store.SampleGroups[state.SampleGroup].Period
 		s.period = min(s.period, period)
 		// A question that has come again is soon owed an answer, however rare it is.
-		if recurs := s.episodes > 1 && s.expected > 0; (recurs || s.expected*s.gap > likely) && s.hurries(state) {
+		if recurs := s.episodes > 1 && s.expected > 0; (recurs || s.expected*s.gap > likely) && s.hurries(state, &p.store.SampleGroups[state.SampleGroup]) {
 			a.hurriedUntil = max(a.hurriedUntil, hurried)
 			a.regrow = a.regrow || recurs && a.unfit(now, state)
 		}
