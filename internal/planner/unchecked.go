@@ -38,12 +38,21 @@ func (p *Planner) likelyHidden() time.Duration {
 // awaitCheck holds back a round's replies until the clock has been checked after a time, and after its queries came.
 func (p *Planner) awaitCheck(r *round, from clock.Time) {
 	r.checkFrom, r.unchecked, r.widenedAt = from, p.checked.At < p.confirmed.At, p.store.WidenedAt
+	r.askCheckAt = clock.Never
 	for _, w := range r.waiters {
-		r.checkFrom = max(r.checkFrom, w.arrived)
+		r.checkFrom, r.askCheckAt = max(r.checkFrom, w.arrived), min(r.askCheckAt, w.arrived.Add(w.checkWait()))
+	}
+	if slices.ContainsFunc(r.lane.layouts, func(set *layout) bool { return set.onDemand }) {
+		r.askCheckAt = r.checkFrom // Its reads would age meanwhile.
 	}
 	if p.sparedCheck = r.unchecked && !p.needsCheck(r); p.sparedCheck {
 		r.unchecked = false
-	} else {
+	}
+	p.askCheck(r.checkFrom, r)
+}
+
+func (p *Planner) askCheck(now clock.Time, r *round) {
+	if r.unchecked && now >= r.askCheckAt {
 		p.wantedCheck = max(p.wantedCheck, r.checkFrom)
 	}
 }
@@ -72,6 +81,7 @@ func (p *Planner) checkHasCome(r *round) bool { return r.unchecked && p.checked.
 // takeCheck reports whether a round's check has just come.
 func (p *Planner) takeCheck(now clock.Time, r *round) bool {
 	if !p.checkHasCome(r) {
+		p.askCheck(now, r)
 		return false
 	}
 	if r.unchecked = false; p.checked.Hidden+r.doubt > r.instant.Hidden || p.store.WidenedAt != r.widenedAt {

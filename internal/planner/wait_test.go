@@ -117,3 +117,26 @@ func TestQueryFromALostServerHurriesTheVouchByTheTimeLeft(t *testing.T) {
 		t.Errorf("it noted %+v", b.needs)
 	}
 }
+
+func TestSumWithTimeToSpareWaitsForAPushThatMayCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		accuracy     float64
+		away         time.Duration
+		hurry, waits bool
+	}{
+		"with time to spare": {accuracy: 11, away: 100 * ms, waits: true},
+		"hurried":            {accuracy: 11, away: 100 * ms, hurry: true},
+		"far too wide":       {accuracy: 9, away: 100 * ms},
+		"with a slow member": {accuracy: 11, away: 800 * ms},
+	} {
+		b, r := newBench(t, within(5).away(c.away).jumps(2, 70).costing(2), within(5)), request("sum(load)", c.accuracy, 2000)
+		r.Hurry = c.hurry
+		b.send(2020*ms, r)
+		if b.step(); len(b.probed) == 0 != c.waits {
+			t.Errorf("%s: at once it probed %v", name, b.probed)
+		}
+		if b.await(); b.replies[0].Status != api.Answer || c.waits && len(b.probed) > 0 {
+			t.Errorf("%s: probes of %v gave %+v", name, b.probed, b.replies[0])
+		}
+	}
+}
