@@ -75,8 +75,7 @@ func (pr *Prober) askVouch(now clock.Time, r *round, part *part) {
 	pr.spend(probeWork)
 	var s prospect.Setting
 	s.Set(pr.store, now, r.outlook(), part.sampleGroup)
-	_, within := s.VouchWanted(s.SampleGroup, s.View.Began)
-	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: s.Station.Seq, Deadline: within, LastCall: s.LastCallIsDue()}
+	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: s.Station.Seq, Deadline: s.VouchDeadline(s.View.Began), LastCall: s.LastCallIsDue()}
 	if pr.Underway.NoteVouch(max(now, pr.tickedAt), request) {
 		pr.requests.Vouches = append(pr.requests.Vouches, request)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Only a query with a deadline over waitAbove waits for later vouches, or for pushes.
+	// Only a query with a deadline over waitAbove waits for pushes.
 	waitAbove = time.Second
 	// A sum does not wait if it is farTooWide times its target.
 	farTooWide = 2
@@ -25,12 +25,12 @@ func (w *waiter) mayWait() bool {
 
 // leisureOf is how long after its instant a new round may wait.
 func leisureOf(waiters []*waiter) time.Duration {
-	leisure := firstReread
+	leisure := firstReread / 2
 	for _, w := range waiters {
 		if !w.mayWait() || w.deadline() <= waitAbove || w.rounds > 0 || w.floor != clock.Never {
 			return 0
 		}
-		leisure = min(leisure, w.deadline()/2)
+		leisure = min(leisure, w.deadline()/4)
 	}
 	return leisure
 }
@@ -48,7 +48,7 @@ func (tg *tightener) awaitsPushesUntil(r *round, g *group, target float64) clock
 		slowest = max(slowest, 2*tg.store.SampleGroups[g.parts[i].sampleGroup].SlowestLag)
 	}
 	// Two batches must still fit, as the first may find a sensor silent.
-	return min(r.instant.At.Add(r.leisure/2), r.replyBy.Add(-2*prospect.BatchTime(slowest)))
+	return min(r.instant.At.Add(r.leisure), r.replyBy.Add(-2*prospect.BatchTime(slowest)))
 }
 
 // checkWait is how long the query lets others ask for the check of the clock that it needs.

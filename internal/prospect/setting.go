@@ -35,10 +35,6 @@ type Round struct {
 	Rereads bool
 	// Resent says that some query came with part of its deadline spent.
 	Resent bool
-	// Leisure is how long after the instant it may wait for a later sample, to save field cost.
-	Leisure time.Duration
-	// Recurs says that the question keeps being asked, so that a vouch is worth putting off for the next round to share.
-	Recurs bool
 	// Apart says that the servers are far from each other. Evidence that is on its way is waited for until Overtime after ReplyBy.
 	Apart    bool
 	Overtime time.Duration
