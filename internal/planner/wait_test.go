@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 )
 
 // A link that slowed during such a wait would leave no time for the vouch, or for a probe.
@@ -137,6 +138,26 @@ func TestSumWithTimeToSpareWaitsForAPushThatMayCome(t *testing.T) {
 		}
 		if b.await(); b.replies[0].Status != api.Answer || c.waits && len(b.probed) > 0 {
 			t.Errorf("%s: probes of %v gave %+v", name, b.probed, b.replies[0])
+		}
+	}
+}
+
+func TestOnlyALongerDeadlineWaitsToShareACheckOfTheClock(t *testing.T) {
+	for _, c := range []struct {
+		deadlineMs int
+		hurry      bool
+		wait       time.Duration
+	}{{200, false, 0}, {1000, false, 80 * ms}, {5000, false, longestCheckWait}, {5000, true, 0}} {
+		b, r := newBench(t, within(1)), request("sum(load)", 5, c.deadlineMs)
+		b.SetClockChecked(evidence.Instant{})
+		r.Hurry = c.hurry
+		b.send(1600*ms, r)
+		sent := b.now
+		for b.Pending() > 0 && b.WantedCheck() < sent {
+			b.step()
+		}
+		if took := b.now.Sub(sent); took < c.wait || took > c.wait+5*ms || len(b.replies) > 0 {
+			t.Errorf("%+v: it asked for a check after %v, and gave %d replies without one", c, took, len(b.replies))
 		}
 	}
 }
