@@ -99,7 +99,7 @@ func (p *Planner) newWaiter(now clock.Time, ask Ask) *waiter {
 }
 
 func (p *Planner) admit(now clock.Time, w *waiter) {
-	if !p.sparedCheck && w.checkWait() == 0 {
+	if !p.sparedCheck && p.checkWait(w) == 0 {
 		p.wantedCheck = max(p.wantedCheck, w.arrived)
 	}
 	p.enqueue(now, w)

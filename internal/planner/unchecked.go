@@ -40,7 +40,7 @@ func (p *Planner) awaitCheck(r *round, from clock.Time) {
 	r.checkFrom, r.unchecked, r.widenedAt = from, p.checked.At < p.confirmed.At, p.store.WidenedAt
 	r.askCheckAt = clock.Never
 	for _, w := range r.waiters {
-		r.checkFrom, r.askCheckAt = max(r.checkFrom, w.arrived), min(r.askCheckAt, w.arrived.Add(w.checkWait()))
+		r.checkFrom, r.askCheckAt = max(r.checkFrom, w.arrived), min(r.askCheckAt, w.arrived.Add(p.checkWait(w)))
 	}
 	if slices.ContainsFunc(r.lane.layouts, func(set *layout) bool { return set.onDemand }) {
 		r.askCheckAt = r.checkFrom // Its reads would age meanwhile.

@@ -51,9 +51,9 @@ func (tg *tightener) awaitsPushesUntil(r *round, g *group, target float64) clock
 	return min(r.instant.At.Add(r.leisure), r.replyBy.Add(-2*prospect.BatchTime(slowest)))
 }
 
-// checkWait is how long the query lets others ask for the check of the clock that it needs.
-func (w *waiter) checkWait() time.Duration {
-	if !w.mayWait() {
+// checkWait is how long the query lets others ask for the check of the clock that it needs. If none has lately, it asks at once.
+func (p *Planner) checkWait(w *waiter) time.Duration {
+	if !w.mayWait() || p.checked.At < w.arrived.Add(-2*longestCheckWait) {
 		return 0
 	}
 	return min(max(w.deadline()-checkAbove, 0)/checkShare, longestCheckWait)

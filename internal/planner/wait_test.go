@@ -146,10 +146,10 @@ func TestOnlyALongerDeadlineWaitsToShareACheckOfTheClock(t *testing.T) {
 	for _, c := range []struct {
 		deadlineMs int
 		hurry      bool
-		wait       time.Duration
-	}{{200, false, 0}, {1000, false, 80 * ms}, {5000, false, longestCheckWait}, {5000, true, 0}} {
+		idle, wait time.Duration
+	}{{200, false, 50 * ms, 0}, {1000, false, 50 * ms, 80 * ms}, {5000, false, 50 * ms, longestCheckWait}, {5000, true, 50 * ms, 0}, {5000, false, time.Second, 0}} {
 		b, r := newBench(t, within(1)), request("sum(load)", 5, c.deadlineMs)
-		b.SetClockChecked(evidence.Instant{})
+		b.SetClockChecked(evidence.Instant{At: clock.Time(1600*ms - c.idle)})
 		r.Hurry = c.hurry
 		b.send(1600*ms, r)
 		sent := b.now
