@@ -11,7 +11,9 @@ import (
 )
 
 // wandering is 120 meters in ten stations, each of which moves by about 0.2 a second.
-func wandering(t *testing.T) scene {
+func wandering(t *testing.T) scene { return wanderingUntil(t, sceneSeconds) }
+
+func wanderingUntil(t *testing.T, lastSecond int) scene {
 	random := rand.New(rand.NewPCG(1, 1))
 	var meters []meter
 	for i := range 120 {
@@ -19,7 +21,7 @@ func wandering(t *testing.T) scene {
 		for len(values) < sceneSeconds {
 			values = append(values, values[len(values)-1]+0.2*random.NormFloat64())
 		}
-		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i/12), reads: func(second int) float64 { return values[second] }})
+		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i/12), reads: func(second int) float64 { return values[min(second, lastSecond)] }})
 	}
 	return newScene(t, meters...)
 }
@@ -79,7 +81,7 @@ func TestEndlessAccuracyDoesNotSpoilThePromisesOfOthers(t *testing.T) {
 }
 
 func TestSumMakesUpOnlyForTheBlockerThatItKnowsWhileAnotherIsAboutToShow(t *testing.T) {
-	s := wandering(t)
+	s := wanderingUntil(t, 23) // A later sample's push would narrow the reply too, with no probe.
 	ask := func() *api.Reply {
 		return s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(150), DeadlineMs: 1000, Explain: true})
 	}
