@@ -146,10 +146,12 @@ func (g Goal) metIn(o *Order, of Classes, over bool) bool {
 		return g.MetBy(bounds)
 	}
 	spread, accuracy := o.spread(of, bounds.Hi), api.Within(g.allows(bounds))
-	if over {
-		spread = g.Question.Trim(spread, accuracy)
+	if !over || spread.Width() <= accuracy.Value {
+		return spread.Width() <= accuracy.Value
 	}
-	return spread.Width() <= accuracy.Value
+	// Rounding allows a term less the nearer it is to zero, so each one that is listed must fit by itself.
+	return g.Question.Trim(spread, accuracy).Width() <= accuracy.Value &&
+		!slices.ContainsFunc(g.best(o, of), func(x api.Listed) bool { return x.High-x.Low > accuracy.Value })
 }
 
 func (g Goal) allows(v interval.Interval) float64 { return g.Accuracy.Allows(v.Lo, v.Hi) }
