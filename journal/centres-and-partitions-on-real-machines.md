@@ -41,3 +41,12 @@ The first import took 57 s. The field cost 184,000 a second, of which two thirds
 
 No run has parted field machines from a real network, and one machine cannot show what their links do when they return.
 This is also the rehearsal for 1,000 machines: five servers and two senders of eight cores, and 93 field hosts of one core, with 930 field processes.
+
+One run of `day` was made, from a cold start, through the library. It had 5% of stations at 800 ms for 12 s, five field machines parted from the servers, a server's loss of power, and a blackout of 4 s.
+
+**It cannot be called valid, because we did not measure when the parting ended.** The command that ended it took from 64.7 to 67.8 s, and all five machines were heard again in second 67.
+Judged with the earlier end, it has 690 bad refusals, and a worst class of 92.7%. Judged with the later, it has 5 and 99.92%, but 517 replies count as `dropped`, for using sensors that were supposed to be cut off.
+A station tries to connect at least every 1.5 s, so the true end was probably near 67 s. We did not look for a time that passes. The next run must log a ping from each parted machine.
+
+Nothing was wrong or late. The loss of power had no refusal, and refusals ended 6 s after the servers were started again.
+Calm seconds carried 210 to 260 kB. The handshakes after the blackout took 22 MB, which is a third of all the bytes after the warm-up. The same probably explains the bytes of runs 3 and 4 above.
