@@ -22,9 +22,16 @@ interface Reply {
   blockers?: string[];
   blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];
   out_of_range?: string[];
-  reachable?: { sensors: number; low: number; high: number };
+  reachable?: Reachable;
   groups?: Group[];
   explain?: Explanation[];
+}
+
+interface Reachable {
+  sensors: number;
+  low: number;
+  high: number;
+  verdict?: string;
 }
 
 interface Group {

@@ -66,7 +66,7 @@ function newCard(question, chosenChanged) {
   /** @type {Card} */
   const card = new Card(question, {
     changed: () => card === chosenCard && chosenChanged(),
-    mistaken: () => giveBack(question),
+    mistaken: (message) => giveBack(question, message),
     choose: () => go({ chosen: indexOf(question) }),
     stop: () => {
       const { questions, chosen } = readPlace();

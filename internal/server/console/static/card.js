@@ -1,7 +1,7 @@
 // One question on the board: its watch, its latest reply, and its last minute.
 import { findAs, make, setText } from "./dom.js";
 import { explain } from "./explain.js";
-import { counted, duration, groupName, interval, naturally, number, outcomeOf, REASONS, someOf } from "./format.js";
+import { counted, duration, groupName, interval, MOST_NAMED, naturally, number, others, outcomeOf, REASONS, someOf } from "./format.js";
 import { sleep } from "./http.js";
 import { WINDOW_MS } from "./plot.js";
 import { watch } from "./watch.js";
@@ -30,7 +30,7 @@ export class Card {
 
   /**
    * @param {Question} question
-   * @param {{changed: () => void, choose: () => void, stop: () => void, mistaken: () => void}} on
+   * @param {{changed: () => void, choose: () => void, stop: () => void, mistaken: (message: string) => void}} on
    */
   constructor(question, on) {
     this.question = question;
@@ -42,7 +42,8 @@ export class Card {
     this.chooser.addEventListener("click", on.choose);
     const stop = findAs(".stop", HTMLButtonElement, this.element);
     stop.setAttribute("aria-label", `Stop ${question.query}`);
-    stop.addEventListener("click", on.stop);
+    // The second click of a double one lands on the card that has moved into this place.
+    stop.addEventListener("click", ({ detail }) => detail > 1 || on.stop());
   }
 
   /** @param {"paused" | "plain" | "explained"} mode */
@@ -65,7 +66,7 @@ export class Card {
       this.#show(reply, outcomeOf(overall(reply)), meaningOf(reply));
     }, (mistake) => {
       this.#show(undefined, "✕ MISTAKE", mistake);
-      this.mistaken();
+      this.mistaken(mistake);
     });
   }
 
@@ -146,11 +147,14 @@ function overall({ status, verdict, groups = [] }) {
 }
 
 /** @param {Reply} reply */
-function meaningOf({ reason, reachable, groups, verdict, unit }) {
+function meaningOf(reply) {
+  const { reason, reachable, groups, verdict, unit, blocked_stations = [] } = reply;
   const tally = groups ? `${tallyOf(groups)} ` : "";
   if (reason) {
-    const rest = reachable?.sensors ? ` The other ${number(reachable.sensors)} give ${interval(reachable, unit)}.` : "";
-    return tally + (REASONS[reason] ?? reason) + rest;
+    // A wall has room for two lines, so the most useful comes first.
+    const where = blocked_stations.length > 0 ? `Blocked at ${someOf(blocked_stations.map(({ station }) => station), (reply.blockers?.length ?? 0) >= MOST_NAMED)}. ` : "";
+    const rest = reachable?.sensors ? `${others(reachable, unit)}. ` : "";
+    return (overall(reply).verdict === "yes" ? tally + where : where + tally) + rest + (REASONS[reason] ?? reason);
   }
   if (groups) return `${tally}Every group is inside this interval.`;
   return verdict ? "The true value is inside this interval, which settles the question." : "The true value is inside this interval.";

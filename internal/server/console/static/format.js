@@ -86,3 +86,14 @@ export function outcomeOf({ status, verdict }) {
   if (status !== "answer") return "✕ REFUSED";
   return verdict === "yes" ? "● YES" : verdict === "no" ? "○ NO" : "ANSWER";
 }
+
+/**
+ * What the sensors that did not block say. It is worded so as not to pass for the result of them all.
+ * @param {Reachable} reachable
+ * @param {string} unit
+ */
+export function others(reachable, unit) {
+  const { sensors, verdict } = reachable;
+  const alone = verdict === "yes" || verdict === "no" ? ` (${verdict} for those alone)` : "";
+  return `The other ${sensors === 1 ? "one gives" : `${number(sensors)} give`} ${interval(reachable, unit)}${alone}`;
+}

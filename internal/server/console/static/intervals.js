@@ -5,6 +5,8 @@ import { counted, interval, number, words } from "./format.js";
 import { Plot } from "./plot.js";
 
 const ZOOMED_SENSORS = 300;
+/** A click within this share of the plot from an end is meant for that end. */
+const EDGE = 0.03;
 
 /** @type {Record<string, (sensor: Explanation) => number>} */
 const ORDERS = { value: (s) => s.low + s.high, width: (s) => s.high - s.low };
@@ -23,6 +25,8 @@ let area = { left: 0, right: 1 };
 
 order.addEventListener("change", () => arrange());
 find("#zoom-out").addEventListener("click", () => zoomTo(undefined));
+find("#zoom-left").addEventListener("click", () => zoomTo((zoom ?? 0) - ZOOMED_SENSORS));
+find("#zoom-right").addEventListener("click", () => zoomTo((zoom ?? 0) + ZOOMED_SENSORS));
 canvas.addEventListener("pointerleave", () => point(undefined));
 canvas.addEventListener("pointermove", pointAt);
 canvas.addEventListener("click", (event) => {
@@ -42,7 +46,9 @@ function pointAt(event) {
 }
 
 function zoomIn() {
-  if (pointer !== undefined && shown.length > ZOOMED_SENSORS) zoomTo(Math.round(pointer * (shown.length - ZOOMED_SENSORS)));
+  if (pointer === undefined || shown.length <= ZOOMED_SENSORS) return;
+  const middle = pointer < EDGE || pointer > 1 - EDGE ? Math.round(pointer) : pointer;
+  zoomTo(Math.round(middle * shown.length - ZOOMED_SENSORS / 2));
 }
 
 export function resetIntervals() {
@@ -59,8 +65,8 @@ export function showIntervals(explained) {
 
 /** @param {number | undefined} first */
 function zoomTo(first) {
-  zoom = first;
-  find("#zoom-out").hidden = first === undefined;
+  zoom = first === undefined ? undefined : Math.max(0, Math.min(first, (current?.sensors.length ?? 0) - ZOOMED_SENSORS));
+  find("#zoomed").hidden = first === undefined;
   arrange();
 }
 
@@ -69,7 +75,7 @@ function arrange() {
   const key = ORDERS[order.value];
   shown = key ? all.toSorted((a, b) => key(a) - key(b)) : all;
   if (zoom !== undefined) shown = shown.slice(zoom, zoom + ZOOMED_SENSORS);
-  const part = zoom === undefined ? "" : `${number(shown.length)} of `;
+  const part = zoom === undefined ? "" : `${number(zoom + 1)} to ${number(zoom + shown.length)} of `;
   const counts = `${number(shown.filter((s) => s.probed).length)} probed, ${number(shown.filter(blocks).length)} blocking`;
   setText("#sensors-title", shown.length > 0 ? `${part}${counted(all.length, "sensor")}: ${counts}` : "Sensors");
   drawIntervals();

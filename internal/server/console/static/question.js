@@ -9,11 +9,15 @@ const accuracy = findAs("#accuracy", HTMLInputElement);
 const deadline = findAs("#deadline", HTMLSelectElement);
 const form = findAs("#question", HTMLFormElement);
 let typed = "";
+/** Whether the page filled in the accuracy, and the operator has left it alone. */
+let suggested = false;
 
 /** @param {(question: Question) => string} ask returns why it would not, or nothing */
 export function onQuestion(ask) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
+    if (suggested && isDecision(query.value)) accuracy.value = "";
+    suggested = false;
     const question = { query: query.value.trim(), accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value) };
     const objection = ask(question);
     showNotice("#mistake", objection);
@@ -21,14 +25,25 @@ export function onQuestion(ask) {
     if (!objection) query.value = accuracy.value = ""; // Only a card's own text may stand by its answer.
   });
   addEventListener("hashchange", () => showNotice("#mistake", ""));
+  accuracy.addEventListener("input", () => (suggested = false));
+}
+
+/**
+ * A decision has a comparison after its last parenthesis.
+ * @param {string} text
+ */
+function isDecision(text) {
+  return /\)\s*[<>][^)]*$/.test(text);
 }
 
 /**
  * Puts a question that was just typed, and is mistaken, back in the form for mending.
  * @param {Question} question
+ * @param {string} message
  */
-export function giveBack(question) {
+export function giveBack(question, message) {
   if (keyOf(question) !== typed) return;
+  showNotice("#mistake", message);
   if (query.value === "") [query.value, accuracy.value] = [question.query, question.accuracy];
   typed = "";
 }
@@ -38,6 +53,7 @@ export function giveBack(question) {
  * @param {string} text
  */
 export function draft(text) {
+  suggested ||= accuracy.value === "";
   [query.value, accuracy.value] = [text, accuracy.value || "5%"];
   query.focus();
 }

@@ -1,5 +1,5 @@
 // Who cost what, and which sensors blocked, by the servers' records of their replies.
-import { setText } from "./dom.js";
+import { findAs, setText } from "./dom.js";
 import { counted, number } from "./format.js";
 import { getJSON } from "./http.js";
 import { showTable } from "./table.js";
@@ -13,18 +13,25 @@ const UNREAD = "The record of replies could not be read.";
 let askedAt = -Infinity;
 let shownAgeMs = () => 0;
 
+const costSpan = findAs("#cost-span", HTMLSelectElement);
+costSpan.addEventListener("change", () => {
+  askedAt = -Infinity;
+  show(undefined, undefined, "Asking.");
+});
+
 /** @param {Status | undefined} status undefined when the server did not reply */
 export async function showRankings(status) {
   if (!status || shownAgeMs() > 3 * EVERY_MS) show(undefined, undefined, status ? "Asking." : UNREAD);
   if (!status) askedAt = -Infinity;
   if (!status || document.hidden || document.body.dataset.view !== "cluster" || performance.now() - askedAt < EVERY_MS) return;
   askedAt = performance.now();
-  const ageMs = stopwatch();
-  const get = (/** @type {string} */ name) => getJSON(`v1/${name}?since=${SINCE_MS}ms`, { signal: AbortSignal.timeout(EVERY_MS) }).catch(() => undefined);
+  const [ageMs, span] = [stopwatch(), costSpan.value];
+  const get = (/** @type {string} */ path) => getJSON(path, { signal: AbortSignal.timeout(EVERY_MS) }).catch(() => undefined);
   /** @type {[Costs | undefined, Refusals | undefined]} */
-  const [costs, refusals] = await Promise.all([get("costs"), get("refusals")]);
+  const [costs, refusals] = await Promise.all([get(`v1/costs?since=${span}ms`), get(`v1/refusals?since=${SINCE_MS}ms`)]);
+  if (span !== costSpan.value) return;
   show(costs, refusals, !costs || !refusals ? UNREAD :
-    [`${number(costs.all.replies)} ${costs.all.replies === 1 ? "reply" : "replies"} and ${counted(refusals.refusals, "refusal")} in the last hour.`,
+    [`${number(costs.all.replies)} ${costs.all.replies === 1 ? "reply" : "replies"} in the last ${costSpan.selectedOptions[0].text}, and ${counted(refusals.refusals, "refusal")} in the last hour.`,
       ...new Set([costs, refusals].flatMap(gapsOf))].join(" "));
   shownAgeMs = ageMs;
 }

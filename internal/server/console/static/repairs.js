@@ -4,12 +4,15 @@ import { explain, TROUBLES } from "./explain.js";
 import { counted, MOST_NAMED, naturally } from "./format.js";
 import { call, getJSON } from "./http.js";
 import { showTable, turnToStart } from "./table.js";
+import { stopwatch } from "./watch.js";
 
 const HEADER = ["Station", "Sensor", "Trouble"];
+/** A card does not name every sensor in trouble, so some changes cannot be seen in it. */
+const CURRENT_FOR_MS = 60_000;
 
 /** @type {string[][]} */
 let rows = [];
-/** @type {{note: string, inventory: number | undefined, refused: boolean} | undefined} what was so when the rows were listed */
+/** @type {{note: string, inventory: number | undefined, troubles: string, ageMs: () => number} | undefined} what was so when the rows were listed */
 let listed;
 
 /** @param {() => import("./card.js").Card | undefined} chosen */
@@ -24,7 +27,7 @@ export function enableRepairs(chosen) {
       if (card !== chosen()) return;
       const note = `${cut ? "At least " : ""}${counted(found.length, "sensor")} in trouble at ${new Date().toLocaleTimeString()}.`;
       show(found, note);
-      listed = { note, inventory: explained.reply.inventory_version, refused: card.reply?.status === "refusal" };
+      listed = { note, inventory: explained.reply.inventory_version, troubles: troublesIn(card.reply), ageMs: stopwatch() };
     } catch (error) {
       if (card === chosen()) show([], `✕ ${/** @type {Error} */ (error).message}`);
     }
@@ -44,11 +47,21 @@ export function resetRepairs() {
  * @param {Reply | undefined} reply
  */
 export function dateRepairs(reply) {
-  if (!listed || !reply?.sensors) return;
-  if ((reply.inventory_version ?? 0) <= (listed.inventory ?? 0) && (reply.status === "refusal") === listed.refused) return;
-  setText("#repairs-note", `✕ ${listed.note} That is out of date, so list again.`);
+  if (!listed) return;
+  const changed = reply?.sensors && ((reply.inventory_version ?? 0) > (listed.inventory ?? 0) || troublesIn(reply) !== listed.troubles);
+  if (!changed && listed.ageMs() < CURRENT_FOR_MS) return;
+  setText("#repairs-note", `✕ ${listed.note} That ${changed ? "is" : "may be"} out of date, so list again.`);
   find("#repairs").classList.add("outdated");
   listed = undefined;
+}
+
+/**
+ * What a reply shows of its sensors' troubles. Those that are only slow differ from one reply to the next, and are left out.
+ * @param {Reply | undefined} reply
+ */
+function troublesIn(reply) {
+  const silent = reply?.blocked_stations?.filter(({ silent_ms }) => silent_ms > 0).map(({ station }) => station);
+  return JSON.stringify([reply?.status, reply?.unreachable, reply?.unreachable && silent?.sort(), reply?.out_of_range?.toSorted()]);
 }
 
 /**

@@ -207,7 +207,11 @@ test("the cluster view ranks questions and clients by cost", async () => {
   await page.click('nav a[data-view="cluster"]');
   await shows("#dear-questions td", /^sum\(load\)$/);
   await shows("#dear-clients", `local/${text}`);
-  await shows("#rankings-note", /replies and \d+ refusals/);
+  await shows("#rankings-note", /replies in the last minute, and \d+ refusals in the last hour/);
+  await page.setViewportSize({ width: 1366, height: 768 });
+  assert.ok(await page.evaluate(() => (document.querySelector("#dear-clients td")?.clientWidth ?? 0) > 120));
+  await Promise.all([page.waitForRequest("**/v1/costs?since=3600000ms"), page.selectOption("#cost-span", "hour")]);
+  await shows("#rankings-note", "replies in the last hour");
 });
 
 test("no rate is taken across totals that started again", async () => {
@@ -329,6 +333,43 @@ test("a typo goes back to the form", async () => {
   await ask("sum(lod)", "7");
   await shows(`${CHOSEN} .outcome`, "MISTAKE");
   assert.deepEqual([await page.inputValue("#query"), await page.inputValue("#accuracy")], ["sum(lod)", "7"]);
+  await shows("#mistake", "lod");
+});
+
+test("a double click stops one card", async () => {
+  await page.goto(`${home}/#live?${[1, 2, 3, 4, 5].map((n) => `query=sum(load)>${n}`).join("&")}`);
+  await page.locator('.card[data-state="yes"]').nth(4).waitFor();
+  await page.locator(".stop").first().dblclick({ delay: 80 });
+  assert.equal(page.url().match(/query=/g)?.length, 4);
+});
+
+test("a question from Browse can be made a decision", async () => {
+  await page.click("nav >> text=Browse");
+  await page.locator("#catalog").getByRole("button", { name: "load" }).click();
+  await page.keyboard.type(" > 1000\n");
+  await shows(`${CHOSEN} .outcome`, "YES");
+});
+
+test("a click near the end of the plot zooms to the very end, and says what is shown", async () => {
+  await ask("sum(load)", "50%");
+  await shows("#chosen-query", /^sum\(load\)$/);
+  await page.click("nav >> text=Sensors");
+  await shows("#sensors-title", "1,500 sensors");
+  const box = await page.locator("#intervals").boundingBox();
+  await page.click("#intervals", { position: { x: (box?.width ?? 0) - 20, y: 50 } });
+  await shows("#sensors-title", "1,201 to 1,500 of 1,500");
+  await page.click("#zoom-left");
+  await shows("#sensors-title", "901 to 1,200 of 1,500");
+});
+
+test("a card names the station that blocks it, and a repair list is old once that is another", async () => {
+  let station = "north";
+  await doctor("v1/query", () => ({ status: "refusal", reason: "unreachable", unreachable: 1, blocked_stations: [{ station, sensors: ["a"], silent_ms: 5000 }] }));
+  await shows(`${CHOSEN} .meaning`, /^Blocked at north/);
+  await page.click("#list-repairs");
+  await shows("#repairs-note", /in trouble at [^✕]*$/);
+  station = "south";
+  await shows("#repairs-note", "is out of date");
 });
 
 test("groups with no name or two labels can be told apart, and another question starts on its first page", async () => {
