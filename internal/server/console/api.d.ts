@@ -24,6 +24,9 @@ interface Reply {
   out_of_range?: string[];
   reachable?: Reachable;
   groups?: Group[];
+  certain?: string[];
+  possible?: string[];
+  listed?: Listed[];
   explain?: Explanation[];
 }
 
@@ -34,8 +37,19 @@ interface Reachable {
   verdict?: string;
 }
 
+interface Listed {
+  id: string;
+  low: number;
+  high: number;
+  group?: string;
+  labels?: Record<string, string>;
+}
+
 interface Group {
   value: string;
+  unreachable?: number;
+  reachable?: Reachable;
+  listed?: Listed[];
   status: string;
   verdict?: string;
   low: number;

@@ -114,7 +114,7 @@ export class Card {
     this.reply = reply;
     const { status, verdict } = reply ? overall(reply) : { status: "", verdict: undefined };
     this.element.dataset.state = status === "answer" ? verdict ?? "answer" : status;
-    this.element.toggleAttribute("data-plain", reply?.status === "answer" && !reply.groups);
+    this.element.toggleAttribute("data-plain", reply?.status === "answer" && !reply.groups && !reply.listed);
     setText(".outcome", outcome, this.element);
     setText(".bound", reply && Number.isFinite(reply.high - reply.low) ? interval(reply, reply.unit) : "No current value", this.element);
     setText(".meaning", meaning, this.element);
@@ -157,7 +157,19 @@ function meaningOf(reply) {
     return (overall(reply).verdict === "yes" ? tally + where : where + tally) + rest + (REASONS[reason] ?? reason);
   }
   if (groups) return `${tally}Every group is inside this interval.`;
+  if (reply.listed) return namesOf(reply);
   return verdict ? "The true value is inside this interval, which settles the question." : "The true value is inside this interval.";
+}
+
+/**
+ * Only a min or a max is asked with `list`, so a reply with neither of its lists is a ranking.
+ * @param {Reply} reply
+ */
+function namesOf({ listed = [], certain = [], possible = [] }) {
+  const ids = listed.map(({ id }) => id);
+  if (certain.length > 0) return `It is at ${someOf(certain)}.`;
+  if (possible.length > 0) return `It is at ${possible.length > 1 ? "one of " : ""}${someOf(ids, ids.length < possible.length)}.`;
+  return `${someOf(ids)}. The interval is of the value in place ${number(ids.length)}.`;
 }
 
 /** @param {Group[]} groups */

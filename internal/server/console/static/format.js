@@ -97,3 +97,11 @@ export function others(reachable, unit) {
   const alone = verdict === "yes" || verdict === "no" ? ` (${verdict} for those alone)` : "";
   return `The other ${sensors === 1 ? "one gives" : `${number(sensors)} give`} ${interval(reachable, unit)}${alone}`;
 }
+
+/** The catalog puts this before the name of a label that is a number. A query leaves it out. */
+export const NUMBER_PREFIX = "number:";
+
+/** @param {string} name as the catalog has it */
+export function labelName(name) {
+  return name.startsWith(NUMBER_PREFIX) ? name.slice(NUMBER_PREFIX.length) : name;
+}

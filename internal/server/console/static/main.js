@@ -3,18 +3,18 @@ import { drawBand } from "./band.js";
 import { add, chosen, showAges, showBoard } from "./board.js";
 import { showCatalog } from "./browse.js";
 import { drawCost, showCluster } from "./cluster.js";
-import { showDetails } from "./details.js";
+import { resetDetails, showDetails } from "./details.js";
 import { find, setText, showNotice } from "./dom.js";
 import { showElsewhere } from "./elsewhere.js";
 import { counted } from "./format.js";
 import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
 import { hashOf, MAX_QUESTIONS, readPlace } from "./link.js";
+import { chooseLabels, dateListed, pollListed, resetListed } from "./listed.js";
 import { offerQuestions, onQuestion } from "./question.js";
 import { showRankings } from "./rankings.js";
 import { dateRepairs, enableRepairs, resetRepairs } from "./repairs.js";
 import { enableSandbox, showSandbox } from "./sandbox.js";
-import { turnToStart } from "./table.js";
 
 const STATUS_EVERY_MS = 1000;
 const DRAW_EVERY_MS = 200;
@@ -37,7 +37,8 @@ function showPlace() {
   if (chosen() !== before) {
     resetIntervals();
     resetRepairs();
-    turnToStart("#groups table", "#blockers table");
+    resetDetails();
+    resetListed(chosen()?.question);
   }
   showChosen();
 }
@@ -50,6 +51,7 @@ function showChosen() {
 
 function draw() {
   showAges();
+  dateListed();
   dateRepairs(chosen()?.reply);
   drawBand(chosen()?.steps ?? [], chosen()?.question.query ?? "");
   drawCost();
@@ -70,6 +72,7 @@ async function pollStatus() {
     const catalog = await getJSON("v1/catalog").catch(() => undefined);
     if (!catalog) continue;
     showCatalog(catalog);
+    chooseLabels(catalog);
     offerQuestions(catalog, status.sandbox && location.hash === "");
     offeredFor = status.inventory_version;
   }
@@ -84,3 +87,4 @@ document.addEventListener("visibilitychange", showPlace);
 setInterval(draw, DRAW_EVERY_MS);
 showPlace();
 pollStatus();
+pollListed(chosen);

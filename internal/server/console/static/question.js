@@ -69,7 +69,7 @@ export function questionAbout(quantity, label, value) {
 }
 
 /** @param {string} quantity */
-function quoted(quantity) {
+export function quoted(quantity) {
   return /^[\p{L}\p{Nd}\p{M}_.:/+-]+$/u.test(quantity) ? quantity : JSON.stringify(quantity);
 }
 
@@ -100,6 +100,7 @@ export function offerQuestions({ quantities = [] }, start) {
     ["temperature", "count(temperature > 95)", "25"],
     [feeder, `sum(${feeder}) > 15500`, ""],
     [feeder, 'sum(load{feeder=~"[1-6]"}) by (feeder)', "5%"],
+    ["temperature", "topk(10, temperature)", "1"],
   ].filter(([needs]) => known.has(needs));
   const examples = grid.length > 0 ? grid : quantities.map(({ name }) => [name, questionAbout(name), "5%"]);
   const buttons = examples.slice(0, MAX_EXAMPLES).map(([, text, width]) => button(text, () => {

@@ -40,7 +40,9 @@ export async function watch({ query, accuracy, deadline_ms }, { everyMs, signal 
   if (deadline_ms < SHORTEST_DEADLINE_MS || deadline_ms > LONGEST_DEADLINE_MS) {
     return onMistake(`The deadline must be from ${SHORTEST_DEADLINE_MS} to ${number(LONGEST_DEADLINE_MS)} ms.`);
   }
-  const body = JSON.stringify({ query, ...(accuracy && { accuracy }), deadline_ms, hurry: true, client: "console" });
+  // A min or a max names its sensor, as the command does, if there is time to spare for that.
+  const list = deadline_ms >= 1000 && /^\s*(min|max)\s*\(/i.test(query) && !/\)\s*by\s*\(/i.test(query);
+  const body = JSON.stringify({ query, ...(accuracy && { accuracy }), ...(list && { list }), deadline_ms, hurry: true, client: "console" });
   while (!signal.aborted) {
     const release = await takeConnection(deadline_ms);
     const ageMs = stopwatch();

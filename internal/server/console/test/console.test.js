@@ -92,7 +92,7 @@ test("groups are in natural order, paged and counted", async () => {
 
 test("a label's value is browsed to and watched", async () => {
   await page.click("nav >> text=Browse");
-  const feeders = page.locator("#catalog section", { has: page.getByRole("button", { name: "load" }) }).locator("details", { hasText: "feeder:" });
+  const feeders = page.locator("#catalog section", { has: page.getByRole("button", { name: "load", exact: true }) }).locator("details", { hasText: "feeder:" });
   await feeders.locator("summary").click();
   await feeders.getByRole("button", { name: "3", exact: true }).click();
   await page.keyboard.press("Enter");
@@ -336,6 +336,11 @@ test("a typo goes back to the form", async () => {
   await shows("#mistake", "lod");
 });
 
+test("a list of sensors that is cut says so", async () => {
+  await ask("count(load > -1e6)", "0");
+  await shows("#listed-note", "1,500 surely, and 0 more perhaps. Only the first 1,000 are listed.");
+});
+
 test("a double click stops one card", async () => {
   await page.goto(`${home}/#live?${[1, 2, 3, 4, 5].map((n) => `query=sum(load)>${n}`).join("&")}`);
   await page.locator('.card[data-state="yes"]').nth(4).waitFor();
@@ -345,7 +350,7 @@ test("a double click stops one card", async () => {
 
 test("a question from Browse can be made a decision", async () => {
   await page.click("nav >> text=Browse");
-  await page.locator("#catalog").getByRole("button", { name: "load" }).click();
+  await page.locator("#catalog").getByRole("button", { name: "load", exact: true }).click();
   await page.keyboard.type(" > 1000\n");
   await shows(`${CHOSEN} .outcome`, "YES");
 });
