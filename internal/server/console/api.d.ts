@@ -15,6 +15,7 @@ interface Reply {
   unit: string;
   sensors: number;
   unreachable: number;
+  instant_ms?: number;
   sample_age_ms?: number;
   probed: number;
   cost: number;
@@ -57,7 +58,7 @@ interface Group {
   sensors: number;
 }
 
-/** A reply as it is drawn, from and until times of performance.now(). */
+/** A reply as it is drawn, from and until times in milliseconds. */
 interface Step {
   at: number;
   until: number;
@@ -160,4 +161,18 @@ interface Refusals extends Gaps {
   refusals: number;
   stations: Blocker[];
   sensors: Blocker[];
+}
+
+interface Standing {
+  name: string;
+  query: string;
+  every_ms: number;
+  deadline_ms: number;
+  parts: { group?: string; state: string; yes_ms?: number }[];
+  reply?: Reply;
+  problem?: string;
+}
+
+interface Replies extends Gaps {
+  replies: (Reply & { at_ms: number; query: string; question?: string })[];
 }

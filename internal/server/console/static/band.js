@@ -1,4 +1,4 @@
-// The question's interval over the last minute.
+// The question's interval over time.
 import { findAs } from "./dom.js";
 import { number, words } from "./format.js";
 import { Plot } from "./plot.js";
@@ -12,18 +12,28 @@ const canvas = findAs("#band", HTMLCanvasElement);
 export function drawBand(steps, query) {
   if (canvas.clientWidth === 0) return;
   const plot = new Plot(canvas);
-  const now = performance.now();
+  drawSteps(plot, steps, query, performance.now());
+  plot.timeAxis();
+}
+
+/**
+ * @param {Plot} plot
+ * @param {Step[]} steps
+ * @param {string} query
+ * @param {number} now the time at the right edge, on the steps' clock
+ */
+export function drawSteps(plot, steps, query, now) {
   const x = (/** @type {number} */ time) => Math.round(plot.x(Math.max(0, now - time)));
   const limit = Number(/\)\s*[<>]=?\s*([-+.\de]+)\s*$/i.exec(query)?.[1]); // NaN unless it is a decision
   const spells = refusalSpells(steps);
   for (const { at, until } of spells) plot.box(x(at), plot.top, x(until), plot.bottom, plot.colours.alarmFill);
   const bounds = boundsInScale(steps, limit);
-  if (bounds.length > 0) plot.valueAxis(Math.min(...bounds), Math.max(...bounds));
-  plot.timeAxis();
+  if (bounds.length > 0) plot.valueAxis(...extremes(bounds));
 
   const hatching = plot.hatching();
-  for (const step of steps) {
-    const [left, right] = [x(step.at), x(step.until)];
+  // Many steps may share a pixel. Each gets a whole one, and refusals go on top, so that none is hidden.
+  for (const step of [...steps.filter(({ reason }) => !reason), ...steps.filter(({ reason }) => reason)]) {
+    const [left, right] = [Math.min(x(step.at), x(step.until) - 1), x(step.until)];
     plot.box(left, plot.y(step.high), right, plot.y(step.low), step.reason ? hatching : plot.colours.bandFill);
     // An end beyond the scale is left open.
     for (const end of [step.low, step.high].filter((value) => value >= plot.low && value <= plot.high)) {
@@ -50,10 +60,18 @@ export function drawBand(steps, query) {
 function boundsInScale(steps, limit) {
   const ends = (/** @type {Step[]} */ some) => some.flatMap((step) => [step.low, step.high]).filter(Number.isFinite);
   const answered = ends(steps.filter((step) => !step.reason));
-  const [low, high] = [Math.min(...answered), Math.max(...answered)];
+  const [low, high] = extremes(answered);
   const reach = answered.length > 0 ? 3 * (high - low) : Infinity;
   const near = ends(steps).filter((end) => reach === Infinity || (end >= low - reach && end <= high + reach));
   return Number.isNaN(limit) ? near : [...near, limit];
+}
+
+/**
+ * @param {number[]} values may be too many to pass as arguments
+ * @returns {[number, number]}
+ */
+function extremes(values) {
+  return [values.reduce((a, b) => Math.min(a, b), Infinity), values.reduce((a, b) => Math.max(a, b), -Infinity)];
 }
 
 /**

@@ -105,3 +105,27 @@ export const NUMBER_PREFIX = "number:";
 export function labelName(name) {
   return name.startsWith(NUMBER_PREFIX) ? name.slice(NUMBER_PREFIX.length) : name;
 }
+
+/**
+ * The time of day, with the date unless that is today's.
+ * @param {number} unixMs
+ */
+export function clockTime(unixMs) {
+  const time = new Date(unixMs);
+  return time.toDateString() === new Date().toDateString() ? time.toLocaleTimeString() : time.toLocaleString();
+}
+
+/**
+ * What a look at the record of replies has missed.
+ * @param {Gaps} gaps
+ * @param {number} fromMs
+ */
+export function gapsOf({ missing_servers, damaged, undercounted, stopped_at_ms, kept_from_ms = 0 }, fromMs) {
+  return [
+    missing_servers.length > 0 && `Those of server ${missing_servers.join(", ")} are missing until it returns.`,
+    damaged && "Some records are damaged, and are left out.",
+    undercounted && "There were too many names to count them all, so figures may be too low.",
+    stopped_at_ms ? `There was time to look back only to ${clockTime(stopped_at_ms)}.` :
+      kept_from_ms > fromMs && `Not every server's record reaches back before ${clockTime(kept_from_ms)}.`,
+  ].filter(Boolean);
+}

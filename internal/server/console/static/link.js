@@ -1,9 +1,9 @@
 // The board lives in the page's address, so a reload keeps it and a link shares it.
 
 export const MAX_QUESTIONS = 12;
-const VIEWS = ["live", "sensors", "browse", "cluster", "wall"];
+const VIEWS = ["live", "sensors", "alarms", "browse", "cluster", "wall"];
 
-/** @typedef {{view: string, questions: Question[], chosen: number, leftOut: number}} Place */
+/** @typedef {{view: string, questions: Question[], chosen: number, leftOut: number, standing: string, group: string}} Place */
 
 /** @returns {Place} */
 export function readPlace() {
@@ -15,14 +15,19 @@ export function readPlace() {
   const distinct = [...new Map(named.map((question) => [keyOf(question), question])).values()];
   const questions = distinct.slice(0, MAX_QUESTIONS);
   const chosen = Number(values.get("chosen"));
-  return { view: VIEWS.includes(view) ? view : VIEWS[0], questions, chosen: chosen in questions ? chosen : 0, leftOut: distinct.length - questions.length };
+  return {
+    view: VIEWS.includes(view) ? view : VIEWS[0], questions, chosen: chosen in questions ? chosen : 0, leftOut: distinct.length - questions.length,
+    standing: values.get("standing") ?? "", group: values.get("group") ?? "",
+  };
 }
 
 /** @param {Place} place */
-export function hashOf({ view, questions, chosen }) {
+export function hashOf({ view, questions, chosen, standing, group }) {
   const values = new URLSearchParams(questions.flatMap(({ query, accuracy, deadline_ms }) =>
     [["query", query], ["accuracy", accuracy], ["deadline_ms", `${deadline_ms}`]]));
   if (chosen > 0) values.set("chosen", `${chosen}`);
+  if (standing) values.set("standing", standing);
+  if (group) values.set("group", group);
   return values.size > 0 ? `#${view}?${values}` : `#${view}`;
 }
 

@@ -1,4 +1,5 @@
 // Joins the views to the page's address, and to one poll of the server's status.
+import { dateAlarms, pollAlarms, showAlarmTable } from "./alarms.js";
 import { drawBand } from "./band.js";
 import { add, chosen, showAges, showBoard } from "./board.js";
 import { showCatalog } from "./browse.js";
@@ -7,6 +8,7 @@ import { resetDetails, showDetails } from "./details.js";
 import { find, setText, showNotice } from "./dom.js";
 import { showElsewhere } from "./elsewhere.js";
 import { counted } from "./format.js";
+import { showHistory } from "./history.js";
 import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
 import { hashOf, MAX_QUESTIONS, readPlace } from "./link.js";
@@ -41,6 +43,8 @@ function showPlace() {
     resetListed(chosen()?.question);
   }
   showChosen();
+  showAlarmTable();
+  showHistory();
 }
 
 function showChosen() {
@@ -52,6 +56,7 @@ function showChosen() {
 function draw() {
   showAges();
   dateListed();
+  dateAlarms();
   dateRepairs(chosen()?.reply);
   drawBand(chosen()?.steps ?? [], chosen()?.question.query ?? "");
   drawCost();
@@ -87,4 +92,5 @@ document.addEventListener("visibilitychange", showPlace);
 setInterval(draw, DRAW_EVERY_MS);
 showPlace();
 pollStatus();
+pollAlarms();
 pollListed(chosen);

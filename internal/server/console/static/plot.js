@@ -5,7 +5,8 @@ export const WINDOW_MS = 60_000;
 /** A cleared canvas at the screen's resolution, with a plotting area and axes. */
 export class Plot {
   /** @param {HTMLCanvasElement} canvas */
-  constructor(canvas) {
+  constructor(canvas, windowMs = WINDOW_MS) {
+    this.windowMs = windowMs;
     const style = getComputedStyle(canvas);
     const colour = (/** @type {string} */ name) => style.getPropertyValue(`--${name}`);
     this.colours = {
@@ -58,9 +59,19 @@ export class Plot {
     }
   }
 
+  /** @param {number} untilMs the Unix time at the right edge */
+  clockAxis(untilMs) {
+    const labels = this.right > 700 ? 6 : 2;
+    const stepMs = 60_000 * ([2, 5, 10, 30, 60, 120].find((minutes) => minutes * 60_000 * labels >= this.windowMs) ?? 360);
+    for (let age = untilMs % stepMs; age <= this.windowMs; age += stepMs) {
+      const label = new Date(untilMs - age).toLocaleTimeString([], { timeStyle: "short" });
+      this.text(label, this.x(age), this.bottom + 16, this.x(age) > this.right - 30 ? "right" : "center", this.colours.muted);
+    }
+  }
+
   /** @param {number} age in milliseconds */
   x(age) {
-    return this.right - Math.min(1, age / WINDOW_MS) * (this.right - this.left);
+    return this.right - Math.min(1, age / this.windowMs) * (this.right - this.left);
   }
 
   /** @param {number} value held to the edge of the scale if beyond it */

@@ -1,6 +1,6 @@
 // Who cost what, and which sensors blocked, by the servers' records of their replies.
 import { findAs, setText } from "./dom.js";
-import { counted, number } from "./format.js";
+import { counted, gapsOf, number } from "./format.js";
 import { getJSON } from "./http.js";
 import { showTable } from "./table.js";
 import { stopwatch } from "./watch.js";
@@ -32,20 +32,8 @@ export async function showRankings(status) {
   if (span !== costSpan.value) return;
   show(costs, refusals, !costs || !refusals ? UNREAD :
     [`${number(costs.all.replies)} ${costs.all.replies === 1 ? "reply" : "replies"} in the last ${costSpan.selectedOptions[0].text}, and ${counted(refusals.refusals, "refusal")} in the last hour.`,
-      ...new Set([costs, refusals].flatMap(gapsOf))].join(" "));
+      ...new Set([costs, refusals].flatMap((gaps) => gapsOf(gaps, Date.now() - SINCE_MS)))].join(" "));
   shownAgeMs = ageMs;
-}
-
-/** @param {Gaps} gaps */
-function gapsOf({ missing_servers, damaged, undercounted, stopped_at_ms, kept_from_ms = 0 }) {
-  const time = (/** @type {number} */ ms) => new Date(ms).toLocaleTimeString();
-  return [
-    missing_servers.length > 0 && `Those of server ${missing_servers.join(", ")} are missing until it returns.`,
-    damaged && "Some records are damaged, and are left out.",
-    undercounted && "There were too many names to count them all, so figures may be too low.",
-    stopped_at_ms ? `There was time to look back only to ${time(stopped_at_ms)}.` :
-      kept_from_ms > Date.now() - SINCE_MS && `Not every server's record reaches back before ${time(kept_from_ms)}.`,
-  ].filter(Boolean);
 }
 
 /**

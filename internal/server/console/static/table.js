@@ -25,7 +25,7 @@ const pagers = new Map();
  * @param {string} selector
  * @param {string[]} header
  * @param {Row[]} rows
- * @param {(row: Row) => string[]} cells
+ * @param {(row: Row) => (string | Node)[]} cells
  * @param {(row: Row) => boolean} isAlarm
  */
 export function showTable(selector, header, rows, cells, isAlarm) {
@@ -40,9 +40,23 @@ export function showTable(selector, header, rows, cells, isAlarm) {
     });
     pager.place.textContent = `${number(first + 1)} to ${number(first + lines.length)} of ${number(rows.length)}`;
     pager.element.hidden = rows.length <= PAGE_ROWS;
-    find(selector).replaceChildren(...(rows.length > 0 ? [make("tr", ...header.map((name) => make("th", name)))] : []), ...lines);
+    renew(find(selector), rows.length > 0 ? [make("tr", ...header.map((name) => make("th", name))), ...lines] : []);
   };
   pager.draw();
+}
+
+/**
+ * Leaves unchanged cells in place, so that a link in one keeps its focus, and a click on it is not lost.
+ * @param {Element} table
+ * @param {Element[]} lines
+ */
+function renew(table, lines) {
+  const before = [...table.children];
+  if (before.length !== lines.length || before[0]?.children.length !== lines[0]?.children.length) return table.replaceChildren(...lines);
+  lines.forEach((line, i) => {
+    before[i].className = line.className;
+    [...line.children].forEach((cell, j) => cell.isEqualNode(before[i].children[j]) || before[i].children[j].replaceWith(cell));
+  });
 }
 
 /** @param {string} selector */

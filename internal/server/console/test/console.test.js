@@ -133,7 +133,7 @@ test("no view is wider than a phone", async () => {
   await page.setViewportSize({ width: 360, height: 740 });
   await ask('sum(load{feeder=~"1|2|3|4|5|6|7|8|9|10|11|12|13|14|15|16"}) by (feeder)', "5%");
   await shows("#groups", "ANSWER");
-  for (const view of ["Live", "Sensors", "Browse", "Cluster", "Wall"]) {
+  for (const view of ["Live", "Sensors", "Alarms", "Browse", "Cluster", "Wall"]) {
     await page.click(`nav >> text=${view}`);
     await shows('nav [aria-current="true"]', view);
     if (view === "Cluster") await shows("#dear-questions", "Replies");
