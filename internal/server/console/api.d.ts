@@ -109,6 +109,7 @@ interface Field {
 interface Status {
   server: number;
   ready: boolean;
+  cluster?: string;
   policy: string;
   sandbox: boolean;
   inventory_version: number;

@@ -12,7 +12,8 @@ import (
 var files embed.FS
 
 // policy lets the page load nothing from outside, and makes the browser refuse to parse any string as HTML.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+// The page may ask other servers only whether they are ready.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self' *:*/readyz; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 func fileAt(urlPath string) string { return path.Join("static", path.Clean("/"+urlPath)) }

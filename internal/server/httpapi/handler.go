@@ -213,10 +213,14 @@ func (h *Handler) withdrawn() bool { return h.Queries.desk.Withdrawn() }
 
 func (h *Handler) ready() bool { return h.Queries.desk.Ready(clock.Now()) }
 
-func (h *Handler) readyz(w http.ResponseWriter, _ *http.Request) {
+func (h *Handler) readyz(w http.ResponseWriter, r *http.Request) {
 	if err := h.unready(); err != nil {
 		writeError(w, err)
 		return
+	}
+	// The console of a lost server looks for another of its own cluster.
+	if id := r.URL.Query().Get("cluster"); id != "" && id == h.Cluster.Status().Cluster {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
 	}
 	fmt.Fprintln(w, "ready")
 }

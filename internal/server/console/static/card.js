@@ -169,7 +169,7 @@ function namesOf({ listed = [], certain = [], possible = [] }) {
   const ids = listed.map(({ id }) => id);
   if (certain.length > 0) return `It is at ${someOf(certain)}.`;
   if (possible.length > 0) return `It is at ${possible.length > 1 ? "one of " : ""}${someOf(ids, ids.length < possible.length)}.`;
-  return `${someOf(ids)}. The interval is of the value in place ${number(ids.length)}.`;
+  return `The interval is of the last of ${number(ids.length)}: ${someOf(ids)}.`;
 }
 
 /** @param {Group[]} groups */

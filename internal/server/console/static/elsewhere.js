@@ -1,18 +1,46 @@
-// Links to the same board on the other servers, for when this page's own is lost.
+// When this page's server is lost, it links to the same board on those that are ready, and a wall goes there by itself.
 import { find, make } from "./dom.js";
+import { canMoveTo, moveTo } from "./handover.js";
+import { readPlace } from "./link.js";
+
+/** An election or a moment's trouble is over before this, and is no reason to move. */
+const MOVE_AFTER_MS = 3000;
+const READY_TIMEOUT_MS = 900;
 
 /** @type {Status | undefined} the last that named the servers */
 let known;
+/** @type {number | undefined} */
+let lostAt;
+let movedAt = -Infinity;
 
 /** @param {Status | undefined} status undefined when the server did not reply */
-export function showElsewhere(status) {
+export async function showElsewhere(status) {
   known = status?.servers?.length ? status : known;
+  // A server that asks for a token is not lost.
+  lostAt = status?.ready || find("#sign-in").hasAttribute("open") ? undefined : lostAt ?? performance.now();
+  const others = lostAt === undefined || !known ? [] : await readyAmong(known);
   const notice = find("#elsewhere");
-  const others = status?.ready || !known ? [] : addresses(known);
-  notice.hidden = others.length === 0;
+  notice.hidden = lostAt === undefined || others.length === 0;
   const links = others.map(({ server, url }) => Object.assign(make("a", `server ${server}`), { href: url.href }));
   const shown = [...notice.querySelectorAll("a")].map(({ href }) => href);
   if (`${shown}` !== `${links.map(({ href }) => href)}`) notice.replaceChildren("This page's server cannot answer. Open the board on", ...links);
+
+  const next = others.find(({ url }) => canMoveTo(url));
+  if (!next || readPlace().view !== "wall" || performance.now() - Math.max(lostAt ?? Infinity, movedAt) < MOVE_AFTER_MS) return;
+  movedAt = performance.now();
+  moveTo(next.url);
+}
+
+/**
+ * A server lets this page read its reply only if it is of the same cluster, so a wrong guess never leads to another site's values.
+ * @param {Status} status
+ */
+async function readyAmong(status) {
+  const others = addresses(status);
+  const path = `readyz?${new URLSearchParams({ cluster: status.cluster ?? "" })}`;
+  const replies = await Promise.all(others.map(({ url }) =>
+    fetch(new URL(path, url), { cache: "no-store", redirect: "error", signal: AbortSignal.timeout(READY_TIMEOUT_MS) }).then((response) => response.text()).catch(() => "")));
+  return others.filter((_, i) => replies[i] === "ready\n");
 }
 
 /**

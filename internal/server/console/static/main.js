@@ -8,6 +8,7 @@ import { resetDetails, showDetails } from "./details.js";
 import { find, setText, showNotice } from "./dom.js";
 import { showElsewhere } from "./elsewhere.js";
 import { counted } from "./format.js";
+import { receiveToken } from "./handover.js";
 import { showHistory } from "./history.js";
 import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
@@ -83,6 +84,7 @@ async function pollStatus() {
   }
 }
 
+receiveToken();
 onQuestion(add);
 enableRepairs(chosen);
 enableSandbox(() => chosen()?.question);

@@ -16,7 +16,8 @@ beforeEach(async () => {
   page = await browser.newPage({ permissions: ["clipboard-read", "clipboard-write"] });
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => /Content Security Policy/i.test(message.text()) && problems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(new URL(page.url()).origin) || request.isNavigationRequest() || problems.push(`loaded ${request.url()}`));
+  page.on("request", (request) => request.url().startsWith(new URL(page.url()).origin) || request.isNavigationRequest() ||
+    /^http:\/\/127\.0\.0\.1:\d+\/readyz\?/.test(request.url()) || problems.push(`loaded ${request.url()}`));
   await page.goto(home);
   await shows(`${CHOSEN} .outcome`, "ANSWER");
 });
@@ -339,6 +340,24 @@ test("a typo goes back to the form", async () => {
 test("a list of sensors that is cut says so", async () => {
   await ask("count(load > -1e6)", "0");
   await shows("#listed-note", "1,500 surely, and 0 more perhaps. Only the first 1,000 are listed.");
+});
+
+test("a long history is read page by page, has only its own question's replies, and says where it stops", async () => {
+  const question = { name: "a", query: "sum(load)", every_ms: 20, deadline_ms: 20, parts: [{ state: "answered" }] };
+  const newest = Date.now();
+  await page.route("**/v1/questions", (route) => route.fulfill({ json: { questions: [question] } }));
+  let records = Array.from({ length: 70_000 }, (_, i) => (
+    { at_ms: newest - 20 * i, question: i === 5 ? "b" : "a", query: i === 6 ? "max(load)" : question.query, status: "answer", low: 1, high: 2 }));
+  await page.route("**/v1/replies?*", (route) => {
+    const search = new URL(route.request().url()).searchParams;
+    const [until, limit] = [Number(search.get("until_ms")), Number(search.get("limit"))];
+    return route.fulfill({ json: { replies: records.filter(({ at_ms }) => at_ms <= until).slice(0, limit), missing_servers: [3] } });
+  });
+  await page.goto(`${home}/#alarms?standing=a`);
+  await shows("#history-note", /server 3 are missing.*too many records/);
+  records = records.slice(0, 25_000);
+  await page.click("#renew-history");
+  await shows("#history-note", /24,998 answers within 1 to 2, and 0 refusals(?!.*too many)/);
 });
 
 test("a double click stops one card", async () => {

@@ -1,0 +1,197 @@
+// Works a shift at a site of its own: three servers on three addresses, with TLS and tokens, and a station that is fed known values.
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { connect } from "node:net";
+import { tmpdir } from "node:os";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+const SERVERS = [1, 2, 3];
+const MARKUP = "<img src=x>";
+const [program, port] = [process.env.BRACKET ?? "", Number(process.env.PORT)];
+const address = (/** @type {number} */ server, offset = 0) => `127.0.0.${server}:${port + offset}`;
+const folder = mkdtempSync(`${tmpdir()}/shift`);
+const options = { cwd: folder, env: { ...process.env, BRACKET_SERVER: SERVERS.map((n) => address(n)).join(), BRACKET_CA: "site/admin/ca.pem", BRACKET_TOKEN: "" } };
+/** @type {import("node:child_process").ChildProcess[]} the servers, and then the station */
+const running = [];
+/** @type {string[]} */
+const problems = [];
+/** @type {import("playwright-core").Browser | undefined} */
+let browser;
+/** @type {import("playwright-core").Page} */
+let page;
+let token = "";
+
+/** @param {...string} words */
+async function bracket(...words) {
+  return (await promisify(execFile)(program, words, options)).stdout.trim();
+}
+
+/** @param {string} command */
+function start(command) {
+  running.push(spawn(program, command.split(" "), { cwd: folder, stdio: ["ignore", "ignore", "inherit"] }));
+}
+
+/** @param {() => boolean | Promise<boolean>} done */
+async function until(done) {
+  for (const end = Date.now() + 60_000; !(await done()); await sleep(100)) assert.ok(Date.now() < end, `never ${done}`);
+}
+
+async function startSite() {
+  writeFileSync(`${folder}/sensors.csv`, `id,station,quantity,unit,min,max,feeder,number:rating,source
+small,yard,load,kW,0,1000,${MARKUP},100,feed://small
+large,yard,load,kW,0,1000,${MARKUP},800,feed://large
+middle,yard,load,kW,0,1000,west,200,feed://middle
+dead,yard,load,kW,0,1000,west,200,feed://dead
+`);
+  await bracket("credentials", "init", "site", ...SERVERS.map((n) => `--server=server-${n}=127.0.0.${n}`), "--field=yard=yard");
+  options.env.BRACKET_TOKEN = readFileSync(`${folder}/site/admin/token`, "utf8").trim();
+  await bracket("found", "--data=data-1");
+  const peers = SERVERS.map((n) => `${n}=${address(n, 2)}`);
+  for (const n of SERVERS) {
+    start(`server --id ${n} --http ${address(n)} --field ${address(n, 1)} --peers ${peers} --data data-${n} --credentials site/server-${n} --inventory sensors.csv`);
+  }
+  start(`station --server ${SERVERS.map((n) => address(n, 1))} --credentials site/yard --feed feed.sock --device-dir devices`);
+  await until(() => existsSync(`${folder}/feed.sock`));
+  const feed = connect(`${folder}/feed.sock`).on("error", () => {}).resume().unref();
+  const lines = Object.entries({ small: 150, large: 400, middle: 250 }).map(([key, value]) => `${JSON.stringify({ key, value })}\n`);
+  setInterval(() => feed.write(lines.join("")), 200).unref();
+  await until(() => bracket("query", "max(load) > 300").then(() => true, () => false));
+  await until(() => bracket("token", "add", "wall").then((made) => Boolean(token = made), () => false));
+}
+
+/** @param {number} server */
+function keyDigest(server) {
+  const { publicKey } = new X509Certificate(readFileSync(`${folder}/site/server-${server}/identity.pem`));
+  return createHash("sha256").update(publicKey.export({ type: "spki", format: "der" })).digest("base64");
+}
+
+before(async () => {
+  await startSite();
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: [`--ignore-certificate-errors-spki-list=${SERVERS.map(keyDigest)}`] });
+  page = await browser.newPage();
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (message) => /Content Security Policy/i.test(message.text()) && problems.push(message.text()));
+  await page.goto(`https://${address(1)}`);
+  await page.fill("#token", token);
+  await page.click("text=Continue");
+});
+after(async () => {
+  await browser?.close();
+  await Promise.all(running.map((child) => child.kill("SIGKILL") && once(child, "exit")));
+  rmSync(folder, { recursive: true });
+  assert.deepEqual(problems, []);
+});
+
+/**
+ * @param {string} selector
+ * @param {string | RegExp} text
+ */
+function shows(selector, text) {
+  return page.locator(selector, { hasText: text }).waitFor();
+}
+
+/**
+ * @param {string} view
+ * @param {string} query
+ */
+function open(view, query, accuracy = "") {
+  return page.goto(`https://${address(1)}/#${view}?${new URLSearchParams({ query, accuracy })}`);
+}
+
+test("a count, a ranking and a min name their sensors", async () => {
+  await open("live", 'count(load{id!="dead"} > 200)', "0");
+  await shows("#listed table", /large.*surelyyard<img src=x>800middle.*surelyyardwest200$/);
+  assert.equal(await page.locator("main img").count(), 0);
+  await page.fill("#listed-filter", "WEST");
+  assert.deepEqual(await page.locator("#listed td:first-child").allInnerTexts(), ["middle"]);
+  await open("live", 'topk(2, load{id!="dead"} / rating)', "0");
+  await shows(".meaning", "The interval is of the last of 2: small, middle.");
+  await shows("#listed table", /small1.5surely.*middle1.25surely/);
+  await open("live", 'bottomk(1, load{id!="dead"}) by (feeder)', "0");
+  await shows("#listed table", /small150.*middle250/);
+  await open("wall", 'min(load{id!="dead"})', "0");
+  await shows(".meaning", "It is at small.");
+  await open("live", 'quantile(0.5, load{id!="dead"})', "0");
+  await shows(".bound", /^250 kW$/);
+  assert.ok(await page.isHidden("#listed"));
+});
+
+test("Browse offers questions about a sensor's own numbers", async () => {
+  await open("browse", "sum(load) > 1");
+  await page.getByRole("button", { name: 'count(load{rating!=""} > rating)' }).click();
+  await page.keyboard.press("Enter");
+  await shows(".bound", /^2 to 3 sensors$/);
+  await open("browse", "sum(load) > 1");
+  await page.click("text=rating: 3 values");
+  await page.getByRole("button", { name: "800" }).click();
+  await page.keyboard.press("Enter");
+  await shows(".card", /rating="800".*ANSWER/s);
+});
+
+test("a refused group shows what its reachable sensors say, and groups are sorted and searched", async () => {
+  await open("live", "min(load) by (feeder) < 100");
+  await shows(".meaning", /^Blocked at yard/);
+  await shows("#groups tr.alarm", /west✕ REFUSED.*no for those alone/);
+  await page.selectOption("#group-order", "lowest");
+  await shows("#groups table", /west.*<img/);
+  await page.fill("#group-filter", "img");
+  await shows("#groups table", /blockers<img(?!.*west)/);
+});
+
+test("alarms say since when they hold, and their history outlasts a reload", async () => {
+  await open("alarms", "sum(load) > 1");
+  await shows("#alarms-note", "There are none");
+  await bracket("question", "add", "load", "max(load) by (feeder) > 300", "--every=1s");
+  await bracket("question", "add", "patient", "sum(load) > 300", "--every=1s", "--for=1h");
+  await shows("#holding", /1 holding: load \[<img src=x>\] since \d.*Cannot tell: load \[west\].*1 pending/);
+  await shows("#alarms table", /HOLDS.*\(([3-9]|\d\d)[.\d]* s\).*CANNOT TELL.*no for those alone.*PENDING/);
+  await page.getByRole("link", { name: "load [west]" }).click();
+  await shows("#history-note", /: 0 answers, and [1-9]\d* refusal/);
+  await page.getByRole("link", { name: MARKUP }).click();
+  await page.reload();
+  await shows("#history-note", /: [1-9]\d* answers? within/);
+  assert.equal(await page.locator("main img").count(), 0);
+  await page.route("**/v1/questions", (route) => route.abort());
+  await shows("#holding", "The alarms are not known");
+  assert.equal(await page.locator("#alarms td").count(), 0);
+  await page.unrouteAll();
+});
+
+test("another server tells a page that it is ready only if they are of one cluster", async () => {
+  const read = (/** @type {string} */ cluster) =>
+    page.evaluate((url) => fetch(url).then((response) => response.text(), () => "hidden"), `https://${address(2)}/readyz?cluster=${cluster}`);
+  const { cluster } = JSON.parse(await bracket("status", "--json"));
+  assert.deepEqual([await read(cluster), await read("another"), await read("")], ["ready\n", "hidden", "hidden"]);
+});
+
+test("a wall leaves a frozen server and then a dead one, with its token, and is offered none that is not ready", async () => {
+  await open("wall", "max(load) > 300");
+  await shows(".outcome", "YES");
+  const { hash } = new URL(page.url());
+  page.on("framenavigated", (frame) => frame.url().includes(token) && problems.push("the token was in an address"));
+  running[0].kill("SIGSTOP");
+  await page.waitForURL((url) => url.host !== address(1) && url.hash === hash);
+  await shows(".outcome", "YES");
+  await shows("#holding", "1 holding");
+  assert.equal(await page.evaluate(() => window.name), "");
+
+  running[0].kill("SIGCONT");
+  await shows("#connection", "3 of 3");
+  const killOwn = () => running[SERVERS.findIndex((n) => address(n) === new URL(page.url()).host)].kill("SIGKILL");
+  const { host } = new URL(page.url());
+  killOwn();
+  await page.waitForURL((url) => url.host !== host && url.hash === hash);
+  await shows(".outcome", "YES");
+
+  const last = page.url();
+  killOwn();
+  for (let probes = 0; probes < 10; probes++) await page.waitForRequest(/readyz/);
+  assert.deepEqual([page.url(), await page.isHidden("#elsewhere")], [last, true]);
+  await shows(".bound", "No current value");
+});
