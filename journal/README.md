@@ -227,6 +227,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The loss of a server was allowed to refuse a query](bug-45-refusals-at-a-servers-loss.md)
 - [Refusals that were looser than the evidence, or blamed the wrong sensors](bug-46-loose-refusals.md)
 - [The console showed old things as current, cut lists silently, and named the wrong cause](bug-47-console.md)
+- [A wall showed nothing while its server was dead](console-shift.md)
 - [The station did not log why a sensor was unknown](bug-48-cause-never-logged.md)
 - [Smaller faults of the clients](bug-48-clients.md)
 - [Repeating a change did not always tell whether it was confirmed](bug-48-repeat-to-learn-confirmation.md)
