@@ -57,6 +57,11 @@ func (c *claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, per
 			marks, price = merged(marks, near), price+rest
 		}
 	}
+	for _, d := range c.on(sensor, query.Min) {
+		if d != nil && d.ranks {
+			marks = merged(marks, d.bars(now, sensor, state, period))
+		}
+	}
 	for i := range marks {
 		marks[i].Rate = wire.Coarse(float64(marks[i].Rate))
 	}

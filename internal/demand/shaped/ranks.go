@@ -2,25 +2,38 @@ package shaped
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/prospect"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
 )
 
-// A question that ranks is told to each sensor as a min or a max whose cut lies near the rank's level. A band then either keeps to its
-// own side of the cut, or is as narrow as the accuracy. The leaders of a topk are past the cut, so theirs are narrow.
-// A quantile is a min to the sensors above its level, and a max to those below. The two cuts overlap, so a sensor must cross both to push twice.
-
+// A topk is told to each sensor as a min or a max whose cut lies near the k-th value. The leaders are past that cut, so their bands are as narrow as the accuracy.
+//
+// A quantile is answered by two counts: enough sensors have floors above a lower bar, and enough have ceilings below an upper one.
+// So both bars are told as thresholds. A band as wide as the accuracy is of no use to it, unless it lies between the two.
+// journal/ranks.md has the figures behind these constants.
 const (
-	// The cut of a topk is leaderShare of the accuracy past its level, and each of a quantile's quantileShare.
-	leaderShare, quantileShare = 0.5, 0.45
-	// The cuts stay where they are until the level has moved by steadyShare of the accuracy, so that the bands of many sensors end together.
-	steadyShare = 0.15
+	// The cut of a topk is leaderShare of the accuracy past its level.
+	leaderShare = 0.5
+	// A quantile's bars are barShare of the accuracy from its level, which leaves the planner a little room to find them.
+	barShare = 0.48
+	// Straddling a bar costs a sensor's own contact, or that of a cheaper one in its place, up to barWorth.
+	barWorth = 3.0
+	// A quantile is also told as a min to the sensors above it, and as a max to those below, so that distant bands keep clear of where it may drift.
+	// That cut is driftShare of the accuracy past the level, and counts as asked driftRate times as often.
+	driftShare, driftRate = 0.7, 0.25
+	// A level stands until the value is steadyShare of the accuracy away, so that many bands end together.
+	// A quantile's then moves leadShare past the value, which is likely to keep its course.
+	steadyShare, leadShare = 0.3, 0.15
 	// How far a level moves is measured over levelSamples, and averaged over levelMemory of those.
-	levelSamples, levelMemory = 16.0, 4.0
+	levelSamples, levelMemory = 16, 4
 )
 
 // level is where a question that ranks stands. Its rounds tell that, since one partition's sensors could not.
@@ -58,27 +71,46 @@ func (d *demand) standsAt(now clock.Time, at float64) {
 		l.volatility += (math.Abs(at-l.marked)*math.Sqrt(shape.VolatilitySamples/samples) - l.volatility) / l.marks
 		l.marked, l.markedAt = at, now
 	}
-	if math.Abs(at-l.at) > steadyShare*d.width {
+	if d.rank.K > 0 && math.Abs(at-l.at) > steadyShare/2*d.width {
 		l.at = at
+	} else if math.Abs(at-l.at) > steadyShare*d.width {
+		l.at = at + math.Copysign(leadShare*d.width, at-l.at)
 	}
 }
 
 // rankTerms is what the question asks of a sensor that is most likely at guess.
 func (d *demand) rankTerms(now clock.Time, sensor int32, guess float64, period time.Duration) wire.Extreme {
-	e, scale := d.withoutCut(now, sensor, period, d.width+d.level.volatility)
-	if d.level.marks > 0 {
-		e.Volatility = wire.Coarse(d.level.volatility / scale)
+	at, share, volatility := d.level.at, leaderShare, d.level.volatility
+	if d.level.marks == 0 {
+		volatility = d.width
 	}
-	at, share := d.level.at, quantileShare
+	e, scale := d.withoutCut(now, sensor, period, volatility)
 	switch {
 	case !d.level.known || math.IsInf(guess, 1):
 		e.Cut = math.Inf(-1)
 		return e
 	case d.rank.K > 0:
-		share, e.Vacant = leaderShare, guess <= at
-	case guess < at:
-		at, e.Max = -at, !e.Max
+		e.Vacant = guess <= at
+	default:
+		if share, e.Accuracy, e.Rate = driftShare, 0, driftRate*e.Rate; guess < at {
+			at, e.Max = -at, !e.Max
+		}
 	}
 	e.Cut = wire.Shorten((at-share*d.width)/scale, 1, d.width/scale/10)
 	return e
+}
+
+// bars has those of a quantile, in a sensor's own units. It is empty for any other demand.
+func (d *demand) bars(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) []wire.Mark {
+	if !d.ranks || d.rank.K > 0 || !d.level.known || d.weights.Of(sensor) == 0 {
+		return nil
+	}
+	rate := min(1, d.rate(now)*period.Seconds())
+	if prospect.TimeToProbe(state.Lag) <= d.deadline {
+		rate *= min(1, barWorth/state.Cost)
+	}
+	between := unscaled(interval.Interval{Lo: d.level.at - barShare*d.width, Hi: d.level.at + barShare*d.width}, d.weights.Of(sensor))
+	lower, upper := wire.Shorten(between.Lo, 1, between.Width()/10), wire.Shorten(between.Hi, -1, between.Width()/10)
+	marks := []wire.Mark{{At: math.Nextafter(lower, math.Inf(-1)), Rate: float32(rate)}, {At: upper, Rate: float32(rate)}}
+	return slices.DeleteFunc(marks, func(m wire.Mark) bool { return !state.Limits.Contains(m.At) || upper < lower })
 }
