@@ -7,7 +7,6 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/planner/ondemand"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
@@ -56,8 +55,7 @@ func (tg *tightener) tightenAhead(now clock.Time, q *query.Question, members *la
 	g := &r.groups[0]
 	tg.reader.readAll(now, r, g)
 	if r.lane.Ranked {
-		aim := tally.Aim{Windows: []tally.Window{{Interval: interval.Interval{Lo: math.Inf(-1), Hi: g.total.Ceiling(r.lane.Arithmetic)}, Width: width}}}
-		for _, c := range tg.chooser.chooseRanked(now, r, g, &aim) {
+		for _, c := range tg.chooser.chooseRanked(now, r, g, r.lane.AimAlone(&g.total, width)) {
 			tg.prober.probe(now, now, c.Sensor)
 		}
 	} else if target := g.total.Room(r.lane.Arithmetic, width); g.total.Expected.Width() > target {

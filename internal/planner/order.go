@@ -19,12 +19,15 @@ type ranked struct {
 	parts []rankedPart
 	// expected is set only for the members that are awaited.
 	terms, expected []interval.Interval
+	// guesses is set for those that their part has as guessed.
+	guesses []float64
 }
 
 type rankedPart struct {
 	hull interval.Interval
 	// These are as the classes of an order. Some of the awaited are being probed.
 	awaited, probing, late, stuck, spent memberMask
+	guessed                              memberMask
 	// Once it is sifted, near has the members that an order must visit. Of the others, so many are below those.
 	near   memberMask
 	below  uint8
@@ -44,6 +47,7 @@ func (rd *reader) beginRanks(r *round, g *group) {
 	k := &g.ranked
 	k.parts = slices.Grow(k.parts[:0], len(g.parts))[:len(g.parts)]
 	k.terms, k.expected = slices.Grow(k.terms[:0], len(g.members))[:len(g.members)], slices.Grow(k.expected[:0], len(g.members))[:len(g.members)]
+	k.guesses = slices.Grow(k.guesses[:0], len(g.members))[:len(g.members)]
 	if r.lane.foci == nil {
 		r.lane.foci = slices.Repeat([]interval.Interval{tally.Everywhere}, len(r.groups))
 	}
@@ -193,21 +197,31 @@ func (rd *reader) order(r *round, g *group) *tally.Order {
 
 func (rd *reader) sortMember(r *round, g *group, p *rankedPart, at int, bit memberMask) {
 	sorter, sensor, term := rd.sorter, g.members[at], g.ranked.terms[at]
+	// A guess waits for memory, so it is kept until the part is read again.
+	guess := func(within interval.Interval) interval.Interval {
+		if p.guessed&bit == 0 {
+			if !sorter.NeedsGuess(within) {
+				return interval.Point(within.Hi)
+			}
+			g.ranked.guesses[at], p.guessed = rd.likeliest(r, sensor, within), p.guessed|bit
+		}
+		return interval.Point(g.ranked.guesses[at])
+	}
 	switch {
 	case (p.awaited|p.blocking())&bit == 0:
 		sorter.Add(tally.Settled, sensor, term)
-		sorter.Add(tally.Guessed, sensor, rd.likely(r, sensor, term))
+		sorter.Add(tally.Guessed, sensor, guess(term))
 	case p.spent&bit != 0:
 		sorter.Add(tally.Spent, sensor, term)
 	case p.stuck&bit != 0:
 		sorter.Add(tally.Stuck, sensor, term)
 	case p.late&bit != 0:
-		likely := rd.likely(r, sensor, term)
+		likely := guess(term)
 		sorter.Add(tally.Late, sensor, term)
 		sorter.Add(tally.Hoped, sensor, likely)
 		sorter.Add(tally.Guessed, sensor, likely)
 	case p.probing&bit != 0:
-		likely, coming := rd.likely(r, sensor, term), g.ranked.expected[at]
+		likely, coming := guess(term), g.ranked.expected[at]
 		hoped := term.Meet(interval.Interval{Lo: likely.Lo - coming.Width()/2, Hi: likely.Hi + coming.Width()/2})
 		if !r.lane.Question.Aggregate.Lists() {
 			coming = hoped // No reading is the worst for both ends of a quantile.
@@ -215,16 +229,8 @@ func (rd *reader) sortMember(r *round, g *group, p *rankedPart, at int, bit memb
 		sorter.AddAwaited(sensor, term, coming, hoped, likely)
 	default:
 		coming := g.ranked.expected[at]
-		sorter.AddAwaited(sensor, term, coming, coming, rd.likely(r, sensor, coming))
+		sorter.AddAwaited(sensor, term, coming, coming, guess(coming))
 	}
-}
-
-// likely is where in a term its sensor is taken to be, as far as that matters to the order that is being made.
-func (rd *reader) likely(r *round, sensor int32, term interval.Interval) interval.Interval {
-	if !rd.sorter.NeedsGuess(term) {
-		return interval.Point(term.Hi)
-	}
-	return interval.Point(rd.likeliest(r, sensor, term))
 }
 
 // leaderDoubt is how many doubts short of its guess a topk takes each sensor to be. The best guesses are partly luck.

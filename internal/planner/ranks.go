@@ -19,11 +19,9 @@ func (tg *tightener) planRanks(now clock.Time, r *round, g *group) (sent bool) {
 	if r.dealt != nil {
 		return tg.followRanking(now, r, g)
 	}
-	first, plans := tally.Sure, g.plans
-	if lastCall := tally.LastCall(r.instant.At, r.replyBy); now < lastCall && !r.hurried() {
-		first, g.weighAgainAt = tally.Guessing, lastCall
-	}
-	fresh := false
+	first, until := tally.OutlookAt(now, r.instant.At, r.replyBy, r.hurried())
+	plans, fresh := g.plans, false
+	g.weighAgainAt = until
 	for _, w := range r.strictestFirst(g) {
 		for outlook := first; !w.overdrawn && now >= g.holdUntil; {
 			var aim tally.Aim
@@ -36,7 +34,7 @@ func (tg *tightener) planRanks(now clock.Time, r *round, g *group) (sent bool) {
 				}
 			}
 			if !tg.pursue(now, r, g, w, &aim) {
-				if outlook != tally.Guessing {
+				if !aim.Guesses() {
 					break
 				}
 				outlook = tally.Hoping

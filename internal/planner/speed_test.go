@@ -47,6 +47,15 @@ func BenchmarkNewQuestion(b *testing.B) {
 		{"own-max", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request {
 			return request(strings.Replace(over("max", i), ")", " / rating)", 1), 0.002, 1000)
 		}},
+		{"topk", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request {
+			return request(strings.Replace(over("topk", i), "(", "(10, ", 1), 0.1, 1000)
+		}},
+		{"quantile", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request {
+			return request(strings.Replace(over("quantile", i), "(", "(0.95, ", 1), 1, 1000)
+		}},
+		{"same-max", 10 * ms, func(*rand.Rand, int, float64) api.Request { return request("max(temperature)", 0.1, 1000) }},
+		{"same-topk", 10 * ms, func(*rand.Rand, int, float64) api.Request { return request("topk(10, temperature)", 0.1, 1000) }},
+		{"same-quantile", 10 * ms, func(*rand.Rand, int, float64) api.Request { return request("quantile(0.95, temperature)", 1, 1000) }},
 		{"max", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request { return request(over("max", i), 0.1, 1000) }},
 	}
 	for _, sensors := range []int{48_000, 480_000} {
@@ -55,7 +64,7 @@ func BenchmarkNewQuestion(b *testing.B) {
 				random := rand.New(rand.NewPCG(1, 1))
 				p := newPlant(random, utility(random, sensors), Config{})
 				// A silent sensor would leave a max no answer.
-				for sensor := int32(7); int(sensor) < len(p.sensors) && !strings.HasSuffix(kind.name, "max"); sensor += 4001 {
+				for sensor := int32(7); int(sensor) < len(p.sensors) && !strings.HasSuffix(kind.name, "max") && !strings.HasSuffix(kind.name, "topk"); sensor += 4001 {
 					p.silence(sensor, true)
 				}
 				p.run(6 * time.Second)

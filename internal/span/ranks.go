@@ -13,8 +13,9 @@ import (
 // ranking is what the partitions were last told of one group of a question that ranks.
 type ranking struct {
 	deal.Ranking
-	// probed is one more than the probes that the round had sent when it last guessed. A guess that sends none is not repeated.
-	probed int
+	// probed is one more than the probes that the round had sent when it last guessed, with that outlook. A guess that sends none is not repeated.
+	probed  int
+	outlook tally.Outlook
 }
 
 // goals has those of the waiters, once each.
@@ -53,16 +54,15 @@ func (r *round) dealRanks(now clock.Time, i int) {
 
 // aimAt is what all the waiters need of a group. The first that needs anything pays.
 func (r *round) aimAt(now clock.Time, i int) (aim tally.Aim) {
-	g, outlook, probed := &r.groups[i], tally.Sure, 1
+	g, probed := &r.groups[i], 1
 	for k := range r.shares {
 		if report := r.shares[k].report; report != nil {
 			probed += report.Probed
 		}
 	}
-	if lastCall := tally.LastCall(r.instant, r.replyBy); now < lastCall && !r.open.Hurry {
-		if outlook, r.nextDeal = tally.Guessing, min(r.nextDeal, lastCall); probed <= g.ranking.probed {
-			outlook = tally.Hoping
-		}
+	outlook, until := tally.OutlookAt(now, r.instant, r.replyBy, r.open.Hurry)
+	if r.nextDeal = min(r.nextDeal, until); probed <= g.ranking.probed && outlook == g.ranking.outlook {
+		outlook = tally.Hoping
 	}
 	for _, q := range r.waiters {
 		wasEmpty := aim.IsEmpty()
@@ -71,7 +71,7 @@ func (r *round) aimAt(now clock.Time, i int) (aim tally.Aim) {
 		}
 	}
 	if aim.Guesses() {
-		g.ranking.probed = probed
+		g.ranking.probed, g.ranking.outlook = probed, outlook
 	}
 	return aim
 }

@@ -79,9 +79,11 @@ type Outlook uint8
 const (
 	// Guessing takes every sensor to be about where it was last read.
 	Guessing Outlook = iota
-	// Hoping does so only for the sensors that are late or being probed.
+	// Hoping does so only for the sensors that are late or being probed. It follows a guess that found nothing to probe.
 	Hoping
-	// Sure is for the last batch.
+	// Wary is for the last batch. It guesses only among so many sensors that their luck evens out, and takes spares.
+	Wary
+	// Sure takes nothing on trust.
 	Sure
 )
 
@@ -90,20 +92,36 @@ func LastCall(instant, replyBy clock.Time) clock.Time {
 	return instant.Add(min(replyBy.Sub(instant)/2, 2*time.Second))
 }
 
+// OutlookAt is the most that a round may take on trust now, and until when.
+func OutlookAt(now, instant, replyBy clock.Time, hurried bool) (Outlook, clock.Time) {
+	if hurried {
+		return Sure, clock.Never
+	} else if lastCall := LastCall(instant, replyBy); now < lastCall {
+		return Guessing, lastCall
+	}
+	return Wary, clock.Never
+}
+
 // aiming is one query's view of an order.
 type aiming struct {
 	Goal
 	*Order
 	*Aim
 	// open is the sensors that probes may narrow, and fixed the others.
-	open, fixed Classes
-	guessing    bool
+	open, fixed    Classes
+	guessing, wary bool
 }
+
+// Of manyLate sensors most will be heard after all, and making up for every one would take a probe of all that are near a quantile.
+const manyLate = 30
 
 // Extend adds what the query needs to an aim.
 func (g Goal) Extend(aim *Aim, t *Total, outlook Outlook) {
-	m := aiming{Goal: g, Order: t.Order, Aim: aim, open: 1<<Settled | 1<<Hoped, fixed: 1<<Stuck | 1<<Spent, guessing: outlook == Guessing}
-	if outlook == Sure {
+	if late := t.Order.Classes[Late].Ends.Lows.Len(); outlook == Wary && late >= manyLate && !g.Question.Aggregate.Lists() {
+		outlook = Guessing
+	}
+	m := aiming{Goal: g, Order: t.Order, Aim: aim, open: 1<<Settled | 1<<Hoped, fixed: 1<<Stuck | 1<<Spent, guessing: outlook == Guessing, wary: outlook == Wary}
+	if outlook >= Wary {
 		m.open, m.fixed = 1<<Settled|1<<Coming, blockers
 	}
 	switch {
@@ -146,15 +164,18 @@ func (m *aiming) refusedBy(v interval.Interval) bool {
 	return v.Lo <= v.Hi && !m.MetBy(m.Question.Trim(v, m.Accuracy))
 }
 
-// looseEnds reports whether a refusal may be more than the accuracy wider than the blockers make it. If so, it adds windows for its ends.
-func (m *aiming) looseEnds(allowed float64) bool {
+// tightenEnds aims at both ends of a refusal, if it may be more than the accuracy wider than the blockers make it.
+func (m *aiming) tightenEnds(allowed float64) {
 	outer, taken := m.ranked(m.Order, m.open|m.fixed), m.taken(m.Order, m.open, m.fixed)
 	if outer.Width()-max(0, taken.Width()) <= allowed {
-		return false
+		return
 	}
-	m.addWindow(m.reach(m.ends(m.open|m.fixed, 0), m.ends(m.fixed, m.open)), allowed/2)
-	m.addWindow(m.reach(m.ends(m.open, m.fixed), m.ends(0, m.open|m.fixed)), allowed/2)
-	return true
+	if !m.addBars(m.fixed, m.fixed, m.fixed, 0.5) {
+		m.addWindow(m.reach(m.ends(m.open|m.fixed, 0), m.ends(m.fixed, m.open)), allowed/2)
+	}
+	if !m.addBars(m.fixed, 0, 0, 0.5) {
+		m.addWindow(m.reach(m.ends(m.open, m.fixed), m.ends(0, m.open|m.fixed)), allowed/2)
+	}
 }
 
 func (m *aiming) aimAtLeaders() {
@@ -176,7 +197,7 @@ func (m *aiming) aimAtLeaders() {
 		}
 		reachable := m.ranked(m.Order, m.open)
 		ceiling, allowed, counted = max(ceiling, reachable.Hi), m.allows(reachable), 0
-		m.looseEnds(allowed)
+		m.tightenEnds(allowed)
 	case m.Question.Trim(blocked, api.Within(allowed)).Width() > allowed:
 		m.addWindow(outer, 0)
 	}
@@ -206,32 +227,37 @@ func (m *aiming) aimAtQuantile() {
 		if m.Question.Decision != nil || m.ends(m.fixed, 0).UpTo(math.Nextafter(window.Hi, math.Inf(-1))) > m.ends(0, m.fixed).UpTo(window.Lo) {
 			width = 0
 		}
-		m.addWindow(window, width)
-		m.addBars(m.ends(m.fixed, 0), m.ends(0, m.fixed), 1)
+		if !m.addBars(m.fixed, m.fixed, 0, 1) {
+			m.addWindow(window, width)
+		}
 		return
 	}
 	reachable := m.ranked(m.Order, m.open)
-	if !m.MetBy(reachable) {
+	if !m.MetBy(reachable) && !m.addBars(0, 0, 0, 1) {
 		m.addWindow(m.reachIn(m.Order, m.open), m.allows(reachable))
-		m.addBars(nil, nil, 1)
 	}
-	if m.Question.Decision == nil && m.looseEnds(m.allows(reachable)) {
-		m.addBars(m.ends(m.fixed, 0), m.ends(m.fixed, 0), 0.5)
-		m.addBars(m.ends(0, m.fixed), m.ends(0, m.fixed), 0.5)
+	if m.Question.Decision == nil {
+		m.tightenEnds(m.allows(reachable))
 	}
 }
 
-// splits are the shares of a quantile's slack that are tried below its likely value. No bar lies on that value, which is only a guess.
-var splits = [...]float64{0.5, 0.4, 0.6, 0.3, 0.7, 0.2, 0.8, 0.1, 0.9}
+// A quantile's slack is cut into slackParts, to be shared between its two sides. Each gets at least fewestParts, since the value between them is only a guess.
+// The parts must be finer than the room that shaped bands leave, or the bars could miss the places where most bands end.
+const slackParts, fewestParts = 50, 5
 
-// addBars brings a quantile to a share of its accuracy, beside some lower and upper ends that will not move. It takes the bars that need the fewest probes.
-func (m *aiming) addBars(fixedLows, fixedHighs rank.Lists, share float64) {
-	if !m.guessing {
-		return
+// addBars brings a quantile to a share of its accuracy, beside some fixed sensors. Those in lowBelow stand at their lower ends in its lower bound,
+// and those in lowAbove in its upper. It takes the bars that need the fewest probes, and reports whether they are safe enough to need no window.
+func (m *aiming) addBars(fixed, lowBelow, lowAbove Classes, share float64) (safe bool) {
+	if !m.guessing && !m.wary || m.Question.Aggregate.Lists() {
+		return false
 	}
-	lows, highs := append(m.ends(m.open, 0), fixedLows...), append(m.ends(0, m.open), fixedHighs...)
+	lows, highs := m.ends(m.open|lowBelow, fixed&^lowBelow), m.ends(lowAbove, m.open|fixed&^lowAbove)
 	place := m.Question.Place(lows.Len())
-	lower, upper := place.Around(append(m.ends(1<<Guessed, 0), fixedLows...)), place.Around(append(m.ends(0, 1<<Guessed), fixedHighs...))
+	// The guesses always have the late sensors, even where the bounds leave those out.
+	fixed, lowBelow, lowAbove = fixed&^(1<<Late), lowBelow&^(1<<Late), lowAbove&^(1<<Late)
+	lowGuesses, highGuesses := m.ends(1<<Guessed|lowBelow, fixed&^lowBelow), m.ends(lowAbove, 1<<Guessed|fixed&^lowAbove)
+	among := rank.Place{Index: min(m.Question.Place(lowGuesses.Len()).Index, lowGuesses.Len()-1-place.Last()+place.Index), Past: place.Past}
+	lower, upper := among.Around(lowGuesses), among.Around(highGuesses)
 	likely := interval.Interval{Lo: place.Between(lower), Hi: place.Between(upper)}
 	barsAt := func(under, over float64) (bars [4]rank.Bar, need int) {
 		bars = [...]rank.Bar{
@@ -249,7 +275,8 @@ func (m *aiming) addBars(fixedLows, fixedHighs rank.Lists, share float64) {
 	switch d := m.Question.Decision; {
 	case d == nil:
 		slack, least := max(0, share*m.allowsNear(likely.Mid())*(1-rounding)-likely.Width()), math.MaxInt
-		for _, split := range splits {
+		for i := range slackParts - 2*fewestParts + 1 {
+			split := 0.5 + float64((i+1)/2*(i%2*2-1))/slackParts // from the middle outward
 			if bars, need := barsAt(split*slack, (1-split)*slack); need < least {
 				best, least = bars, need
 			}
@@ -261,12 +288,21 @@ func (m *aiming) addBars(fixedLows, fixedHighs rank.Lists, share float64) {
 	default:
 		best, _ = barsAt(0, 0)
 	}
-	for _, b := range best {
-		if b.Need > 0 && !slices.Contains(m.Bars, b) {
+	needed := slices.DeleteFunc(best[:], func(b rank.Bar) bool { return b.Need <= 0 })
+	safe = len(needed) > 0 && !slices.ContainsFunc(needed, func(b rank.Bar) bool { return m.Likely(b) < withSpares(b.Need) })
+	for _, b := range needed {
+		if m.wary {
+			b.Need = withSpares(b.Need)
+		}
+		if (safe || m.guessing) && !slices.Contains(m.Bars, b) {
 			m.Bars = append(m.Bars, b)
 		}
 	}
+	return safe
 }
+
+// withSpares is enough sensors to meet a need, even if some are late or were guessed wrongly.
+func withSpares(need int) int { return need + need/4 + 3 }
 
 // Level is where the question's value most likely is, among the sensors that can be heard.
 func (g Goal) Level(t *Total) float64 {
@@ -359,4 +395,13 @@ func (g Goal) holding(v interval.Interval, o *Order, each ...Classes) interval.I
 		}
 	}
 	return v
+}
+
+// AimAlone brings some of a question's sensors to a width that will do whatever the others read.
+func (a Arithmetic) AimAlone(t *Total, width float64) *Aim {
+	w := Window{Everywhere, width}
+	if a.Question.Aggregate.Lists() {
+		w.Hi = t.Order.ends(0, expected).At(a.Question.Rank.K - 1)
+	}
+	return &Aim{Windows: []Window{w}}
 }

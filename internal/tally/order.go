@@ -44,7 +44,7 @@ const (
 	Hoped
 	// Guessed has where the settled, awaited and late sensors most likely are.
 	Guessed
-	classes = 8
+	classes
 )
 
 // Classes has a bit for each of some classes.
