@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -156,7 +157,7 @@ func (p *parser) readAggregate() {
 	word := p.word("count, sum, avg, min, max, topk, bottomk or quantile")
 	i := slices.Index(aggregateNames, strings.ToLower(word))
 	if i < 0 {
-		p.failAt(at, "unknown aggregate %.40q%s", word, hint(word, aggregateNames))
+		p.failAt(at, "unknown aggregate %.40q%s", word, cmp.Or(p.rankHint(word), hint(word, aggregateNames)))
 		return
 	}
 	p.aggregate = Aggregate(i)
@@ -230,6 +231,8 @@ func (p *parser) readTest() {
 	case p.aggregate == Count:
 		p.test = *test
 		p.readOtherSide()
+	case test != nil && p.aggregate.Lists():
+		p.failAt(at, "only count compares each sensor; to see the sensors that pass, ask for the count with list")
 	case test != nil:
 		p.failAt(at, "only count compares each sensor; to test the %s, write the comparison after the parentheses", p.aggregate)
 	}

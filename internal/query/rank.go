@@ -58,6 +58,17 @@ func (p *parser) refuseNesting() {
 	}
 }
 
+// rankHint is for a word that has just been read in place of an aggregate.
+func (p *parser) rankHint(word string) string {
+	switch lower := strings.ToLower(word); {
+	case lower == "median" || lower == "percentile":
+		return "; for a median, write quantile(0.5, load)"
+	case strings.HasPrefix(p.rest(), "{") && len(word) <= 40:
+		return "; to see each sensor's value, write topk(1000, " + word + "), with any matchers after the quantity"
+	}
+	return ""
+}
+
 // refuseRankDecision is for a decision that begins at an offset.
 func (p *parser) refuseRankDecision(at int) {
 	if p.decision != nil && p.aggregate.Lists() {
