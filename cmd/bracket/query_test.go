@@ -26,6 +26,8 @@ func TestQueryAndWatch(t *testing.T) {
 		{"query max(load) --accuracy 2% --deadline 5s --explain", 0, "WHY"},
 		{"query min(voltage) --accuracy 1 --deadline 5s", 0, " voltage-"},
 		{"query count(temperature>20) --accuracy 25 --deadline 5s --show station", 0, "STATION"},
+		{"query topk(3,temperature) --accuracy 1 --deadline 5s --show station", 0, "STATION"},
+		{"query quantile(0.95,load)>1 --deadline 5s", 0, "yes: "},
 		{"query sum(voltage) --accuracy 0 --deadline 20ms --sampled-after now", 3, "REFUSED"},
 		{"query sum(nothing) --accuracy 1", 1, "nothing"},
 		{"query sum(load) --accuracy wide", 2, "accuracy must be"},
