@@ -119,8 +119,8 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 		if r.needsNoted && len(c.Elsewhere) == len(r.groups) {
 			p.takeElsewhere(w, r, c.Elsewhere)
 		}
-		if len(c.Foci) == len(r.groups) {
-			r.lane.foci = append(r.lane.foci[:0], c.Foci...)
+		for i := range min(len(c.Foci), len(r.lane.foci)) {
+			r.lane.keepFocus(i, c.Foci[i])
 		}
 		if r.needsNoted { // Otherwise it has no tallies yet.
 			p.takeWanted(r, c.Wanted)

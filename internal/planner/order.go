@@ -28,7 +28,8 @@ type rankedPart struct {
 	// These are as the classes of an order. Some of the awaited are being probed.
 	awaited, probing, late, stuck, spent memberMask
 	guessed                              memberMask
-	// Once it is sifted, near has the members that an order must visit. Of the others, so many are below those.
+	// Once it is sifted, near has the members that an order with that focus must visit. Of the others, so many are below those.
+	focus  interval.Interval
 	near   memberMask
 	below  uint8
 	sifted bool
@@ -42,12 +43,42 @@ type lens struct {
 	exact bool
 }
 
+func (k *ranked) fit(l *layout) {
+	n := len(l.members)
+	k.parts, k.guesses = slices.Grow(k.parts[:0], len(l.parts))[:len(l.parts)], slices.Grow(k.guesses[:0], n)[:n]
+	k.terms, k.expected = slices.Grow(k.terms[:0], n)[:n], slices.Grow(k.expected[:0], n)[:n]
+}
+
+// copyPart takes a part in which nothing is held up.
+func (k *ranked) copyPart(from *ranked, index int32, part *part) {
+	copy(k.terms[part.first:part.end], from.terms[part.first:])
+	if k.parts[index] = from.parts[index]; k.parts[index].guessed != 0 {
+		copy(k.guesses[part.first:part.end], from.guesses[part.first:])
+	}
+}
+
+// rememberRanks leaves a part that has just been settled for later rounds, with the work done that each would repeat.
+func (rd *reader) rememberRanks(r *round, g *group, index int32) {
+	k, part, p := &g.ranked, &g.parts[index], &g.ranked.parts[index]
+	p.sift(k.terms[part.first:part.end], g.lens.focus)
+	for rest := p.near; rest != 0 && g.lens.focus != tally.Everywhere; rest &= rest - 1 {
+		at := int(part.first) + bits.TrailingZeros32(rest)
+		k.guesses[at], p.guessed = rd.likeliest(r, g.members[at], k.terms[at]), p.guessed|rest&-rest
+	}
+	g.memory.ranked.copyPart(k, index, part)
+}
+
+// keepFocus is for a set's next round. The present one stays while it is about as good, so that parts need not be sifted again.
+func (l *lane) keepFocus(set int, focus interval.Interval) {
+	const spare = 6
+	if old, room := l.foci[set], focus.Width()/spare; old.Lo > focus.Lo+room || old.Hi < focus.Hi-room || old.Width() > focus.Width()+2*room {
+		l.foci[set] = focus
+	}
+}
+
 // beginRanks prepares a group for a read of all its parts.
 func (rd *reader) beginRanks(r *round, g *group) {
-	k := &g.ranked
-	k.parts = slices.Grow(k.parts[:0], len(g.parts))[:len(g.parts)]
-	k.terms, k.expected = slices.Grow(k.terms[:0], len(g.members))[:len(g.members)], slices.Grow(k.expected[:0], len(g.members))[:len(g.members)]
-	k.guesses = slices.Grow(k.guesses[:0], len(g.members))[:len(g.members)]
+	g.ranked.fit(g.layout)
 	if r.lane.foci == nil {
 		r.lane.foci = slices.Repeat([]interval.Interval{tally.Everywhere}, len(r.groups))
 	}
@@ -92,7 +123,7 @@ func (p *rankedPart) sift(terms []interval.Interval, near interval.Interval) {
 		below, above = below|maskIf(term.Hi < near.Lo)<<(i%maxPart), above|maskIf(term.Lo > near.Hi)<<(i%maxPart)
 	}
 	held := p.awaited | p.blocking()
-	p.hull, p.below, p.sifted = hull, uint8(bits.OnesCount32(below&^held)), true
+	p.hull, p.focus, p.below, p.sifted = hull, near, uint8(bits.OnesCount32(below&^held)), true
 	p.near = held | math.MaxUint32>>(maxPart-len(terms))&^(below|above)
 }
 
@@ -104,13 +135,6 @@ func maskIf(set bool) memberMask {
 	return 0
 }
 
-func (g *group) useLens(l lens) {
-	for i := 0; i < len(g.ranked.parts) && l.focus != g.lens.focus; i++ {
-		g.ranked.parts[i].sifted = false
-	}
-	g.lens = l
-}
-
 // fewEnds is how many ends are sorted rather than put in buckets. Like a piece, it is tiny in simulations.
 func (rd *reader) fewEnds() int { return rd.pieceSize / 16 }
 
@@ -118,13 +142,13 @@ func (rd *reader) fewEnds() int { return rd.pieceSize / 16 }
 func (rd *reader) putInOrder(r *round, g *group) {
 	const mostPasses = 4
 	if r.lane.detailed || len(g.members) <= rd.fewEnds() || len(r.waiters) == 0 {
-		g.useLens(lens{tally.Everywhere, true})
+		g.lens = lens{tally.Everywhere, true}
 		g.total.Order = rd.order(r, g)
 		return
 	}
 	if r.dealt != nil {
 		if told := r.dealt.target(g).Ranking; told != nil {
-			g.useLens(lens{told.Focus, told.Exact})
+			g.lens = lens{told.Focus, told.Exact}
 		}
 		g.total.Order = rd.order(r, g)
 		return
@@ -133,12 +157,12 @@ func (rd *reader) putInOrder(r *round, g *group) {
 		g.total.Order = rd.order(r, g)
 		focus, needed := tally.Refocus(r.goals(g), &g.total, g.lens.exact)
 		if !g.lens.exact {
-			r.lane.foci[g.index] = focus
+			r.lane.keepFocus(g.index, focus)
 		}
 		if !needed || pass == mostPasses {
 			return
 		}
-		g.useLens(lens{focus, g.lens.exact})
+		g.lens = lens{focus, g.lens.exact}
 	}
 }
 
@@ -167,20 +191,28 @@ func (r *round) goals(g *group) (goals []tally.Goal) {
 
 func (rd *reader) order(r *round, g *group) *tally.Order {
 	if rd.sorter == nil {
-		rd.sorter = new(tally.Sorter)
+		rd.sorter = &tally.Sorter{Spend: rd.spend}
 	}
 	sorter, hull, below, far := rd.sorter, interval.Interval{Lo: math.Inf(1), Hi: math.Inf(-1)}, 0, 0
 	sorter.Reset(r.lane.Arithmetic, g.lens.focus)
-	near := sorter.Near()
+	exactly, near := rd.fewEnds(), sorter.Near()
+	if g.lens.exact {
+		exactly = math.MaxInt
+	} else if g.lens.focus == tally.Everywhere {
+		sorter.OnlySurvey()
+	}
 	for i := range g.parts {
 		p, part := &g.ranked.parts[i], &g.parts[i]
-		// What is near for a topk depends on the parts before.
-		if !p.sifted || near != g.lens.focus && p.hull.Lo <= near.Hi || near == tally.Everywhere {
+		if p.sifted && p.hull.Lo > near.Hi { // So are nearly all of a topk's, for which near depends on the parts before.
+			p.focus, p.near, p.below = near, p.awaited|p.blocking(), 0
+		} else if !p.sifted || p.focus != near {
 			p.sift(g.ranked.terms[part.first:part.end], near)
 		}
 		visits := bits.OnesCount32(p.near)
 		hull, below, far = hull.Hull(p.hull), below+int(p.below), far+int(part.end-part.first)-visits
-		if rd.spend(1 + visits); visits > 0 {
+		if rd.spend(1 + visits); sorter.Surveys() && p.awaited|p.blocking() == 0 {
+			sorter.AddSettled(g.ranked.terms[part.first:part.end])
+		} else if visits > 0 {
 			for rest := p.near; rest != 0; rest &= rest - 1 {
 				rd.sortMember(r, g, p, int(part.first)+bits.TrailingZeros32(rest), rest&-rest)
 			}
@@ -188,10 +220,6 @@ func (rd *reader) order(r *round, g *group) *tally.Order {
 		}
 	}
 	sorter.AddFar(below, far-below)
-	exactly := rd.fewEnds()
-	if g.lens.exact {
-		exactly = math.MaxInt
-	}
 	return sorter.Order(hull, exactly, rd.store.Inventory.ID)
 }
 

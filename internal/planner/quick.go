@@ -152,6 +152,9 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	}
 	if g.memory.sums != nil && (!summary.probed || t.unsettled == 0) { // Whether a probe speaks of the instant can differ within one sample.
 		g.memory.sums[index] = summedPart{summary.sampleSpan, t, r.urgency(), summary.leastDeadlineMs(lag)}
+		if a.Ranked {
+			rd.rememberRanks(r, g, index)
+		}
 	}
 	if r.witness != nil {
 		rd.showShortCut(r, g, index, t.proven)

@@ -20,7 +20,9 @@ type memory struct {
 	// cuts is nil unless each member has its own threshold.
 	cuts *ownCuts
 	sums []summedPart
-	used clock.Time
+	// ranked goes with the sums of a question that ranks.
+	ranked *ranked
+	used   clock.Time
 }
 
 // sampleSpan is when a part's sample is surely current.
@@ -57,7 +59,10 @@ func (l *layout) memoryOf(now clock.Time, q *query.Question) memory {
 	case q.Aggregate == query.Count:
 		m.index = newIndex(l)
 	default:
-		m.sums = make([]summedPart, len(l.parts))
+		if m.sums = make([]summedPart, len(l.parts)); q.Aggregate.Ranks() {
+			m.ranked = new(ranked)
+			m.ranked.fit(l)
+		}
 	}
 	if m.used = now; m.index != nil && q.Thresholds != nil {
 		return memory{index: m.index, cuts: l.cutsOf(now, q)}
@@ -71,7 +76,9 @@ func (rd *reader) recall(now clock.Time, r *round, g *group, index int32, urgenc
 	holds := s.holds(r) && s.urgency >= urgency && r.lane.deadline >= time.Duration(s.leastDeadlineMs)*time.Millisecond &&
 		rd.stillHolds(now, g.layout, &s.partRead)
 	if holds {
-		g.addIdle(r.lane.Arithmetic, &s.idlePart)
+		if g.addIdle(r.lane.Arithmetic, &s.idlePart); r.lane.Ranked {
+			g.ranked.copyPart(g.memory.ranked, index, &g.parts[index])
+		}
 	}
 	return holds
 }

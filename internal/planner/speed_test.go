@@ -100,10 +100,12 @@ func BenchmarkNewQuestion(b *testing.B) {
 // BenchmarkLongestTick asks the dearest questions of a million sensors, and reports the longest that the planner kept frames waiting.
 func BenchmarkLongestTick(b *testing.B) {
 	listed, explained := request("count(temperature > 70)", 100_000, 20_000), request("sum(temperature)", 1e6, 20_000)
-	listed.List, explained.Explain = true, true
+	ranked := request("quantile(0.5, temperature)", 1, 20_000)
+	listed.List, explained.Explain, ranked.Explain = true, true, true
 	for name, r := range map[string]api.Request{
 		"count": request("count(temperature > 70)", 0, 5000), "sum": request("sum(temperature)", 50_000, 5000), "max": request("max(temperature)", 0, 5000),
-		"by-station": request(`sum(temperature{station=~"s0.*"}) by (station)`, 4, 5000), "list": listed, "explain": explained,
+		"by-station": request(`sum(temperature{station=~"s0.*"}) by (station)`, 4, 5000), "topk": request("topk(1000, temperature)", 0, 5000), "quantile": request("quantile(0.5, temperature)", 0, 5000),
+		"explain-quantile": ranked, "list": listed, "explain": explained,
 	} {
 		b.Run(name, func(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 1))

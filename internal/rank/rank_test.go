@@ -46,7 +46,7 @@ func TestSieveRoundsOutwardAndOnlyAsFarAsItSays(t *testing.T) {
 	var sieve Sieve
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		n := 1 + random.IntN(800)
+		n := 1 + random.IntN(20<<(seed%10))
 		lows, highs := numbers(random, n), numbers(random, n)
 		focus, hull := interval.Point(random.NormFloat64()).Hull(interval.Point(random.NormFloat64())), interval.Point(lows[0])
 		if seed%4 == 0 {
@@ -60,7 +60,7 @@ func TestSieveRoundsOutwardAndOnlyAsFarAsItSays(t *testing.T) {
 		}
 		slices.Sort(lows)
 		slices.Sort(highs)
-		ends, rough := sieve.Ends(hull, random.IntN(n))
+		ends, rough := sieve.Ends(hull, random.IntN(2*n), nil)
 		for i := range n {
 			for _, c := range [][2]float64{{lows[i], lows[i] - (Lists{ends.Lows}).At(i)}, {highs[i], (Lists{ends.Highs}).At(i) - highs[i]}} {
 				if moved := c[1]; moved < 0 || focus.Contains(c[0]) && moved > rough/(buckets-2) {

@@ -43,6 +43,15 @@ func (s *sifted) add(v float64, focus interval.Interval) {
 	}
 }
 
+// AddWithin takes intervals that are known to lie within the focus.
+func (s *Sieve) AddWithin(some []interval.Interval) {
+	lows, highs := s.lows.within, s.highs.within
+	for _, v := range some {
+		lows, highs = append(lows, v.Lo), append(highs, v.Hi)
+	}
+	s.lows.within, s.highs.within = lows, highs
+}
+
 // AddFar takes so many intervals that are wholly below the focus, and so many that are wholly above it.
 func (s *Sieve) AddFar(below, above int) {
 	s.lows.below, s.highs.below = s.lows.below+below, s.highs.below+below
@@ -51,9 +60,13 @@ func (s *Sieve) AddFar(below, above int) {
 
 // Ends sums up the intervals, which must all lie in hull. Up to exactly ends of each kind within the focus are kept as they are.
 // If any there had to be rounded, rough is the width that the buckets shared. Otherwise it is zero.
-func (s *Sieve) Ends(hull interval.Interval, exactly int) (ends Ends, rough float64) {
-	lows, roughLows := s.lows.steps(exactly, false)
-	highs, roughHighs := s.highs.steps(exactly, true)
+// spend, unless it is nil, is told of the work as it goes.
+func (s *Sieve) Ends(hull interval.Interval, exactly int, spend func(work int)) (ends Ends, rough float64) {
+	if spend == nil {
+		spend = func(int) {}
+	}
+	lows, roughLows := s.lows.steps(exactly, false, spend)
+	highs, roughHighs := s.highs.steps(exactly, true, spend)
 	return Ends{s.lows.withFar(lows, hull.Lo, s.focus.Hi), s.highs.withFar(highs, s.focus.Lo, hull.Hi)}, max(roughLows, roughHighs)
 }
 
@@ -68,10 +81,11 @@ func (s *sifted) withFar(within Steps, belowAt, aboveAt float64) Steps {
 	return within.Join(far)
 }
 
-func (s *sifted) steps(exactly int, roundUp bool) (steps Steps, rough float64) {
+func (s *sifted) steps(exactly int, roundUp bool, spend func(int)) (steps Steps, rough float64) {
 	if len(s.within) <= exactly {
-		return Of(s.within), 0
+		return inPieces(s.within, spend), 0
 	}
+	spend(len(s.within) / quickPerWork)
 	all := interval.Point(s.within[0])
 	for _, v := range s.within {
 		all = stretched(all, v)
@@ -100,6 +114,20 @@ func (s *sifted) steps(exactly int, roundUp bool) (steps Steps, rough float64) {
 		}
 	}
 	return steps, rough
+}
+
+// A unit of work is about that of sorting one number, or of quickPerWork steps of a merge or a count.
+const quickPerWork, piece = 8, 4096
+
+// inPieces is Of, for a list that may be too long to sort without a pause.
+func inPieces(numbers []float64, spend func(int)) Steps {
+	if len(numbers) <= piece {
+		spend(len(numbers))
+		return Of(numbers)
+	}
+	first, second := inPieces(numbers[:len(numbers)/2], spend), inPieces(numbers[len(numbers)/2:], spend)
+	spend((len(first) + len(second)) / quickPerWork)
+	return first.Join(second)
 }
 
 // stretched is quicker than Hull, which allows for NaN.

@@ -14,7 +14,10 @@ import (
 
 // Sorter makes an Order from terms. It keeps its room from one to the next.
 type Sorter struct {
+	// Spend, unless it is nil, is told of the work of sorting, and may pause.
+	Spend func(work int)
 	Arithmetic
+	surveys bool
 	k       int
 	focus   interval.Interval
 	sieves  [classes]rank.Sieve
@@ -34,7 +37,7 @@ type ranked struct {
 
 // Reset begins an order. Only a quantile has a focus.
 func (s *Sorter) Reset(a Arithmetic, focus interval.Interval) {
-	s.Arithmetic, s.k, s.focus = a, a.Question.Rank.K, focus
+	s.Arithmetic, s.k, s.focus, s.surveys = a, a.Question.Rank.K, focus, false
 	for i := range classes {
 		s.sieves[i].Reset(focus)
 		s.leading[i].byLow.Reset(s.k + 1)
@@ -42,6 +45,15 @@ func (s *Sorter) Reset(a Arithmetic, focus interval.Interval) {
 		s.leading[i].sensors = 0
 	}
 }
+
+// OnlySurvey is for a quantile that has no focus yet. Its order gives true bounds, but is too rough to aim by, so no sensor needs a guess.
+func (s *Sorter) OnlySurvey() { s.surveys = s.k == 0 }
+
+// Surveys reports whether that is so.
+func (s *Sorter) Surveys() bool { return s.surveys }
+
+// AddSettled takes many terms of a survey.
+func (s *Sorter) AddSettled(terms []interval.Interval) { s.sieves[Settled].AddWithin(terms) }
 
 // Add puts a sensor's term in a class.
 func (s *Sorter) Add(class int, sensor int32, term interval.Interval) {
@@ -76,7 +88,7 @@ func (s *Sorter) NeedsGuess(term interval.Interval) bool {
 	if s.k > 0 {
 		return term.Lo < min(term.Hi, s.leading[Guessed].byHigh.Bar)
 	}
-	return term.Lo < term.Hi && term.Lo <= s.focus.Hi && term.Hi >= s.focus.Lo
+	return !s.surveys && term.Lo < term.Hi && term.Lo <= s.focus.Hi && term.Hi >= s.focus.Lo
 }
 
 // AddFar counts the settled sensors on either side of Near.
@@ -95,8 +107,11 @@ func (s *Sorter) Order(hull interval.Interval, exactly int, id func(sensor int32
 			o.Classes[i] = s.leading[i].class(s.Arithmetic, i == Guessed, id)
 			continue
 		}
-		ends, rough := s.sieves[i].Ends(hull, exactly)
+		ends, rough := s.sieves[i].Ends(hull, exactly, s.Spend)
 		o.Classes[i].Ends, o.Rough = ends, max(o.Rough, rough)
+	}
+	if s.surveys {
+		o.Classes[Guessed].Ends, o.Rough = o.Classes[Settled].Ends.Join(o.Classes[Hoped].Ends), math.Inf(1)
 	}
 	return o
 }
