@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"halden.example/bracket/api"
@@ -28,11 +29,14 @@ func (r *RefusalError) Error() string {
 	return fmt.Sprintf("refused (%s): between %g and %g", r.Reply.Reason, r.Reply.Low, r.Reply.High)
 }
 
+// longRanking matches a topk or a bottomk of 100 or more, or with groups.
+var longRanking = regexp.MustCompile(`(?is)^\s*(top|bottom)k(\s*\(\s*\d{3}|\b.*\bby\s*\()`)
+
 // Query returns an answer, or else an error: a *RefusalError, an *api.Error for a mistake in the request
 // or the token, or the context's error. It returns by the request's deadline, or the context's if that is sooner.
 func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, error) {
 	servers := c.streamed
-	if request.Explain || request.List {
+	if request.Explain || request.List || longRanking.MatchString(request.Query) {
 		servers = c.single
 	}
 	reply, cause, err := servers.ask(ctx, c.signed(request))
