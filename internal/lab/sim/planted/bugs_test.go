@@ -19,6 +19,21 @@ var ownNumbers = catcher{"lab/sim/chaos", "OwnNumbers", "wrong:"}
 
 var bugs = []bug{
 	{
+		"a topk is answered once its bounds are narrow",
+		[]edit{{"tally/order.go", "return g.Question.Aggregate.Lists() && !g.metIn(t.Order, known, over)", "return false"}},
+		spanning("wrong: the ranking"),
+	},
+	{
+		"a rank leaves out the sensors that cannot be reached",
+		[]edit{{"tally/order.go", "1<<Settled | 1<<Awaited | blockers", "1<<Settled | 1<<Awaited | 1<<Late | 1<<Spent"}},
+		test("lab/sim/chaos", "TestDeadSensorRefusesARankingButNotAMedian"),
+	},
+	{
+		"a rank takes what is on its way as proven",
+		[]edit{{"tally/sorter.go", "s.Add(Awaited, sensor, term)", "s.Add(Awaited, sensor, hoped)"}},
+		simulation("wrong:"),
+	},
+	{
 		"every group has the first one's limit",
 		[]edit{{"query/grouplimits.go", "return q.bySet[set]", "return q.bySet[0]"}},
 		ownNumbers,
