@@ -19,7 +19,7 @@ func (tg *tightener) planRanks(now clock.Time, r *round, g *group) (sent bool) {
 	if r.dealt != nil {
 		return tg.followRanking(now, r, g)
 	}
-	first, until := tally.OutlookAt(now, r.instant.At, r.replyBy, r.hurried())
+	first, until := tally.OutlookAt(now, r.instant.At, r.replyBy, g.plans, r.hurried())
 	plans, fresh := g.plans, false
 	g.weighAgainAt = until
 	for _, w := range r.strictestFirst(g) {
@@ -98,6 +98,18 @@ func (ch *chooser) chooseRanked(now clock.Time, r *round, g *group, aim *tally.A
 			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: sensor, Cost: ch.store.Sensors[sensor].Cost})
 		}
 	}
+	ties := 0
+	// Thousands may tie for the last place of a topk, and any k of them will do.
+	leads := func(w tally.Window, sensor int32, term interval.Interval) bool {
+		if term.Width() <= w.Width {
+			return false
+		}
+		guess := ch.likeliest(r, sensor, term)
+		if guess == w.Hi {
+			ties++
+		}
+		return guess < w.Hi || guess == w.Hi && ties <= a.Question.Rank.K
+	}
 	ch.reader.visitParts(now, r, g, ch.reader.aimedAt(g, aim), func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
 		if term = expectedTerm(a, sensor, term, o); !s.CanProbe(sensor, o) || gainOfProbe(s, a, sensor, term) == 0 {
 			return true
@@ -105,9 +117,7 @@ func (ch *chooser) chooseRanked(now clock.Time, r *round, g *group, aim *tally.A
 		trip := s.RoundTrip(&ch.store.Sensors[sensor])
 		// Reads on demand take turns, so no wait is known to be safe for them.
 		canWait := aim.Guesses() && prospect.BatchTime(trip) <= lastBatch && ch.store.Layout.RequestOf(sensor) == nil
-		taken := !canWait && aim.Catches(term) || slices.ContainsFunc(aim.Scouting, func(w tally.Window) bool {
-			return w.Catches(term) || term.Width() > w.Width && ch.likeliest(r, sensor, term) <= w.Hi
-		})
+		taken := !canWait && aim.Catches(term) || slices.ContainsFunc(aim.Scouting, func(w tally.Window) bool { return w.Catches(term) || leads(w, sensor, term) })
 		if aim.StraddledBy(term) && (taken || ch.store.Layout.RequestOf(sensor) == nil) {
 			c := cover.Contender{Sensor: sensor, Lo: term.Lo, Hi: term.Hi}
 			if c.Guess, c.Doubt = ch.guess(r, sensor, term); !taken {

@@ -60,7 +60,7 @@ func (r *round) aimAt(now clock.Time, i int) (aim tally.Aim) {
 			probed += report.Probed
 		}
 	}
-	outlook, until := tally.OutlookAt(now, r.instant, r.replyBy, r.open.Hurry)
+	outlook, until := tally.OutlookAt(now, r.instant, r.replyBy, g.plans, r.open.Hurry)
 	if r.nextDeal = min(r.nextDeal, until); probed <= g.ranking.probed && outlook == g.ranking.outlook {
 		outlook = tally.Hoping
 	}
@@ -71,7 +71,7 @@ func (r *round) aimAt(now clock.Time, i int) (aim tally.Aim) {
 		}
 	}
 	if aim.Guesses() {
-		g.ranking.probed, g.ranking.outlook = probed, outlook
+		g.ranking.probed, g.ranking.outlook, g.plans = probed, outlook, g.plans+1
 	}
 	return aim
 }

@@ -79,6 +79,8 @@ type Outlook uint8
 const (
 	// Guessing takes every sensor to be about where it was last read.
 	Guessing Outlook = iota
+	// Doubting does too, but makes sure of the sensors that could not be probed later.
+	Doubting
 	// Hoping does so only for the sensors that are late or being probed. It follows a guess that found nothing to probe.
 	Hoping
 	// Wary is for the last batch. It guesses only among so many sensors that their luck evens out, and takes spares.
@@ -92,11 +94,17 @@ func LastCall(instant, replyBy clock.Time) clock.Time {
 	return instant.Add(min(replyBy.Sub(instant)/2, 2*time.Second))
 }
 
-// OutlookAt is the most that a round may take on trust now, and until when.
-func OutlookAt(now, instant, replyBy clock.Time, hurried bool) (Outlook, clock.Time) {
-	if hurried {
+// Guesses that have fallen short in misleading batches are most likely all wrong in one way, as they are when a grid's frequency has moved.
+const misleading = 6
+
+// OutlookAt is the most that a round may take on trust after so many batches, and until when.
+func OutlookAt(now, instant, replyBy clock.Time, batches int, hurried bool) (Outlook, clock.Time) {
+	switch lastCall, misled := LastCall(instant, replyBy), batches >= misleading; {
+	case hurried || misled && now >= lastCall:
 		return Sure, clock.Never
-	} else if lastCall := LastCall(instant, replyBy); now < lastCall {
+	case misled:
+		return Doubting, lastCall
+	case now < lastCall:
 		return Guessing, lastCall
 	}
 	return Wary, clock.Never
@@ -108,8 +116,8 @@ type aiming struct {
 	*Order
 	*Aim
 	// open is the sensors that probes may narrow, and fixed the others.
-	open, fixed    Classes
-	guessing, wary bool
+	open, fixed              Classes
+	guessing, doubting, wary bool
 }
 
 // Of manyLate sensors most will be heard after all, and making up for every one would take a probe of all that are near a quantile.
@@ -120,7 +128,7 @@ func (g Goal) Extend(aim *Aim, t *Total, outlook Outlook) {
 	if late := t.Order.Classes[Late].Ends.Lows.Len(); outlook == Wary && late >= manyLate && !g.Question.Aggregate.Lists() {
 		outlook = Guessing
 	}
-	m := aiming{Goal: g, Order: t.Order, Aim: aim, open: 1<<Settled | 1<<Hoped, fixed: 1<<Stuck | 1<<Spent, guessing: outlook == Guessing, wary: outlook == Wary}
+	m := aiming{Goal: g, Order: t.Order, Aim: aim, open: 1<<Settled | 1<<Hoped, fixed: 1<<Stuck | 1<<Spent, guessing: outlook <= Doubting, doubting: outlook == Doubting, wary: outlook == Wary}
 	if outlook >= Wary {
 		m.open, m.fixed = 1<<Settled|1<<Coming, blockers
 	}
@@ -289,7 +297,7 @@ func (m *aiming) addBars(fixed, lowBelow, lowAbove Classes, share float64) (safe
 		best, _ = barsAt(0, 0)
 	}
 	needed := slices.DeleteFunc(best[:], func(b rank.Bar) bool { return b.Need <= 0 })
-	safe = len(needed) > 0 && !slices.ContainsFunc(needed, func(b rank.Bar) bool { return m.Likely(b) < withSpares(b.Need) })
+	safe = len(needed) > 0 && !m.doubting && !slices.ContainsFunc(needed, func(b rank.Bar) bool { return m.Likely(b) < withSpares(b.Need) })
 	for _, b := range needed {
 		if m.wary {
 			b.Need = withSpares(b.Need)

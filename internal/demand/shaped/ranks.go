@@ -90,7 +90,7 @@ func (d *demand) rankTerms(now clock.Time, sensor int32, guess float64, period t
 		e.Cut = math.Inf(-1)
 		return e
 	case d.rank.K > 0:
-		e.Vacant = guess <= at
+		e.Vacant = guess < at // Thousands may tie at the level, and need not all be narrow.
 	default:
 		if share, e.Accuracy, e.Rate = driftShare, 0, driftRate*e.Rate; guess < at {
 			at, e.Max = -at, !e.Max
