@@ -70,6 +70,7 @@ Three changes outdated many entries, which are marked:
 - [The planner's leaves](the-planners-leaves.md)
 - [Hosting many partitions](hosting-many-partitions.md)
 - [Rounds across partitions](rounds-across-partitions.md)
+- [Ranks: topk, bottomk and quantile](ranks.md)
 - [What wide rounds cost](what-wide-rounds-cost.md)
 - [A calm day after partitions, the index and the model of arrival](a-calm-day-after-partitions.md)
 - [Partitions on real processes](partitions-on-real-processes.md)
