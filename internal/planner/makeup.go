@@ -156,7 +156,7 @@ func (m *makeUp) bestWidth(narrowest, allowed float64) float64 {
 	}
 	for i, o := range m.forecast(allowed + rounding).Outcomes {
 		fits += o.Chance
-		width, allHeard := allowed-o.Widest, i == 0
+		width, allHeard := allowed-o.Width(), i == 0
 		if width >= expected {
 			bestChance = fits
 		} else if o.Chance >= negligible && width >= narrowest-rounding && (allHeard || m.now >= m.lastCall) {

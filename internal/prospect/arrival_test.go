@@ -60,3 +60,19 @@ func TestShortfallOfManyProbesIsFarUnderTheirGain(t *testing.T) {
 		t.Errorf("it is at most %g, and within 3 with a chance of %g", most, s.ChanceWithin(3))
 	}
 }
+
+func TestForecastOfManyNarrowBlockersIsNotThatAllAreMissing(t *testing.T) {
+	f := NewForecast(0, 100)
+	for range 200 {
+		f.Add(0.5, 0.8) // They will take 20, give or take 3.
+	}
+	within := 0.0
+	for _, o := range f.Outcomes {
+		if width := o.Width(); width > 20 && width < 30 {
+			within += o.Chance
+		}
+	}
+	if within < 0.9 {
+		t.Errorf("got %+v", f.Outcomes)
+	}
+}

@@ -1,14 +1,23 @@
 package prospect
 
-// forecastSteps is how finely a forecast tells widths apart.
-const forecastSteps = 16
+import "math"
+
+const (
+	// forecastSteps is how finely a forecast tells widths apart.
+	forecastSteps = 16
+	// An outcome is taken to reach so many standard deviations past its mean.
+	outcomeDeviations = 2
+)
 
 // Outcome is some widths that lie close together.
 type Outcome struct {
-	Chance float64
-	// Widest is the greatest of them.
-	Widest float64
-	mean   float64
+	Chance                 float64
+	widest, mean, variance float64
+}
+
+// Width is what nearly all of them are within. Among many narrow blockers the widest is that of all being missing, which hardly ever happens.
+func (o Outcome) Width() float64 {
+	return min(o.widest, o.mean+outcomeDeviations*math.Sqrt(o.variance))
 }
 
 // Forecast is the chances of the widths that some blockers will take in the end, in rising order.
@@ -22,7 +31,7 @@ type Forecast struct {
 // NewForecast is of blockers that take least for certain.
 func NewForecast(least, most float64) Forecast {
 	f := Forecast{least: least, most: most}
-	f.merge(Outcome{1, least, least})
+	f.merge(Outcome{1, least, least, 0})
 	return f
 }
 
@@ -31,8 +40,8 @@ func (f *Forecast) Add(width, chanceOfHearing float64) {
 	before := f.Outcomes
 	clear(f.Outcomes[:])
 	for _, o := range before {
-		f.merge(Outcome{o.Chance * chanceOfHearing, o.Widest, o.mean})
-		f.merge(Outcome{o.Chance * (1 - chanceOfHearing), o.Widest + width, o.mean + width})
+		f.merge(Outcome{o.Chance * chanceOfHearing, o.widest, o.mean, o.variance})
+		f.merge(Outcome{o.Chance * (1 - chanceOfHearing), o.widest + width, o.mean + width, o.variance})
 	}
 }
 
@@ -41,7 +50,7 @@ func (f *Forecast) OrAllHeard(chance float64) {
 	for i := range f.Outcomes {
 		f.Outcomes[i].Chance *= 1 - chance
 	}
-	f.merge(Outcome{chance, f.least, f.least})
+	f.merge(Outcome{chance, f.least, f.least, 0})
 }
 
 func (f *Forecast) merge(o Outcome) {
@@ -53,6 +62,8 @@ func (f *Forecast) merge(o Outcome) {
 		into = &f.Outcomes[min(1+int(share*forecastSteps), forecastSteps)]
 	}
 	into.Chance += o.Chance
-	into.mean += (o.mean - into.mean) * (o.Chance / into.Chance)
-	into.Widest = max(into.Widest, min(o.Widest, f.most))
+	share, gap := o.Chance/into.Chance, o.mean-into.mean
+	into.mean += share * gap
+	into.variance = (1-share)*(into.variance+share*gap*gap) + share*o.variance
+	into.widest = max(into.widest, min(o.widest, f.most))
 }
