@@ -2,8 +2,6 @@ package planner
 
 import (
 	"math"
-	"slices"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -12,8 +10,8 @@ import (
 )
 
 // The other sensors of a count or a sum can make up for its blockers. But as late signals trickle in, every round passes
-// through a state in which a probe of all the others would just do. So a round waits for slow ones while that is safe, and then buys
-// room only for the blockers that are likely to be missing in the end. Whether a refusal would be excused plays no part.
+// through a state in which a probe of all the others would just do. So a round buys room only for the blockers that are likely to be
+// missing in the end, and each probe for that waits as long as is safe. Whether a refusal would be excused plays no part.
 
 const (
 	// Probes are sent whatever they cost if they add likely to the chance of an answer. For less than that, an answer is
@@ -21,9 +19,7 @@ const (
 	likely, leastWorth, memberWorth = 0.5, 3000, 2
 	// No plan is drawn up for an outcome whose chance is negligible.
 	negligible = 1e-4
-	// Waiting is safe while lastBatches of probes still fit.
-	lastBatches = 2
-	// After that the chances are weighed again each time one part in weighShare of the time left has gone.
+	// The chances are weighed again each time one part in weighShare of the time left has gone.
 	weighShare = 3
 	// Widths that differ by less than sameWidth of the accuracy differ by rounding.
 	sameWidth = 1e-6
@@ -44,55 +40,76 @@ type makeUp struct {
 	g   *group
 	// least is the width that they take if all the late ones are heard.
 	least float64
-	// Until lastCall there is time to see which are.
-	lastCall clock.Time
+	// lasting says that a sensor which went silent lately has been given up, so the cause of that did not end in time.
+	lasting bool
 }
 
-// weigh is aim, but it leaves the others more width where making up for a late blocker is not yet worth its cost.
-func (ch *chooser) weigh(now clock.Time, r *round, g *group, batches int) (payer *waiter, target float64) {
-	payer, target = r.aim(g, batches)
+// errand is a width to bring the sensors that do not block to, and the waiter that needs it.
+type errand struct {
+	payer  *waiter
+	target float64
+	// mayWait says that the late blockers may yet make it needless, or futile.
+	mayWait bool
+}
+
+func (e *errand) lower(w *waiter, target float64) {
+	if target < e.target && !w.overdrawn {
+		e.payer, e.target = w, target
+	}
+}
+
+// weigh is aim, but it leaves the others more width where making up for a late blocker is not worth its cost.
+// What is needed however the late blockers turn out comes first, as an errand of its own.
+func (ch *chooser) weigh(now clock.Time, r *round, g *group, batches int) errand {
+	payer, target := r.aim(g, batches)
 	a, t := r.lane.Arithmetic, &g.total
 	// A coordinator has set a dealt round's target. Reads on demand take turns, so no wait is known to be safe for them.
 	if t.Expected.Width() <= target || t.Blockers == t.Spent || a.Extreme || r.dealt != nil || g.onDemand {
-		return payer, target
+		return errand{payer: payer, target: target}
 	}
 	m := makeUp{chooser: ch, now: now, r: r, g: g}
 	if m.findLate(); len(ch.late) == 0 || !m.findProbes(t.Expected.Width()-target) {
-		return payer, target
+		return errand{payer: payer, target: target}
 	}
-	if g.weighAgainAt = m.lastCall; now >= m.lastCall {
-		g.weighAgainAt = now.Add(r.replyBy.Sub(now) / weighShare)
-	}
-	payer, target = nil, math.Inf(1)
+	g.weighAgainAt = now.Add(r.replyBy.Sub(now) / weighShare)
+	sure, hedge := errand{target: math.Inf(1)}, errand{target: math.Inf(1), mayWait: !r.hurried()}
 	for _, w := range r.waiters {
 		width := t.Unstraddled(a, w.target(a, g, batches))
-		if w.question.Decision == nil && width < min(target, t.Expected.Width()) {
-			width = m.bestWidth(width, t.Unstraddled(a, w.goal().Allowed(a, t, batches)))
-		}
-		if width < target && !w.overdrawn {
-			payer, target = w, width
+		if w.question.Decision != nil {
+			sure.lower(w, width)
+		} else if width < min(sure.target, t.Expected.Width()) {
+			allowed := t.Unstraddled(a, w.goal().Allowed(a, t, batches))
+			width = m.bestWidth(width, allowed)
+			hedge.lower(w, width)
+			sure.lower(w, max(width, m.sureWidth(allowed)))
 		}
 	}
-	return payer, target
+	if t.Expected.Width() > sure.target {
+		return sure
+	}
+	return hedge
 }
 
-// findLate lists the blockers that may yet be heard.
-func (m *makeUp) findLate() {
-	r, g, slowest := m.r, m.g, m.g.slowest
-	m.late, m.least = m.late[:0], g.total.Blocked.Width()-g.total.Straddled.Width()
-	// A member whose link has slowed may need a probe too, and that could not leave later.
-	allowFor := func(lag, linkTrip time.Duration) {
-		if lag <= prospect.LongestLag(r.lane.deadline, linkTrip) {
-			slowest = max(slowest, max(2*lag, g.slowest)+linkTrip)
-		}
+// sureWidth is what even a refusal needs. If the blockers fit as they are, it also leaves room for the least that they will take.
+func (m *makeUp) sureWidth(allowed float64) float64 {
+	if t := &m.g.total; t.Blocked.Width()-t.Straddled.Width() > allowed*(1+sameWidth) {
+		return allowed
 	}
+	return allowed - m.least
+}
+
+// findLate lists the blockers that are still waited for.
+func (m *makeUp) findLate() {
+	r, g := m.r, m.g
+	m.late, m.least = m.late[:0], g.total.Blocked.Width()-g.total.Straddled.Width()
 	m.reader.eachHeldUp(m.now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-		allowFor(0, s.LinkTrip)
-		if allowFor(m.store.Sensors[sensor].Lag, s.LinkTrip); !o.Blocks() {
+		if !o.Blocks() {
 			return true
 		}
-		b := lateBlocker{term.Width() - r.lane.Term(sensor, o.Expect).Width(), s.ChanceOfHearing(sensor, o), o.Why == api.WhySilent, s.SampleGroup.Station}
-		if b.width <= 0 || b.chance == 0 {
+		chance, awaited := s.ChanceOfHearing(sensor, o)
+		b := lateBlocker{term.Width() - r.lane.Term(sensor, o.Expect).Width(), chance, o.Why == api.WhySilent, s.SampleGroup.Station}
+		m.lasting = m.lasting || b.silent && o.Prospect == prospect.Hopeless && !o.Unreachable(m.now)
+		if b.width <= 0 || !awaited {
 			return true
 		}
 		m.least = max(0, m.least-b.width)
@@ -103,14 +120,6 @@ func (m *makeUp) findLate() {
 		}
 		return true
 	})
-	for i := 0; i < len(g.parts) && len(m.late) > 0; i++ {
-		allowFor(m.store.SampleGroups[g.parts[i].sampleGroup].SlowestLag, 0)
-	}
-	m.lastCall = min(r.replyBy.Add(-lastBatches*prospect.BatchTime(slowest)), r.instant.At.Add(firstReread))
-	// Beside a silent sensor no wait is safe. Others may have failed too, which shows only once their probes are overdue.
-	if r.hurried() || slices.ContainsFunc(m.late, func(b lateBlocker) bool { return b.silent }) {
-		m.lastCall = m.now
-	}
 }
 
 // findProbes lists the candidates for the greatest need, and reports false if they are too many to weigh.
@@ -135,7 +144,9 @@ func (m *makeUp) forecast(allowed float64) prospect.Forecast {
 			together = max(together, b.chance)
 		}
 	}
-	f.OrAllHeard(together)
+	if !m.lasting {
+		f.OrAllHeard(together)
+	}
 	for _, b := range m.late {
 		if m.spend(1); !b.silent {
 			f.Add(b.width, b.chance)
@@ -159,7 +170,7 @@ func (m *makeUp) bestWidth(narrowest, allowed float64) float64 {
 		width, allHeard := allowed-o.Width(), i == 0
 		if width >= expected {
 			bestChance = fits
-		} else if o.Chance >= negligible && width >= narrowest-rounding && (allHeard || m.now >= m.lastCall) {
+		} else if o.Chance >= negligible && width >= narrowest-rounding {
 			cost, inTime := m.appraise(max(width, narrowest))
 			if allHeard {
 				inTime = 1 // That much room will be needed by the next rounds too, which even late probes serve.

@@ -58,3 +58,15 @@ func TestServerThatHasHeardOfNoOrderGivesAStationItsPatience(t *testing.T) {
 	b.deaf = true // It is waiting for the signal.
 	b.expect(2005*ms, request("sum(load)", 110, 200), api.Answer)
 }
+
+func TestOnlyTheSlowProbesLeaveBeforeALateSignalHasHadItsChance(t *testing.T) {
+	for actual, probes := range map[time.Duration]int{600 * ms: 3, 1800 * ms: 50} {
+		meters := append([]meter{within(1)}, slices.Repeat([]meter{within(0.5).away(20 * ms)}, 47)...)
+		meters[0].actual = 1200 * ms // That is what its station has told.
+		b := newBench(t, append(meters, slices.Repeat([]meter{within(0.5).away(200 * ms)}, 3)...)...)
+		b.meters[0].actual = actual
+		if b.send(2110*ms, request("sum(load)", 100.5, 500)); b.await().Status != api.Answer || len(b.probed) != probes {
+			t.Errorf("with a round trip of %v, got %+v after %d probes", actual, b.replies[0], len(b.probed))
+		}
+	}
+}

@@ -10,11 +10,16 @@ import (
 )
 
 // ChanceOfHearing is the chance that a blocker will have been heard by the round's first reply, through its signal or its probe.
-func (s *Setting) ChanceOfHearing(sensor int32, o *Status) float64 {
-	if o.Prospect > Doubtful || !s.View.Known || s.SampleGroup.Kind != wire.Periodic || s.SampleGroup.Timed() {
-		return 0 // A real device waits its turn on a line, of which the model knows nothing.
+// It reports false for one that is not waited for, or of which the model knows nothing.
+func (s *Setting) ChanceOfHearing(sensor int32, o *Status) (chance float64, awaited bool) {
+	silentStation := s.Now >= s.SilentAt
+	if o.Prospect > Doubtful || !s.View.Known && !silentStation || s.SampleGroup.Kind != wire.Periodic || s.SampleGroup.Timed() {
+		return 0, false // A real device waits its turn on a line.
 	}
 	state, last, unheard := &s.Store.Sensors[sensor], &s.Store.Probes[sensor], 1.0
+	if silentStation {
+		return Arrival{From: s.silentSince, Usual: state.Lag + s.LinkTrip, UnheardAt: s.Now, Troubled: true}.ChanceBy(s.FirstReplyBy), true
+	}
 	troubled := o.Why == api.WhySilent
 	if state.LatestSample < s.View.Last && state.Promise.Live() {
 		signal := s.signalOf(state)
@@ -27,7 +32,7 @@ func (s *Setting) ChanceOfHearing(sensor int32, o *Status) float64 {
 		reply := Arrival{From: last.LeftAt(&s.View, s.Instant.At), Usual: s.RoundTrip(state), UnheardAt: s.Now, Troubled: troubled}
 		unheard *= 1 - reply.ChanceBy(s.FirstReplyBy)
 	}
-	return 1 - unheard
+	return 1 - unheard, true
 }
 
 // signalOf is the arrival of a sensor's signal for the view's sample, if its station passed that on at once.

@@ -29,10 +29,13 @@ type Pace struct {
 // PaceOf is for so many probes that must leave within the given time. It takes no notice of those that are waiting already:
 // a plan that is made late by them is made again by the next query, and the queue would never clear.
 func PaceOf(probes int, within time.Duration) Pace {
-	takes := time.Duration(probes)*probeGap - probeBurst
+	takes := TimeToSend(probes)
 	within = max(0, within)
 	return Pace{Overlong: takes > fastestPace*within, gap: max(within/2, within-replyQueue) / time.Duration(max(1, probes))}
 }
+
+// TimeToSend is how long so many probes take to leave at the usual pace.
+func TimeToSend(probes int) time.Duration { return max(0, time.Duration(probes)*probeGap-probeBurst) }
 
 // NextTurn is how long a probe should wait, if so many of its plan have gone before.
 func (p *Pending) NextTurn(now clock.Time, pace Pace, before int) time.Duration {
