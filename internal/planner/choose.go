@@ -18,6 +18,8 @@ import (
 const (
 	// A plan allows for at most lateShare of its risky probes being late. However quick, each fails with failureChance.
 	lateShare, failureChance = 0.25, 0.01
+	// Spares stand in for copies while they leave under shortChance that the plan falls short. More than mostSpares are not counted.
+	shortChance, mostSpares = 0.001, 20
 	// scoutShare of the time left may go on finding out how few probes a min needs.
 	scoutShare = 0.33
 	// maxPlan bounds the sensors that one pass works on, and so the time for which it keeps all other queries waiting.
@@ -30,6 +32,8 @@ type plan struct {
 	// partial says that more may follow, once the replies of the scouts are in. If there are none, all count.
 	partial bool
 	scouts  []int32
+	// tolerated is the chance of being late up to which a probe needs no further copy.
+	tolerated float64
 }
 
 // chooser makes plans, and sends nothing. Its lists are room that each plan uses again.
@@ -120,6 +124,10 @@ func (ch *chooser) chooseCover(now clock.Time, r *round, g *group, target float6
 	chosen.partial = ch.findCandidates(now, r, g, need)
 	if chosen.probes = ch.candidates; target > 0 && !chosen.partial {
 		chosen.probes = ch.cover(r, g, target, left)
+		// Beside blockers, the spares are also for sensors that have just failed.
+		if g.total.Blockers == 0 && r.sendsCopies(chosen.probes) {
+			chosen.tolerated = ch.tolerance(chosen.probes, need, left)
+		}
 	}
 	return chosen
 }
@@ -158,6 +166,31 @@ func (ch *chooser) mayBeLate(r *round, g *group, probes []cover.Candidate, left 
 	return max(largest, min(lateShare*total, short.AtMost()))
 }
 
+// tolerance is the greatest chance of a late probe at which a plan's spares still make up for nearly any lateness.
+func (ch *chooser) tolerance(probes []cover.Candidate, need float64, left time.Duration) float64 {
+	spare, largest := -need*(1-sameWidth), 0.0
+	for _, c := range probes {
+		if spare += c.Gain; ch.prober.copiesFor(c.Sensor, left, 0) > 0 {
+			largest = max(largest, c.Gain)
+		}
+	}
+	if largest == 0 || spare < largest {
+		return 0
+	}
+	tooMany := min(math.Floor(spare/largest), mostSpares) + 1
+	for _, tolerated := range [...]float64{0.3, 0.1, 0.03, 0.01} {
+		late := 0.0
+		for _, c := range probes {
+			late += prospect.ChanceAllLate(ch.prober.roundTrip(c.Sensor), left, 1+int(ch.prober.copiesFor(c.Sensor, left, tolerated)))
+		}
+		// This bounds the chance that so many are late, from the number that is expected to be.
+		if math.Pow(late, tooMany)/math.Gamma(tooMany+1) <= shortChance {
+			return tolerated
+		}
+	}
+	return 0
+}
+
 // sendsCopies reports whether a plan's probes may have copies, whichever waiter pays for it.
 func (r *round) sendsCopies(probes []cover.Candidate) bool {
 	return len(probes) <= urgentProbes && !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account != nil })
@@ -168,7 +201,7 @@ func (ch *chooser) tries(sensor int32, left time.Duration, copied bool) int {
 	if !copied {
 		return 1
 	}
-	return 1 + int(ch.prober.copiesFor(sensor, left))
+	return 1 + int(ch.prober.copiesFor(sensor, left, 0))
 }
 
 func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float64) (chosen plan) {

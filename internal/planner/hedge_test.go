@@ -79,6 +79,16 @@ func TestProbeHasCopiesOnlyIfItMayWellBeLate(t *testing.T) {
 	}
 }
 
+func TestSpareStandsInForCopiesUnlessTwoProbesMayWellBeLate(t *testing.T) {
+	for trip, copies := range map[time.Duration]int{480 * ms: 0, 600 * ms: 2, 680 * ms: 4} {
+		b := newBench(t, slices.Repeat([]meter{within(5).away(trip)}, 4)...)
+		b.send(1600*ms, request("sum(load)", 31, 800))
+		if b.await(); len(b.probed) != 2 || b.copies != copies {
+			t.Errorf("at %v away it probed %v with %d copies", trip, b.probed, b.copies)
+		}
+	}
+}
+
 func TestClientWithABudgetPaysForNoCopies(t *testing.T) {
 	b := newBench(t, within(5).away(600*ms))
 	b.Ask(b.now, 0, Ask{Request: request("min(load)", 0, 800), Left: 765 * ms, Budget: 1}, clock.Never)

@@ -63,11 +63,11 @@ func (pr *Prober) roundTrip(sensor int32) time.Duration {
 
 // copiesFor is how many copies should go with a probe that may well be late.
 // A real device's station answers probes itself, and reads on demand take turns.
-func (pr *Prober) copiesFor(sensor int32, left time.Duration) uint8 {
+func (pr *Prober) copiesFor(sensor int32, left time.Duration, tolerated float64) uint8 {
 	if sampleGroup := &pr.store.SampleGroups[pr.store.Sensors[sensor].SampleGroup]; sampleGroup.Kind != wire.Periodic || sampleGroup.Timed() {
 		return 0
 	}
-	return prospect.Copies(pr.roundTrip(sensor), left)
+	return prospect.Copies(pr.roundTrip(sensor), left, tolerated)
 }
 
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.

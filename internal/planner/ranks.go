@@ -84,7 +84,7 @@ func (tg *tightener) pursue(now clock.Time, r *round, g *group, payer *waiter, a
 		payer.overdrawn, r.replyBy = true, now
 		return false
 	}
-	return tg.sendPlan(now, r, g, payer, probes)
+	return tg.sendPlan(now, r, g, payer, plan{probes: probes})
 }
 
 // chooseRanked picks the probes for an aim. The list is good until the next plan.

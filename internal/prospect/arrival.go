@@ -89,9 +89,10 @@ func ChanceAllLate(trip, left time.Duration, tries int) float64 {
 const mostCopies = 2
 
 // Copies is how many should go with a probe, for it to be rare that all are late. Each has its own luck on the way.
-func Copies(trip, left time.Duration) (copies uint8) {
+// A plan that can do without some replies may tolerate a greater chance than that.
+func Copies(trip, left time.Duration, tolerated float64) (copies uint8) {
 	late := lateChance(trip, left)
-	for all := late; all > rare && late <= 1-slim && copies < mostCopies; all *= late {
+	for all := late; all > max(rare, tolerated) && late <= 1-slim && copies < mostCopies; all *= late {
 		copies++
 	}
 	return copies
