@@ -42,6 +42,8 @@ type makeUp struct {
 	least float64
 	// lasting says that a sensor which went silent lately has been given up, so the cause of that did not end in time.
 	lasting bool
+	// spreading says that a sensor has only just missed a signal. Others may have failed too, which shows only once their probes are overdue.
+	spreading bool
 }
 
 // errand is a width to bring the sensors that do not block to, and the waiter that needs it.
@@ -50,6 +52,8 @@ type errand struct {
 	target float64
 	// mayWait says that the late blockers may yet make it needless, or futile.
 	mayWait bool
+	// mayBeLost says that some of its probes may well get no reply.
+	mayBeLost bool
 }
 
 func (e *errand) lower(w *waiter, target float64) {
@@ -72,7 +76,7 @@ func (ch *chooser) weigh(now clock.Time, r *round, g *group, batches int) errand
 		return errand{payer: payer, target: target}
 	}
 	g.weighAgainAt = now.Add(r.replyBy.Sub(now) / weighShare)
-	sure, hedge := errand{target: math.Inf(1)}, errand{target: math.Inf(1), mayWait: !r.hurried()}
+	sure, hedge := errand{target: math.Inf(1)}, errand{target: math.Inf(1), mayWait: !r.hurried(), mayBeLost: m.spreading}
 	for _, w := range r.waiters {
 		width := t.Unstraddled(a, w.target(a, g, batches))
 		if w.question.Decision != nil {
@@ -112,6 +116,7 @@ func (m *makeUp) findLate() {
 		if b.width <= 0 || !awaited {
 			return true
 		}
+		m.spreading = m.spreading || b.silent && m.store.Sensors[sensor].SilentSince == clock.Never && s.HasVouched()
 		m.least = max(0, m.least-b.width)
 		if n := len(m.late) - 1; n >= 0 && b.silent && m.late[n].silent && m.late[n].station == b.station && !s.HasVouched() {
 			m.late[n].width += b.width

@@ -33,7 +33,7 @@ func (p postponed) holds(g *group) bool { return p.waits && g.wholeWidth() <= p.
 func (g *group) wholeWidth() float64 { return g.total.Expected.Width() + g.total.Blocked.Width() }
 
 // postpone returns the probes that must leave now, and has the group weighed again in time for the others.
-func (ch *chooser) postpone(now clock.Time, r *round, g *group, probes []cover.Candidate) (leaving []cover.Candidate, othersWait bool) {
+func (ch *chooser) postpone(now clock.Time, r *round, g *group, probes []cover.Candidate, mayBeLost bool) (leaving []cover.Candidate, othersWait bool) {
 	// Evidence about the instant is not kept for ever.
 	lastCall := r.instant.At.Add(firstReread)
 	if now >= lastCall || ch.prober.costOf(probes) < waitRisk*g.answerWorth {
@@ -42,7 +42,12 @@ func (ch *chooser) postpone(now clock.Time, r *round, g *group, probes []cover.C
 	soon, backBy := now.Add(r.replyBy.Sub(now)/bundleShare), r.replyBy.Add(-prospect.TimeToSend(len(probes)))
 	leaving = slices.DeleteFunc(probes, func(c cover.Candidate) bool {
 		ch.spend(1)
-		leaveBy := backBy.Add(-lastBatches * prospect.BatchTime(ch.prober.roundTrip(c.Sensor)))
+		trip := ch.prober.roundTrip(c.Sensor)
+		batch := prospect.BatchTime(trip)
+		if mayBeLost {
+			batch = prospect.ProbePatience(trip, r.lane.deadline)
+		}
+		leaveBy := backBy.Add(-lastBatches * batch)
 		if leaveBy <= soon {
 			return false
 		}
