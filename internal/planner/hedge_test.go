@@ -27,6 +27,14 @@ func TestPromiseThatMayLapseIsProbedWhileThereIsTime(t *testing.T) {
 	}
 }
 
+func TestSlowBlockerIsProbedIfItsPromiseMayHaveLapsed(t *testing.T) {
+	for pushUntil, probed := range map[int64][]int32{1: {0}, wire.Forever: nil} {
+		b := newBench(t, within(1).away(1100*ms))
+		b.store.Sensors[0].Promise.PushUntil = pushUntil
+		b.expect(2020*ms, request("min(load)", 5, 1000), api.Answer, probed...)
+	}
+}
+
 func TestOthersMakeUpForAStationWhoseVouchIsOverdue(t *testing.T) {
 	b := newBench(t, within(1), within(10).away(60*ms))
 	b.meters[0].actual = 5000 * ms // No vouch comes, and it is not missed before its patience is over.

@@ -57,7 +57,11 @@ func (ch *chooser) chooseSlowBlockers(now clock.Time, r *round, g *group, allowe
 	ch.reader.eachHeldUp(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, o *prospect.Status) bool {
 		if s.MayOnlyBeSlow(sensor, o) {
 			have, _, _ := s.At(sensor)
-			term := a.Term(sensor, s.WithinPromise(&ch.store.Sensors[sensor], have))
+			// A promise that does not push may have lapsed, and no probe could follow that news.
+			if state := &ch.store.Sensors[sensor]; s.View.Last <= ch.store.Expected(state).PushUntil {
+				have = s.WithinPromise(state, have)
+			}
+			term := a.Term(sensor, have)
 			ch.slowBlockers, hoped = append(ch.slowBlockers, slowBlocker{sensor, term}), a.Join(hoped, term)
 		}
 		return len(ch.slowBlockers) < urgentProbes
