@@ -45,7 +45,7 @@ func (ch *chooser) postpone(now clock.Time, r *round, g *group, probes []cover.C
 		trip := ch.prober.roundTrip(c.Sensor)
 		batch := prospect.BatchTime(trip)
 		if mayBeLost {
-			batch = prospect.ProbePatience(trip, r.lane.deadline)
+			batch += prospect.ProbePatience(trip, r.lane.deadline)
 		}
 		leaveBy := backBy.Add(-lastBatches * batch)
 		if leaveBy <= soon {
