@@ -23,6 +23,8 @@ Three changes outdated many entries, which are marked:
 - [Ordering the planner's work](ordering-the-planners-work.md)
 - [Why losing a control centre made a run invalid](losing-a-centre.md)
 - [Making up for late sensors](making-up-for-late-sensors.md)
+- [Making up at the last moment](making-up-at-the-last-moment.md)
+- [A rush of new questions](a-rush-of-new-questions.md)
 - [One turn for every node](one-turn-for-every-node.md)
 - [Faults at full size](faults-at-full-size.md)
 - [Logging readings outside the limits, and broken rates](logging-breaches.md)

@@ -99,6 +99,8 @@ At a tenth of the size, giving plain callers the overtime that libraries get cut
 
 ## What is left
 
+[A later entry](making-up-at-the-last-moment.md) replaces the wait described here.
+
 - A coordinator's rounds across partitions, decisions and mins still use the old rule.
 - Follow-up vouches for slow sensors add 2,900 a second in `tail`'s first fault. Stations decide those.
 - In a fault's first second, the forecast takes the sensors that have yet to be vouched for as sound. Many plans of that second end in a refusal.
