@@ -165,7 +165,7 @@ func TestRoundsThatStrainPartitionsAreSpacedOut(t *testing.T) {
 		return rounds / 3
 	}
 	one, cold, warm, after := roundsIn2s(1, false), roundsIn2s(1, true), roundsIn2s(3, false), roundsIn2s(0, false)
-	if one != 2000 || cold < 10 || cold > 20 || warm < 30 || warm > 50 || after < 1700 {
+	if one != 2000 || cold < 4 || cold > 8 || warm < 30 || warm > 50 || after < 1700 {
 		t.Errorf("%d rounds beside one busy partition, %d beside a cold one, %d when all were busy, and %d after that", one, cold, warm, after)
 	}
 }

@@ -10,11 +10,11 @@ import (
 
 const (
 	// One server's rounds may strain a partition for one part in strainShare of the time, and for strainBurst at once.
-	// With five servers and three replicas, that is about a fifth of each replica's time.
-	strainShare = 8
-	strainBurst = 150 * time.Millisecond
+	// With five servers and three replicas, that is a fifteenth of each replica's time. Cold rounds are nearly all refused, and a few tell the demand.
+	strainShare = 24
+	strainBurst = 50 * time.Millisecond
 	// Partitions that are warm, and only busy, may be strained warmShare times as much.
-	warmShare = 4
+	warmShare = 12
 	// unreadStrain stands for that of a partition which was at work, but did not get through a round in all its time.
 	unreadStrain = 5 * time.Millisecond
 	// A question of up to fewSensors strains nothing, however long a starved replica says that it took.

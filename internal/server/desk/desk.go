@@ -130,7 +130,7 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 	}
 	if q.stage == declined || q.stage == awaitsBarrier {
 		next = d.awaitBarrier(now, q)
-	} else if q.wantsInterim(now) {
+	} else if q.wantsInterim(now, d.host.Lag()) {
 		q.Interim(d.refusalSoFar(now, q))
 		q.Interim = nil
 	}

@@ -162,3 +162,19 @@ func TestShedQueryLeavesAsSoonAsItsBarrierHasPassed(t *testing.T) {
 		t.Errorf("it is to be looked at only at %d, or has no bounds", host.wakeAt)
 	}
 }
+
+func TestInterimRefusalLeavesSoonerWhenCoresAreShort(t *testing.T) {
+	for lag, want := range map[time.Duration]time.Duration{ms: 135 * ms, 5 * ms: 85 * ms} {
+		host, question := soundHost()
+		d, now, sentAt := New(host, share.NewLimiter(1, 64)), clock.Time(1), clock.Never
+		q := &Query{Request: api.Request{DeadlineMs: 200}, Sent: 1, Received: 1, Settled: func() {}, Interim: func(*api.Reply) { sentAt = now }}
+		d.Admit(1, q, LineCost, 1)
+		d.Begin(1, q, question)
+		for host.lag = lag; d.Unsettled() > 0; d.Look(now) {
+			now = host.wakeAt
+		}
+		if got := sentAt.Sub(1).Round(ms); got != want {
+			t.Errorf("with a lag of %v it left after %v", lag, got)
+		}
+	}
+}

@@ -14,6 +14,9 @@ import (
 // BarrierWait is the longest that a query which is shed waits for a barrier. It is a few ticks of this server and a peer.
 const BarrierWait = 10 * time.Millisecond
 
+// A server is short of CPU if work waits over starvedLag for a core.
+const starvedLag = 2 * time.Millisecond
+
 // stage is what an unsettled query waits for. It may skip stages, but never goes back.
 type stage uint8
 
@@ -108,12 +111,15 @@ func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 	return ask
 }
 
-func (q *Query) wantsInterim(now clock.Time) bool {
-	return q.Interim != nil && now >= q.FirstSent().Add(q.times.GiveUpStarved) && q.times.Work <= timetable.LongestBriefReply
+func (q *Query) wantsInterim(now clock.Time, lag time.Duration) bool {
+	return q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag)) && q.times.Work <= timetable.LongestBriefReply
 }
 
-// nextLook is when to give up, or before then if the lag could grow enough to bring that forward.
+// nextLook is when to give up, or before then if the lag could grow enough to bring that or its interim refusal forward.
 func (q *Query) nextLook(now clock.Time, sooner time.Duration) clock.Time {
+	if soonest := q.FirstSent().Add(q.times.Interim(true)); q.Interim != nil && now < soonest {
+		return soonest
+	}
 	earliest := q.FirstSent().Add(q.times.GiveUpStarved)
 	if now < earliest {
 		return earliest

@@ -15,7 +15,7 @@ import (
 
 const (
 	// writeEvery bounds how many responses wait for one write, and so how long the first of them waits.
-	writeEvery = 256
+	writeEvery = 64
 	// writeGap lets responses gather. Otherwise thousands that give up together would each take a system call.
 	writeGap = 500 * time.Microsecond
 	// A write that takes over stallingWrite was held up by the client.

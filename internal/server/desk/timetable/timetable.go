@@ -74,6 +74,14 @@ func (t Timetable) Sooner(lag time.Duration) time.Duration {
 	return min(max(0, 4*lag-(t.Deadline-t.GiveUp)), t.GiveUp-t.GiveUpStarved)
 }
 
+// Interim is when to send an interim refusal. A server that is short of CPU sends it sooner, since each of its waits can be several times the usual lag.
+func (t Timetable) Interim(starved bool) time.Duration {
+	if starved {
+		return t.GiveUpStarved - min(t.Deadline/4, 100*time.Millisecond)
+	}
+	return t.GiveUpStarved
+}
+
 func replyWork(request *api.Request, question *query.Question) time.Duration {
 	var perSensor, work time.Duration
 	if request.Explain {
