@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"slices"
-
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )
@@ -44,14 +41,6 @@ func (g *Gateway) firstIncarnation(station string) uint64 {
 // implausible looks a station up only if its incarnation is far above the generation's first.
 func (g *Gateway) implausible(f *wire.Frame) bool {
 	return f.Incarnation >= wire.FirstIncarnation(g.generation, 0)+wire.MaxIncarnations && f.Incarnation >= g.firstIncarnation(f.Station)+wire.MaxIncarnations
-}
-
-// mayHaveLeftOneBehind reports whether the last process of a station that has moved away is silent. It may have displaced another,
-// which is idle, and would never hear of the move.
-func (g *Gateway) mayHaveLeftOneBehind(now clock.Time) bool {
-	return g.site != nil && len(g.store.Cursors) > len(g.store.Stations) && slices.ContainsFunc(g.store.Cursors, func(c *evidence.Cursor) bool {
-		return c.Process != nil && now >= c.Process.OverdueAt()
-	})
 }
 
 // RemoteWitness reports whether the processes that check a lone server's clock are on other machines.

@@ -145,7 +145,8 @@ func (g *Gateway) mendStations(now clock.Time) {
 	if asking {
 		g.askedAt = now
 	}
-	if g.mayHaveLeftOneBehind(now) {
+	// Another partition may be missing a station that is idle here, in a process that had lost it when it moved.
+	if asking && g.site != nil {
 		g.missedAt = now
 	}
 	for i := range int32(len(g.store.Stations)) {

@@ -160,3 +160,10 @@ func TestExactQueriesThatDistanceRulesOutAreAnsweredWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+// In this seed an idle station misses the news of its move, while its process is busy with others.
+func TestStationThatWasLeftBehindFindsItsNewPartition(t *testing.T) {
+	if _, err := survive(PartitionSeeds+2053, nil); err != nil {
+		t.Error(err)
+	}
+}
