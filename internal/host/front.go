@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -34,6 +35,8 @@ type FrontConfig struct {
 	// Coordinators is how many loops call Turn, from 1 to 255. Wake asks one of them for a turn.
 	Coordinators int
 	Wake         func(coordinator int)
+	// Lag is that of a span.Pacer.
+	Lag func() time.Duration
 	// Witness is nil except in a simulation. It is that of a span.Coordinator.
 	Witness func(reply, repeats *api.Reply, reports []*deal.Report)
 }
@@ -69,6 +72,7 @@ const relayIndex = 255
 // NewFront returns one that takes no query until SiteTurned has been called.
 func NewFront(config FrontConfig) *Front {
 	f := &Front{FrontConfig: config}
+	f.pacer.Lag = config.Lag
 	f.barrierAt.Store(int64(-clock.Never))
 	id := config.Start<<16 | uint64(uint8(config.Self))<<8
 	for i := range config.Coordinators {

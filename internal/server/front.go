@@ -28,6 +28,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	defer close(opened)
 	e.front = s.host.OpenFront(host.FrontConfig{
 		Start: rand.Uint64(), Coordinators: len(woken), Reply: s.Reply, Fallback: s.Fallback, Resolve: e.resolveLater,
+		Lag: func() time.Duration { return e.queries.Lag() },
 		Send: peer.Typed(s.mesh, "rounds", func(from int, m *deal.Message) {
 			<-opened
 			e.front.FromPeer(clock.Now(), from, m)

@@ -234,3 +234,19 @@ func TestBusyReplicaLosesQuestionsToNearOnesInProportion(t *testing.T) {
 		t.Errorf("%d%% left a calm replica, %d%% an equal one, %d%% and %d%% a busier one, and %d%% the centre", calm, even, some, all, far)
 	}
 }
+
+func TestWideRoundsAreFewWhileCoresAreShort(t *testing.T) {
+	admitted := func(sensors int, lag time.Duration) (rounds int) {
+		p := &Pacer{Lag: func() time.Duration { return lag }}
+		for now := time.Second; now < 2*time.Second; now += time.Millisecond {
+			if p.admits(clock.Time(now), &lane{sensors: sensors, tried: true}) {
+				rounds++
+			}
+		}
+		return rounds
+	}
+	calm, small, wide := admitted(2*fewSensors, time.Millisecond), admitted(fewSensors, time.Second), admitted(2*fewSensors, 5*time.Millisecond)
+	if calm != 1000 || small != 1000 || wide != 50 {
+		t.Errorf("%d wide rounds with cores to spare; %d small and %d wide ones without", calm, small, wide)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	warmShare = 12
 	// unreadStrain stands for that of a partition which was at work, but did not get through a round in all its time.
 	unreadStrain = 5 * time.Millisecond
+	// While work waits over starvedLag for a core, wide rounds are starvedGap apart. Deadlines and small questions come first.
+	starvedLag, starvedGap = 3 * time.Millisecond, 20 * time.Millisecond
 	// A question of up to fewSensors strains nothing, however long a starved replica says that it took.
 	fewSensors = 20_000
 )
@@ -27,12 +29,17 @@ const (
 // Nor can it choose rounds to drop, since the other partitions would choose differently, and no round would be whole.
 // All of a server's coordinators share one. The zero value is ready, and it is safe for concurrent use.
 type Pacer struct {
+	// Lag, unless it is nil, is how long work waits for a core just now.
+	Lag func() time.Duration
+
 	mutex sync.Mutex
 	// debt is the strain that had yet to be waited out at a time.
 	debt time.Duration
 	at   clock.Time
 	// untried is the strain of the last round of a new lane, which is the guess for the next one's.
 	untried time.Duration
+	// openedAt is when a wide round last opened while cores were short.
+	openedAt clock.Time
 }
 
 func (p *Pacer) advance(now clock.Time) {
@@ -45,13 +52,18 @@ func (l *lane) light() bool { return l.sensors <= fewSensors || l.tried && l.str
 
 // admits reports whether a lane may have a round now.
 func (p *Pacer) admits(now clock.Time, l *lane) bool {
-	if l.light() {
+	starved := l.sensors > fewSensors && p.Lag != nil && p.Lag() > starvedLag
+	if l.light() && !starved {
 		return true
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.advance(now)
-	return p.debt <= strainBurst
+	if p.advance(now); starved && now.Sub(p.openedAt).Abs() < starvedGap || !l.light() && p.debt > strainBurst {
+		return false
+	} else if starved {
+		p.openedAt = now
+	}
+	return true
 }
 
 // charge takes what a new round is likely to need. Many more would open before its reports told that.

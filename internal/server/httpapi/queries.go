@@ -37,6 +37,9 @@ func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) { qs.desk.Fallbac
 // Pending is the number of queries that wait for their replies.
 func (qs *Queries) Pending() int { return qs.desk.Unsettled() }
 
+// Lag is how long work waits for a core just now.
+func (qs *Queries) Lag() time.Duration { return qs.lag.estimate() }
+
 // StatusChanged is to follow each change of the engine's Status. It never waits.
 func (qs *Queries) StatusChanged(now clock.Time) { qs.desk.StatusChanged(now) }
 
