@@ -19,10 +19,20 @@ func (t *Table) home(partition uint64, voters []int) (servers []int) {
 	if len(centres) < Copies {
 		centres = slices.Collect(slices.Chunk(voters, 1))
 	}
+	if len(centres) == len(voters) && len(voters)%Copies == 0 { // Dealing in turn would make fixed threes.
+		centres = make([][]int, Copies)
+		for i, server := range voters {
+			centres[i%Copies] = append(centres[i%Copies], server)
+		}
+	}
 	for i := range min(Copies, len(voters)) {
 		turn := int(partition-1)*Copies + i
 		centre := centres[turn%len(centres)]
-		servers = append(servers, centre[turn/len(centres)%len(centre)])
+		place := turn / len(centres)
+		if len(centres) == Copies {
+			place += place / len(centre) * i // Each pass gives a server other partners, so that many share the work of its loss.
+		}
+		servers = append(servers, centre[place%len(centre)])
 	}
 	slices.Sort(servers)
 	return servers

@@ -108,8 +108,21 @@ func TestEachOfThreeCentresGetsOneReplicaOfEveryPartition(t *testing.T) {
 	table, _ := new(Table).Next(site, nil)
 	site.Centre = nil // The next leader has met nobody.
 	for i, r := range settle(t, table, site).Partitions {
-		if want := [][]int{{1, 3, 5}, {2, 4, 6}}[i%2]; !slices.Equal(r.Servers(), want) {
+		if want := [][]int{{1, 3, 5}, {2, 4, 6}, {1, 4, 5}, {2, 3, 6}}[i%4]; !slices.Equal(r.Servers(), want) {
 			t.Errorf("partition %d is on %v, not %v", i+1, r.Servers(), want)
+		}
+	}
+}
+
+func TestEachOfNineServersSharesItsPartitionsWithSixOthers(t *testing.T) {
+	for _, table := range []*Table{{}, {Centres: []string{"", "a", "a", "a", "b", "b", "b", "c", "c", "c"}}} {
+		pairs := map[[2]int]bool{}
+		for partition := range uint64(9) {
+			on := table.home(1+partition, []int{1, 2, 3, 4, 5, 6, 7, 8, 9})
+			pairs[[2]int{on[0], on[1]}], pairs[[2]int{on[0], on[2]}], pairs[[2]int{on[1], on[2]}] = true, true, true
+		}
+		if len(pairs) != 9*6/2 {
+			t.Errorf("with centres %q, only %d pairs of servers share one", table.Centres, len(pairs))
 		}
 	}
 }
