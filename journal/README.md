@@ -76,6 +76,7 @@ Three changes outdated many entries, which are marked:
 - [What wide rounds cost](what-wide-rounds-cost.md)
 - [A calm day after partitions, the index and the model of arrival](a-calm-day-after-partitions.md)
 - [Partitions on real processes](partitions-on-real-processes.md)
+- [Why a million sensors were refused or late](what-a-million-sensors-refused.md)
 
 ## The field
 
