@@ -19,6 +19,9 @@ func TestTerseLinkThatIsPartedIsLeftAfterItsNextFrame(t *testing.T) {
 	snapshots, parted := s.countSnapshots(), s.leader()
 	var slowest time.Duration
 	s.watchFrames(func(_ *wire.Up, f *wire.Frame) {
+		if f.Vouch == nil {
+			return
+		}
 		if age := f.Sampling.Sub(f.Vouch.Through); age < time.Second { // The older ones had arrived before.
 			slowest = max(slowest, age)
 		}
