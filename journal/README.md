@@ -56,6 +56,9 @@ Three changes outdated many entries, which are marked:
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
 - [Waiting for later vouches](waiting-for-later-vouches.md). Replaced: [the waiting is removed](bug-44-refusals-beside-faults.md).
 - [Fewer vouches](fewer-vouches.md)
+- [Waiting again](waiting-again.md)
+- [Prices that hear of probes](prices-that-hear-of-probes.md)
+- [How good the bands are](how-good-the-bands-are.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md). Its limits on making up for blockers are [removed](bug-44-refusals-beside-faults.md#tracing-the-rest).
 - [Pricing promises](pricing-promises.md)
 - [Shaping promises](shaping-promises.md). Replaced: **policy**.
