@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/lab/check"
 )
 
@@ -24,12 +25,30 @@ func (w *World) demandAnswers(tickets []uint64) (err error) {
 			continue
 		}
 		failure := fmt.Errorf("the healed site did not answer %s within %v, sent at %v: %+v", r.Request.Query, r.Request.Accuracy, r.Sent, r.Reply)
-		if w.Centres.RoundTrip == 0 || r.Reply == nil || r.Reply.Reason != api.TooSlow || w.longestCalm(&r) >= doubtTrips*(w.Centres.RoundTrip+tripDelay) {
+		if w.Centres.RoundTrip == 0 || r.Reply == nil || !w.onlyBoundariesBlock(&r) || w.longestCalm(&r) >= doubtTrips*(w.Centres.RoundTrip+tripDelay) {
 			return failure
 		}
 		err = errors.Join(errNoClearInstant, failure)
 	}
 	return err
+}
+
+// onlyBoundariesBlock reports whether each blocker of a refusal is known to within two neighbouring samples of the query's window.
+func (w *World) onlyBoundariesBlock(r *check.Record) bool {
+	straddling := 0
+	for _, x := range r.Reply.Explain {
+		sensor, _ := w.Inventory.Find(x.Sensor)
+		row := &w.Inventory.List()[sensor]
+		values, takenAt, straddles := w.deviceOf(row).Values, w.sampleTimes(row), false
+		for k := 1; k < len(values) && takenAt(int64(k-1)) <= r.Received; k++ {
+			both := interval.Point(values[k-1]).Hull(interval.Point(values[k]))
+			straddles = straddles || takenAt(int64(k+1)) >= r.Sent && both.Contains(x.Low) && both.Contains(x.High)
+		}
+		if straddles && slices.Contains(r.Reply.Blockers, x.Sensor) {
+			straddling++
+		}
+	}
+	return r.Reply.Reason == api.TooSlow && straddling > 0 && straddling == len(r.Reply.Blockers)
 }
 
 // longestCalm is the longest part of a query's window in which none of its sensors took a sample.

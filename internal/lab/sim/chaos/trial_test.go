@@ -153,7 +153,7 @@ func TestProbeThatGotTheSampleBeforeIsSentAgain(t *testing.T) {
 }
 
 // These seeds have centres 10 ms apart, and samples every 70 and 100 ms that leave no instant clear.
-func TestExactQueriesThatDistanceRulesOutAreAnsweredWithoutIt(t *testing.T) {
+func TestExactQueriesThatDistanceRulesOutAreRefusedTightlyAndAnsweredWithoutIt(t *testing.T) {
 	for _, seed := range []uint64{1507, 3163} {
 		if _, err := survive(PartitionSeeds+seed, nil); err != nil {
 			t.Error(err)
