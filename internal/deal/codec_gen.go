@@ -604,8 +604,8 @@ func (z *Explanation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Total")
@@ -653,6 +653,14 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendFloat64(o, z.NamedBelow)
 	o = msgp.AppendInt(o, z.Unreachable)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spent)))
+	for za0006 := range z.Spent {
+		o, err = z.Spent[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -826,6 +834,27 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent")
+			return
+		}
+		if cap(z.Spent) >= int(zb0007) {
+			z.Spent = (z.Spent)[:zb0007]
+		} else {
+			z.Spent = make([]tally.Blocker, zb0007)
+		}
+		for za0006 := range z.Spent {
+			bts, err = z.Spent[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spent", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -860,7 +889,10 @@ func (z *Group) Msgsize() (s int) {
 	for za0005 := range z.Contenders {
 		s += z.Contenders[za0005].Msgsize()
 	}
-	s += msgp.Float64Size + msgp.IntSize
+	s += msgp.Float64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0006 := range z.Spent {
+		s += z.Spent[za0006].Msgsize()
+	}
 	return
 }
 

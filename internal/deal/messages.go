@@ -153,6 +153,8 @@ type Group struct {
 	NamedBelow float64
 	// Unreachable is its part of the report's.
 	Unreachable int
+	// Spent takes the place of Blockers that are Unprobed, if other partitions' sensors block. It has only those that have told all they can.
+	Spent []tally.Blocker
 }
 
 // AnyBatch is later than every batch of probes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/prospect"
 	"halden.example/bracket/internal/tally"
@@ -24,13 +25,22 @@ func (p *replier) blockers(groups []api.Group) *tally.Blame {
 	return p.blame
 }
 
-// blockersOf is for a report, whose groups together name no more than a reply could.
-func (p *replier) blockersOf(g *group, ceiling float64) (found []tally.Blocker, unprobed bool) {
+// reportBlockers is for a report, whose groups together name no more than a reply could.
+func (p *replier) reportBlockers(g *group, ceiling float64, report *deal.Group) {
 	if p.found = nil; p.blame == nil {
-		p.blame = new(tally.Blame)
+		p.blame, p.spent = new(tally.Blame), new(tally.Blame)
 	}
-	unprobed = !p.blameGroup(g, ceiling)
-	return p.found, unprobed
+	report.Unprobed = !p.blameGroup(g, ceiling)
+	report.Blockers, p.found = p.found, nil
+	named := p.blame
+	if report.Unprobed && g.total.Spent > 0 {
+		named = p.spent
+		p.blameParts(named, g, ceiling, appendParts(p.reader.visited[:0], g, heldUp))
+		report.Spent = p.found
+	}
+	if named.HasRoom() {
+		report.NamedBelow = ceiling
+	}
 }
 
 // blameGroup reports whether some sensors held a group up. One that is above a min's ceiling does not matter.
@@ -40,9 +50,9 @@ func (p *replier) blameGroup(g *group, ceiling float64) bool {
 	}
 	return p.blame.AddSet(p.round.lane.Arithmetic, g.index, &g.total, func(unprobed bool) {
 		if unprobed {
-			p.blameParts(g, ceiling, unsettledParts(p.reader.visited[:0], g))
+			p.blameParts(p.blame, g, ceiling, unsettledParts(p.reader.visited[:0], g))
 		} else {
-			p.blameParts(g, ceiling, appendParts(p.reader.visited[:0], g, heldUp))
+			p.blameParts(p.blame, g, ceiling, appendParts(p.reader.visited[:0], g, heldUp))
 		}
 	})
 }
@@ -71,18 +81,18 @@ func (p *replier) blameDeadbands(g *group, ceiling float64) bool {
 		}
 	}
 	if found {
-		p.blameParts(g, ceiling, parts)
+		p.blameParts(p.blame, g, ceiling, parts)
 	}
 	return found
 }
 
 // blameParts names the given members, as far as they matter. What is still on its way at the deadline has blocked too.
 // When the list of sensors is full it goes on with the first of each further station. Otherwise one large station would seem to block alone.
-func (p *replier) blameParts(g *group, ceiling float64, parts []partMembers) {
-	a, blame := p.round.lane.Arithmetic, p.blame
+func (p *replier) blameParts(blame *tally.Blame, g *group, ceiling float64, parts []partMembers) {
+	a := p.round.lane.Arithmetic
 	visit := func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
 		if g.total.Matters(a, term.Lo) && term.Lo < ceiling {
-			p.blameSensor(s, sensor, term, o)
+			p.blameSensor(blame, s, sensor, term, o)
 			return blame.HasRoom()
 		}
 		return true
@@ -99,14 +109,14 @@ func (p *replier) blameParts(g *group, ceiling float64, parts []partMembers) {
 	p.reader.visited = parts
 }
 
-func (p *replier) blameSensor(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) {
+func (p *replier) blameSensor(blame *tally.Blame, s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) {
 	row := p.store.Inventory.At(sensor)
 	// A silent sensor is only late until it counts as unreachable.
 	b := tally.Blocker{Sensor: row.ID, Station: row.Station, Lowest: term.Lo, Unreachable: o.Why == api.WhyBadReading || o.Unreachable(s.Now)}
 	if o.Blocks() {
 		b.SilentMs = s.Now.Sub(o.SilentSince).Milliseconds()
 	}
-	if p.blame.Add(&b); p.round.dealt != nil {
+	if blame.Add(&b); p.round.dealt != nil {
 		p.found = append(p.found, b)
 	}
 }

@@ -20,6 +20,8 @@ type replier struct {
 	// unreachable has each group's part in that.
 	unreachable []int
 	blame       *tally.Blame
+	// spent is what a report has named as such. It has room of its own, since the blame names those sensors too.
+	spent *tally.Blame
 	// found is the blockers that are to be reported to a coordinator.
 	found []tally.Blocker
 	// blamed is the groups of the refusal that blame was found for.

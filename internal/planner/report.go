@@ -61,9 +61,7 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	}
 	report.Offers, report.OffersFor = p.offers(g, target.OffersFor)
 	if report.NamedBelow = math.Inf(-1); target.Blockers {
-		if report.Blockers, report.Unprobed = p.blockersOf(g, target.Proven); p.blame.HasRoom() {
-			report.NamedBelow = target.Proven
-		}
+		p.reportBlockers(g, target.Proven, report)
 	}
 	if g.decimals != nil {
 		report.Decimals = g.decimals.Ends()

@@ -152,16 +152,16 @@ func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally
 			continue
 		}
 		named := len(blame.Sensors)
-		heldUp := blame.AddSet(r.Arithmetic, i, &r.groups[i].total, func(unprobed bool) {
+		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, func(unprobed bool) {
 			for _, p := range r.lane.places[i] {
 				c.blameShare(now, r, p, unprobed, blame)
 			}
+			if !unprobed && len(blame.Sensors) > named {
+				r.blameSpent(i, blame)
+			}
 		})
-		if !heldUp && len(blame.Sensors) > named {
-			continue // Those that were only unprobed are named, and a reachable part would be made of them.
-		}
 		if blame.HasRoom() && slices.ContainsFunc(r.lane.places[i], func(p place) bool { return !c.hasNamedAll(r, p) }) {
-			blame.Incomplete(r.Arithmetic, i, &r.groups[i].total)
+			blame.Incomplete(i)
 		}
 	}
 	return blame
@@ -174,12 +174,22 @@ func (c *Coordinator) hasNamedAll(r *round, p place) bool {
 	switch heldUp := int(own.Total.Blockers + own.Total.AwaitedSensors); {
 	case !s.live():
 		return len(s.limitsOf(c.server).blockers(p.group)) == own.Total.Sensors
-	case r.Extreme && own.Unprobed && own.Total.Spent > 0:
-		return !t.Matters(r.Arithmetic, min(own.Total.Blocked.Lo, own.Total.Awaited.Lo)) // Deadbands are not named beside other blockers.
 	case r.Extreme:
 		return !t.Matters(r.Arithmetic, max(own.NamedBelow, min(own.Total.Blocked.Lo, own.Total.Awaited.Lo)))
 	default:
-		return heldUp == 0 || !own.Unprobed && heldUp == len(own.Blockers)
+		return heldUp == len(own.Spent) || !own.Unprobed && heldUp == len(own.Blockers)
+	}
+}
+
+// blameSpent is for a group that some sensors block. Its reachable part also lacks those that have told all they can.
+func (r *round) blameSpent(group int, blame *tally.Blame) {
+	for _, p := range r.lane.places[group] {
+		s := &r.shares[p.part]
+		for _, b := range s.group(p.group).Spent {
+			if s.live() && r.groups[group].total.Matters(r.Arithmetic, b.Lowest) {
+				blame.Add(&b)
+			}
+		}
 	}
 }
 

@@ -21,13 +21,10 @@ func (b *Blame) addReachable(set int, t *Total, leftOut int) {
 }
 
 // Incomplete is for a blame that has room, but lacks some blockers of the set that was last added. Nobody could tell which sensors
-// a reachable part was of. A group keeps its part even so, since the names may have gone to other groups.
-func (b *Blame) Incomplete(a Arithmetic, set int, t *Total) {
+// a reachable part was of.
+func (b *Blame) Incomplete(set int) {
 	if last := len(b.reachable) - 1; last >= 0 && b.reachable[last].set == set {
 		b.reachable = b.reachable[:last]
-	}
-	if a.Question.Grouped {
-		b.addReachable(set, t, t.heldUp())
 	}
 }
 

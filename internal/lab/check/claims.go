@@ -24,7 +24,7 @@ func (h hearing) admit(t *trial) *instantSearch {
 	}
 	for i := range in.claims {
 		claim, decision := &in.claims[i], h.decisionFor(in, h.tracks[i])
-		if flaw := cmp.Or(in.flaw(claim, decision), reachableFlaw(claim, decision), h.rankingFlaw(in, h.tracks[i], claim)); flaw != "" {
+		if flaw := cmp.Or(in.flaw(claim, decision), reachableFlaw(claim, decision), h.blameFlaw(r, h.tracks[i], claim), h.rankingFlaw(in, h.tracks[i], claim)); flaw != "" {
 			h.offences.add(t, wrong, "%s %s", h.tracks[i].name(), flaw)
 		}
 	}
@@ -36,9 +36,6 @@ func (h hearing) admit(t *trial) *instantSearch {
 	}
 	var flaw string
 	if in.listings, flaw = h.listings(t); flaw != "" {
-		h.offences.add(t, wrong, "%s", flaw)
-	}
-	if flaw := in.blameFlaw(); flaw != "" {
 		h.offences.add(t, wrong, "%s", flaw)
 	}
 	// A refusal that rests on no evidence has nothing to explain.
@@ -68,14 +65,6 @@ func (in *instantSearch) flaw(claim *api.Group, decision comparison) string {
 		return fmt.Sprintf("is answered with width %.17g", s.width())
 	case decision.operator != "" && (claim.Verdict == api.Unknown || string(claim.Verdict) != decision.verdict(s.low, s.high)):
 		return fmt.Sprintf("is answered with the verdict %q, which %v does not prove", claim.Verdict, s)
-	}
-	return ""
-}
-
-// blameFlaw says how a refusal's blockers and its reachable sensors fail to make up the whole, if they do.
-func (in *instantSearch) blameFlaw() string {
-	if r := in.Reply; r.Reachable != nil && len(r.Blockers) < api.MaxBlockers && r.Reachable.Sensors+len(r.Blockers) != r.Sensors {
-		return fmt.Sprintf("of its %d sensors, %d are reachable and %d block", r.Sensors, r.Reachable.Sensors, len(r.Blockers))
 	}
 	return ""
 }

@@ -22,6 +22,23 @@ func reachableFlaw(claim *api.Group, decision comparison) string {
 	return ""
 }
 
+// blameFlaw says how a group's blockers and its reachable sensors fail to make up the whole, if they do. A full list may lack some blockers.
+func (h hearing) blameFlaw(r *api.Reply, t *track, claim *api.Group) string {
+	if claim.Reachable == nil || len(r.Blockers) >= api.MaxBlockers {
+		return ""
+	}
+	named := len(r.Blockers)
+	for i := 0; i < len(r.Blockers) && len(r.Groups) > 0; i++ {
+		if sensor, known := h.Inventory.Find(r.Blockers[i]); !known || !slices.Contains(t.sensors, sensor) {
+			named--
+		}
+	}
+	if claim.Reachable.Sensors+named != claim.Sensors {
+		return fmt.Sprintf("has %d sensors, of which %d are reachable and %d block", claim.Sensors, claim.Reachable.Sensors, named)
+	}
+	return ""
+}
+
 // without is the track as it is now, but for the named sensors.
 func (h hearing) without(q *question, t *track, ids []string) *track {
 	var places []int

@@ -2,11 +2,13 @@ package chaos
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 // There are more dead meters than a refusal has room to name. The others read so near the limit that only probes give their verdict.
@@ -30,6 +32,43 @@ func TestEveryGroupWithADeadMeterHasTheVerdictOfItsOthers(t *testing.T) {
 		for i, g := range reply.Groups {
 			if want := []api.Verdict{api.No, api.Yes}[i%2]; g.Verdict != api.Unknown || g.Unreachable != 1 || g.Reachable == nil || g.Reachable.Sensors != 2 || g.Reachable.Verdict != want {
 				t.Fatalf("%s: got %+v with %+v, want %s of the reachable", name, g, g.Reachable, want)
+			}
+		}
+	}
+}
+
+// besideADeadMeter gives scenes of a whole site and a split one. The last meter is dead, and each has a station of its own.
+func besideADeadMeter(t *testing.T, meters []meter) map[string]scene {
+	for i := range meters {
+		meters[i].station = fmt.Sprint("s", i)
+	}
+	meters[len(meters)-1].outOfService = "dead"
+	label := func(site *Site) {
+		site.Inventory = testtool.MustGet(inventory.New(site.Inventory.List(), map[string][]string{"feeder": slices.Repeat([]string{"a"}, len(meters))}))
+	}
+	scenes := map[string]scene{"whole": sceneWith(t, *firstSeed, 3, 1, meters, label), "split": sceneWith(t, *firstSeed, 3, 1, meters, label, stationsApart)}
+	for _, s := range scenes {
+		s.wait(2)
+	}
+	return scenes
+}
+
+func firstReachable(r *api.Reply) *api.Reachable {
+	if len(r.Groups) > 0 {
+		return r.Groups[0].Reachable
+	}
+	return r.Reachable
+}
+
+func TestSensorWithADeadbandIsEitherNamedOrReachable(t *testing.T) {
+	meters := fedMeters(0, 10, 50, 60, 70)
+	meters[0] = fedMeters(2, 10)[0]
+	for name, s := range besideADeadMeter(t, meters) {
+		for _, text := range []string{"min(load) by (feeder)", "sum(load) by (feeder)", "min(load)", "sum(load)"} {
+			r := s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000})
+			part := firstReachable(r)
+			if !slices.Equal(slices.Sorted(slices.Values(r.Blockers)), []string{"m0", "m3"}) || part == nil || part.Sensors != 2 {
+				t.Errorf("%s, %s: %v block, and %+v is reachable", name, text, r.Blockers, part)
 			}
 		}
 	}
