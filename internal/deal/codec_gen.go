@@ -604,8 +604,8 @@ func (z *Explanation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Total")
@@ -660,6 +660,10 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Spent", za0006)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
+	for za0007 := range z.Reachable {
+		o = msgp.AppendString(o, z.Reachable[za0007])
 	}
 	return
 }
@@ -855,6 +859,27 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reachable")
+			return
+		}
+		if cap(z.Reachable) >= int(zb0008) {
+			z.Reachable = (z.Reachable)[:zb0008]
+		} else {
+			z.Reachable = make([]string, zb0008)
+		}
+		for za0007 := range z.Reachable {
+			z.Reachable[za0007], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reachable", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -892,6 +917,10 @@ func (z *Group) Msgsize() (s int) {
 	s += msgp.Float64Size + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0006 := range z.Spent {
 		s += z.Spent[za0006].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Reachable {
+		s += msgp.StringPrefixSize + len(z.Reachable[za0007])
 	}
 	return
 }

@@ -155,6 +155,8 @@ type Group struct {
 	Unreachable int
 	// Spent takes the place of Blockers that are Unprobed, if other partitions' sensors block. It has only those that have told all they can.
 	Spent []tally.Blocker
+	// Reachable is Decimals without the sensors that held the group up, if any block.
+	Reachable []string
 }
 
 // AnyBatch is later than every batch of probes.

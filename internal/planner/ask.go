@@ -127,6 +127,13 @@ func (w *waiter) needsDecimals(proven interval.Interval, g *group) bool {
 	return w.goal().NeedsDecimals(g.index, &g.total, proven)
 }
 
+func (w *waiter) needsReachableDecimals(a tally.Arithmetic, g *group) bool {
+	if w.dealt != nil {
+		return w.dealt.target(g).Decimals
+	}
+	return w.goal().In(g.index).ReachableNeedsDecimals(a, &g.total)
+}
+
 func (w *waiter) goal() tally.Goal {
 	return tally.Goal{Question: w.question, Accuracy: w.Request.Accuracy}
 }

@@ -48,7 +48,7 @@ func (p *replier) blameGroup(g *group, ceiling float64) bool {
 	if t := &g.total; g.fed && t.Spent > 0 && t.Blockers+t.AwaitedSensors == t.Spent && !p.blame.Full() && p.blameDeadbands(g, ceiling) {
 		return false
 	}
-	return p.blame.AddSet(p.round.lane.Arithmetic, g.index, &g.total, func(unprobed bool) {
+	return p.blame.AddSet(p.round.lane.Arithmetic, g.index, &g.total, g.reachable, func(unprobed bool) {
 		if unprobed {
 			p.blameParts(p.blame, g, ceiling, unsettledParts(p.reader.visited[:0], g))
 		} else {

@@ -66,6 +66,9 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	if g.decimals != nil {
 		report.Decimals = g.decimals.Ends()
 	}
+	if g.reachable != nil {
+		report.Reachable = g.reachable.Ends()
+	}
 	if w.Request.Explain {
 		report.Explained = make([]deal.Explanation, 0, len(g.members))
 		p.explain(g, func(x deal.Explanation) { report.Explained = append(report.Explained, x) })

@@ -152,7 +152,7 @@ func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally
 			continue
 		}
 		named := len(blame.Sensors)
-		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, func(unprobed bool) {
+		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, r.groups[i].reachable, func(unprobed bool) {
 			for _, p := range r.lane.places[i] {
 				c.blameShare(now, r, p, unprobed, blame)
 			}

@@ -66,6 +66,8 @@ type group struct {
 	total tally.Total
 	// decimals is nil unless some waiter needs the sum without rounding, and every partition has told it.
 	decimals *query.DecimalSum
+	// reachable is the same for the sensors that do not block.
+	reachable *query.DecimalSum
 	// unheard is as in a report.
 	unheard bool
 	// plans counts its batches of probes. The next waits until holdUntil for what the last will read.
@@ -189,6 +191,7 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 	}
 	for i := range r.groups {
 		r.joinDecimals(i)
+		r.groups[i].reachable = r.joinReachable(i)
 	}
 	if !r.joined {
 		r.shareDemand()
@@ -227,6 +230,28 @@ func (r *round) joinDecimals(i int) {
 	if whole {
 		g.decimals = sum
 	}
+}
+
+// joinReachable is joinDecimals for the sensors that do not block. An absent partition has none.
+func (r *round) joinReachable(i int) *query.DecimalSum {
+	t := &r.groups[i].total
+	if t.Blockers == 0 || !slices.ContainsFunc(r.waiters, func(q *Query) bool { return q.goal().In(i).ReachableNeedsDecimals(r.Arithmetic, t) }) {
+		return nil
+	}
+	sum, sensors := new(query.DecimalSum), 0
+	r.eachLive(i, func(report *deal.Group, own *deal.Target) {
+		ends, others := report.Reachable, report.Total.Sensors-int(report.Total.Blockers)
+		if own.Decimals = true; report.Total.Blockers == 0 {
+			ends = report.Decimals
+		}
+		if sum.Join(ends, others) {
+			sensors += others
+		}
+	})
+	if sensors != t.Sensors-int(t.Blockers) {
+		return nil
+	}
+	return sum
 }
 
 // gathered reports whether the partitions that speak have nothing more on its way.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/query"
 )
 
 // Blocker is a sensor that was in the way of an answer.
@@ -67,8 +68,8 @@ func (b *Blame) Add(x *Blocker) {
 }
 
 // AddSet reports whether some sensors held a set up, which add is to name. Otherwise time ran out before
-// the rest were probed, and add is called again for those.
-func (b *Blame) AddSet(a Arithmetic, set int, t *Total, add func(unprobed bool)) (heldUp bool) {
+// the rest were probed, and add is called again for those. others is nil, or the sum without rounding of the sensors that did not hold it up.
+func (b *Blame) AddSet(a Arithmetic, set int, t *Total, others *query.DecimalSum, add func(unprobed bool)) (heldUp bool) {
 	named := len(b.Sensors)
 	if !b.Full() {
 		add(false)
@@ -82,6 +83,6 @@ func (b *Blame) AddSet(a Arithmetic, set int, t *Total, add func(unprobed bool))
 	if b.HasRoom() && a.Extreme {
 		left = len(b.Sensors) - named // The others cannot hold the extreme, and so change nothing by being counted in.
 	}
-	b.addReachable(set, t, left)
+	b.addReachable(set, t, others, left)
 	return true
 }

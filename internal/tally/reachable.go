@@ -4,19 +4,22 @@ import (
 	"math"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/query"
 )
 
 // reachable is what is left of one set without the sensors that held it up.
 type reachable struct {
 	set, sensors int
 	total        Total
+	// decimals may be nil.
+	decimals *query.DecimalSum
 }
 
 func (t *Total) heldUp() int { return int(t.Blockers + t.AwaitedSensors) }
 
-func (b *Blame) addReachable(set int, t *Total, leftOut int) {
+func (b *Blame) addReachable(set int, t *Total, decimals *query.DecimalSum, leftOut int) {
 	if 0 < leftOut && leftOut < t.Sensors {
-		b.reachable = append(b.reachable, reachable{set, t.Sensors - leftOut, *t})
+		b.reachable = append(b.reachable, reachable{set, t.Sensors - leftOut, *t, decimals})
 	}
 }
 
@@ -28,6 +31,15 @@ func (b *Blame) Incomplete(set int) {
 	}
 }
 
+// ReachableNeedsDecimals is NeedsDecimals for the sensors that do not block. Since that takes a pass over them, it waits until none is awaited.
+func (g Goal) ReachableNeedsDecimals(a Arithmetic, t *Total) bool {
+	sensors := t.Sensors - t.heldUp()
+	if a.Extreme || t.Blockers == t.Spent || t.AwaitedSensors > 0 || sensors == 0 {
+		return false
+	}
+	return g.Question.NeedsDecimals(g.Question.Trim(a.Result(t.Proven, t.Magnitude, sensors), g.Accuracy), t.Magnitude, sensors, g.Accuracy)
+}
+
 // tell is nil if time ran out before even these sensors were tight.
 func (g Goal) tell(part *reachable) *api.Reachable {
 	a, t := ArithmeticOf(g.Question), &part.total
@@ -37,6 +49,8 @@ func (g Goal) tell(part *reachable) *api.Reachable {
 	bounds := a.Result(t.Proven, t.Magnitude, part.sensors)
 	if a.Ranked {
 		bounds = a.Mirror(g.ranked(t.Order, 1<<Settled))
+	} else if part.decimals != nil && g.ReachableNeedsDecimals(a, t) {
+		bounds = bounds.Meet(part.decimals.Result(g.Question.Aggregate, g.Question.Decision))
 	}
 	bounds = g.outward(g.Question.Trim(bounds, g.Accuracy))
 	told := &api.Reachable{Sensors: part.sensors, Low: bounds.Lo, High: bounds.Hi}

@@ -73,3 +73,14 @@ func TestSensorWithADeadbandIsEitherNamedOrReachable(t *testing.T) {
 		}
 	}
 }
+
+func TestReachableSensorsHaveAVerdictExactlyOnTheLimit(t *testing.T) {
+	for name, s := range besideADeadMeter(t, fedMeters(0, 0.1, 0.2, 0, 70)) {
+		for i, text := range []string{"sum(load) <= 0.3", "sum(load) > 0.3", "avg(load) >= 0.1", "avg(load) by (feeder) > 0.1"} {
+			want := []api.Verdict{api.Yes, api.No}[i%2]
+			if r := s.request(api.Request{Query: text, DeadlineMs: 1000}); firstReachable(r) == nil || firstReachable(r).Verdict != want {
+				t.Errorf("%s, %s: %+v is reachable, want %s", name, text, firstReachable(r), want)
+			}
+		}
+	}
+}
