@@ -174,11 +174,11 @@ func Narrowed(v interval.Interval, allowed float64) interval.Interval {
 
 // NeedsDecimals reports whether total, which came from Total, may fail to settle the question only for its rounding.
 func (q *Question) NeedsDecimals(total interval.Interval, magnitude float64, n int, accuracy api.Accuracy) bool {
-	if n = q.roundings(n); q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 || q.Settles(total, accuracy) {
+	if q.Aggregate != Sum && q.Aggregate != Avg || q.roundings(n) <= 1 || q.Settles(total, accuracy) {
 		return false
 	}
 	// Each end is within this of the exact one.
-	doubt := 2 * sumSlack(magnitude, n)
+	doubt := 2 * sumSlack(magnitude, q.roundings(n))
 	if q.Aggregate == Avg {
 		doubt /= float64(n)
 	}

@@ -79,3 +79,14 @@ func TestRoundingNeverTurnsAnAnswerIntoARefusal(t *testing.T) {
 		t.Errorf("got %v, %v", got, settled)
 	}
 }
+
+func TestScaledResultOnItsLimitIsWorkedOutInDecimals(t *testing.T) {
+	for n := 1; n <= 20; n++ {
+		for a, limit := range map[Aggregate]float64{Sum: float64(n), Avg: 1} {
+			q := &Question{Aggregate: a, Scaling: "/ rating", Decision: &Comparison{Operator: AtLeast, Limit: limit}}
+			if total := q.Total(interval.Point(float64(n)), float64(n), n); !q.NeedsDecimals(total, float64(n), n, api.Accuracy{}) {
+				t.Errorf("the %v of %d sensors stays at %v", a, n, total)
+			}
+		}
+	}
+}
