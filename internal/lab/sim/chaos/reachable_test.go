@@ -64,7 +64,7 @@ func TestSensorWithADeadbandIsEitherNamedOrReachable(t *testing.T) {
 	meters := fedMeters(0, 10, 50, 60, 70)
 	meters[0] = fedMeters(2, 10)[0]
 	for name, s := range besideADeadMeter(t, meters) {
-		for _, text := range []string{"min(load) by (feeder)", "sum(load) by (feeder)", "min(load)", "sum(load)"} {
+		for _, text := range []string{"sum(load) by (feeder)", "min(load) by (feeder)", "min(load)", "sum(load)"} { // The first makes the others exact.
 			r := s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000})
 			part := firstReachable(r)
 			if !slices.Equal(slices.Sorted(slices.Values(r.Blockers)), []string{"m0", "m3"}) || part == nil || part.Sensors != 2 {
