@@ -1,0 +1,49 @@
+# A reachable part left out a live sensor, and had no verdict on the limit
+
+The first three of these were found on real processes.
+
+## A group's part lacked a sensor that nobody named
+
+One sensor was dead. Another, in a second partition, had told all that its deadband allowed. Such a sensor is left out of the reachable part.
+Its partition knew of no other blocker, so it reported it in one list with every other sensor that has a deadband. The coordinator uses that list only when nothing else blocks.
+A plain reply then lost its part. A group kept it, on the guess that the names had gone to other groups, and so could give the opposite verdict.
+
+- **Only drop the part.** That is true, but a split site would then never have a part where a whole site has one.
+- **Tell the partition that others block.** That takes a round trip, and is wrong once they recover.
+- **Report the spent sensors in a list of their own.** This was chosen. The part is still dropped if some names are missing while the reply has room for them.
+
+The checker had two gaps. It added up blockers and reachable sensors only for plain replies, and it skipped the comparison with the truth whenever they did not add up.
+It now counts each group, and calls the old replies wrong.
+
+## No verdict exactly on the limit
+
+The part's sum had slack for rounding, so two running pumps were not known to be at most two. It is now worked out in decimals when only rounding is in the way, and each partition reports its share.
+That takes a pass over the sensors, so it waits until none is awaited. Its cost on a large site has not been measured.
+
+## A scaled average of one sensor
+
+Scaling adds two to the count of roundings, and the doubt was divided by that count instead of by the sensors. Of sets of 1 to 20 sensors, only the first was refused.
+
+## A check that had been loosened
+
+The simulation demands that a healed site's refusal is held up only by boundaries between samples. That had been loosened twice, and is now restored.
+Partitioned seed 100000003163 fails with the strict check at 37eaf630. It passes today, most likely because its timing has moved. Nothing has mended the cause, so **the fault is still there**.
+
+The first guess was that a sensor counts as spent when its probe left after the instant but got the sample before. A trace of every round showed another cause for this seed.
+The query moves to a new instant about every 28 ms, and each time keeps its narrowest refusal so far.
+
+| instant, after the query came | width | spent sensors | sensors still awaited |
+| --- | --- | --- | --- |
+| 1,556 ms, left at once | 14.5 | 5 | 3 |
+| 1,577 ms, the last, gathered in full | 27.2 | 8 | 0 |
+
+The first is narrower, so it is sent. It is true, but it names three sensors whose evidence was on its way when the round left that instant.
+
+- **Send the last refusal.** The check would pass, and the caller would get twice the width.
+- **Do not name the awaited sensors.** That hides the looseness.
+- **Wait before leaving a narrowest instant.** Gathering took 45 to 270 ms here, which would be lost to the search for an answer.
+- **Keep the narrowest round open beside the search,** and make the refusal from its last reports. This seems right. It changes how long rounds live and who pays for their probes, and has not been built.
+
+## Left over
+
+A `min` whose lowest sensor has a deadband wider than the accuracy can be refused before the others have been probed. It then has no reachable part, even on a whole site.
