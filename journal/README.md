@@ -310,6 +310,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)
 - [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
 - [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
+- [A reachable part left out a live sensor, and had no verdict on the limit](bug-new-reachable-and-its-blockers.md)
 - [A later connection to an RTU listened too briefly](bug-new-reconnect-listens-too-briefly.md)
 - [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
 - [A removal that met a full disk left a site down](bug-new-removal-on-a-full-disk.md)
