@@ -115,14 +115,14 @@ func (h *Hub) Enrol(now clock.Time, station int, sensorList []wire.Spec, kept []
 func (h *Hub) join(now clock.Time, p *point) {
 	d := h.byName[p.source.Device]
 	if d == nil {
-		d = &device{name: p.source.Device, wake: clock.Never, trip: unknownTrip, endedAt: now}
+		d = &device{name: p.source.Device, wake: clock.Never, trip: unknownTrip, endedAt: now, memories: map[string]*memory{}}
 		h.byName[d.name] = d
 		heap.Push(&h.agenda, d)
 	}
 	if len(d.listed) >= sensorwire.MaxPoints {
 		h.Warn(fmt.Errorf("sensor %s is left out, since device %s already has %d points", p.spec.ID, d.name, sensorwire.MaxPoints))
 	}
-	p.device = d
+	p.device, p.memory = d, d.recall(p)
 	h.relist(now, d, append(d.listed, p))
 }
 

@@ -33,9 +33,7 @@ type point struct {
 	// promised says that the host may hold a promise. spoiled says that the last report ended in no value within the limits.
 	promised, spoiled, rateBroken bool
 	probe                         probe
-	// reach is as of sample good, the latest of any session that is known to have been inside the limits.
-	reach sensorwire.Reach
-	good  int64
+	*memory
 	exchange
 }
 
@@ -75,8 +73,7 @@ func newPoint(station int, spec wire.Spec) *point {
 	}
 	from.Feeding = source.FeedingOf(spec)
 	return &point{
-		spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample,
-		reach: sensorwire.Anywhere(), good: noSample, exchange: newExchange(),
+		spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample, exchange: newExchange(),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/sensorwire"
@@ -11,6 +12,24 @@ import (
 
 // Any two good samples bound a rate, and each end compares all that it knows of. The device has those that were never reported,
 // and the station those from before the device's restart.
+
+// memory belongs to the device, so that it outlasts the point, which an edit, a move or a new generation replaces.
+type memory struct {
+	of       breach.Key
+	declared breach.Rate
+	// reach is as of sample good, the latest of any session that is known to have been inside the limits.
+	reach sensorwire.Reach
+	good  int64
+}
+
+// recall starts afresh only after the edits that also end a broken rate.
+func (d *device) recall(p *point) *memory {
+	of, declared := breach.Key{ID: p.spec.ID, Source: p.spec.Source}, breach.Rate{MaxRate: p.spec.MaxRate, Period: p.spec.Period}
+	if m := d.memories[of.ID]; m == nil || m.of != of || m.declared != declared {
+		d.memories[of.ID] = &memory{of: of, declared: declared, reach: sensorwire.Anywhere(), good: noSample}
+	}
+	return d.memories[of.ID]
+}
 
 // trustsRate reports whether the point declares a rate, and its device has not disproved that.
 func (p *point) trustsRate() bool { return !p.rateBroken && !math.IsInf(p.spec.MaxRate, 1) }

@@ -14,6 +14,7 @@ func TestDeadbandExcusesAJumpButNotAClimb(t *testing.T) {
 		broken bool
 	}{{[]float64{10, 15, 10, 15, 16}, false}, {[]float64{10, 15.5}, true}, {[]float64{10, 13, 16, 19}, true}, {[]float64{19, 16, 13, 10}, true}} {
 		r, broken := newRate(wire.Spec{Period: time.Second, Source: "feed://a?deadband=2"}), false
+		r.trail = newTrail(r.declared)
 		for _, v := range c.values {
 			broken = r.moveTo(read{value: v}, 1) > 0 || broken
 		}

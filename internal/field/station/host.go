@@ -83,8 +83,9 @@ func NewHost(config Config) *Host {
 	}
 	site := newRoute(h, wire.SitePartition, config.Generation)
 	h.key, h.routes = h.random.Uint64()|1, []*route{site}
+	shared := trails{}
 	for i, name := range config.Stations {
-		h.stations, h.due, h.spokeAt = append(h.stations, newStation(name)), append(h.due, clock.Never), append(h.spokeAt, -clock.Never)
+		h.stations, h.due, h.spokeAt = append(h.stations, newStation(name, shared)), append(h.due, clock.Never), append(h.spokeAt, -clock.Never)
 		h.byName[name], h.routeOf, site.riders = i, append(h.routeOf, site), append(site.riders, i)
 		h.stations[i].recallExcursions(config.Excursions[name])
 	}
@@ -94,7 +95,10 @@ func NewHost(config Config) *Host {
 // Restart empties a station's memory. It keeps only what tells its frames from the last start's, as a new process's key would.
 func (h *Host) Restart(now clock.Time, station int) {
 	last := &h.stations[station]
-	fresh := newStation(last.name)
+	fresh := newStation(last.name, last.trails)
+	for _, spec := range last.sensorList {
+		delete(last.trails, pointOf(spec))
+	}
 	fresh.incarnation, fresh.sent, fresh.acked = last.incarnation, last.sent, last.sent
 	fresh.excursions = last.excursions
 	*last, h.due[station], h.spokeAt[station] = fresh, now, -clock.Never

@@ -53,6 +53,7 @@ func (h *Host) Sampled(now clock.Time, station int, sensor uint16, news Sampled)
 	}
 	m.lastRead, m.heard = news.Sample, max(m.heard, news.Sample)
 	m.timeMeasurement(news.Early, sampling)
+	s.inheritJump(&m.rate, sampling)
 	s.endDoubt(&m.rate, sampling)
 }
 
@@ -67,8 +68,7 @@ func (h *Host) Jumped(now clock.Time, station int, sensor uint16, over float64, 
 // BreakRate takes a jump that a device has timed by its own clock. The device will not tell of it again, so it is kept on disk.
 func (h *Host) BreakRate(now clock.Time, station int, sensor uint16) {
 	s, m, sampling := h.member(now, station, sensor)
-	m.rate.broken, m.rate.excess = true, 0
-	s.doubt(&m.rate, false, sampling)
+	s.breakRate(&m.rate, sampling)
 }
 
 // Trip takes the time that a round trip to a linked sensor has taken.

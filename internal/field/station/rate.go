@@ -21,7 +21,8 @@ type rate struct {
 	declared       breach.Rate
 	step, deadband float64
 	live           bool
-	last           read
+	// trail may be nil until the first read.
+	trail *trail
 	// excess is the time that the jumps since the last verdict would have needed, beyond what this clock has counted.
 	// The first began at since, and frame tells of it.
 	excess time.Duration
@@ -37,6 +38,8 @@ type read struct {
 	value  float64
 	sample int64
 	asked  clock.Time
+	// age is how much earlier still a periodic sample may have been measured.
+	age time.Duration
 	// The truth was at most so far below the value, and above it. Earlier reads can make that less than a deadband.
 	below, above float64
 }
@@ -45,24 +48,35 @@ func newRate(spec wire.Spec) rate {
 	feeding := source.FeedingOf(spec)
 	return rate{
 		of: pointOf(spec), declared: breach.Rate{MaxRate: spec.MaxRate, Period: spec.Period},
-		step: feeding.MaxStep(spec), deadband: feeding.Deadband, live: spec.Kind == wire.Live, last: read{value: math.NaN()},
+		step: feeding.MaxStep(spec), deadband: feeding.Deadband, live: spec.Kind == wire.Live,
 	}
 }
 
 // recallJump is for a new member, whose sensor had the rate was in the last list, or nil.
 // If only the record of a jump is left, then nothing can explain it any more.
 func (s *station) recallJump(r, was *rate) {
-	if was == nil || was.of != r.of || was.declared != r.declared {
+	if r.trail = s.trails.of(r); was == nil || was.of != r.of || was.declared != r.declared {
 		jumped, ok := s.excursions.jumped[r.of]
 		r.broken = ok && jumped == r.declared
 		return
 	}
 	fresh := *r
 	*r = *was
-	// A driver that starts afresh does not keep its first sample within a step of the last.
-	if r.step, r.live = fresh.step, fresh.live; !was.live || !fresh.live {
-		r.last = fresh.last
+	if r.step, r.live = fresh.step, fresh.live; fresh.trail != nil || !was.live || !fresh.live {
+		r.trail = fresh.trail
 	}
+}
+
+// inheritJump is for a sensor that has moved here from a station that may not have told the servers of its jump.
+func (s *station) inheritJump(r *rate, sampling clock.Time) {
+	if t := r.trail; t != nil && !r.broken && t.jumpedAt != "" && t.jumpedAt != s.name {
+		s.breakRate(r, sampling)
+	}
+}
+
+func (s *station) breakRate(r *rate, sampling clock.Time) {
+	r.broken, r.excess = true, 0
+	s.doubt(r, false, sampling)
 }
 
 // noteJump must follow each jump and each verdict.
@@ -80,9 +94,17 @@ func (s *station) noteJump(r *rate) {
 
 // checkRate takes a read that was true no later than a sample. It must come before anything is said of that read.
 func (s *station) checkRate(m *member, next read, through int64, sampling clock.Time) {
-	r, last := &m.rate, m.rate.last
-	if r.broken || !m.limits.Contains(next.value) {
+	r := &m.rate
+	if s.inheritJump(r, sampling); r.broken || !m.limits.Contains(next.value) || math.IsInf(r.step, 1) {
 		return
+	}
+	if r.trail == nil {
+		r.trail = newTrail(r.declared)
+	}
+	last := r.trail.last
+	if r.trail.readBy != s.name {
+		// A driver that starts afresh does not keep its first sample within a step of the last, so all the time between them counts.
+		r.trail.readBy, through = s.name, max(through, sampling.Add(max(last.age, next.age)).Sample(m.period)+1)
 	}
 	samples := through - min(next.sample, last.sample)
 	if over := r.moveTo(next, r.step*float64(samples)); over > 0 && (r.live || samples > 0) {
@@ -110,13 +132,14 @@ func (s *station) endDoubt(r *rate, sampling clock.Time) {
 
 // moveTo returns how much further than reach the truth must have moved. Allowing two deadbands each time would hide a steady climb.
 func (r *rate) moveTo(next read, reach float64) (over float64) {
-	rise := next.value - r.last.value
-	below, above := rise+r.last.below+reach, r.last.above+reach-rise
+	last := &r.trail.last
+	rise := next.value - last.value
+	below, above := rise+last.below+reach, last.above+reach-rise
 	if next.below, next.above, over = r.deadband, r.deadband, -min(below, above)-r.deadband; over <= 0 && min(below, above) < r.deadband {
 		// It now rests on the last read too, so a stop since then could explain a jump.
-		next.below, next.above, next.asked = min(below, r.deadband), min(above, r.deadband), r.last.asked
+		next.below, next.above, next.asked = min(below, r.deadband), min(above, r.deadband), last.asked
 	}
-	r.last = next
+	*last = next
 	return over
 }
 
@@ -124,7 +147,14 @@ func (r *rate) moveTo(next read, reach float64) (over float64) {
 func (s *station) doubt(r *rate, doubted bool, sampling clock.Time) {
 	r.doubted, r.changed, s.speakBy = doubted, true, min(s.speakBy, sampling)
 	s.verdictDue = s.verdictDue || r.excess > 0
-	s.noteJump(r)
+	if s.noteJump(r); r.trail == nil {
+		return
+	}
+	if r.broken || r.excess > 0 {
+		r.trail.jumpedAt = s.name
+	} else if r.trail.jumpedAt == s.name {
+		r.trail.jumpedAt = ""
+	}
 }
 
 // compareClocks takes the time that a server's message tells, and then judges the jumps that it acknowledges.

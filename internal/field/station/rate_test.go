@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -66,6 +67,35 @@ func TestPeriodicJumpIsDoubtedAtOnceAndJudgedByTheServersClock(t *testing.T) {
 	}
 }
 
+func TestJumpIsFoundWhenAMemberStartsAfreshOrMoves(t *testing.T) {
+	list := &wire.SensorList{Sensors: []wire.Spec{{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}}}
+	for name, c := range map[string]struct {
+		before []float64
+		took   time.Duration
+		found  bool
+	}{
+		"a jump":                       {[]float64{10}, 0, true},
+		"a jump that awaits a verdict": {[]float64{10, 50}, 0, true},
+		"a steady value":               {[]float64{50}, 0, false},
+		"a slow first read":            {[]float64{10}, 40 * time.Second, false},
+	} {
+		for to := range 2 {
+			h := NewHost(Config{Stations: []string{"a", "b"}, Servers: 1, Driver: newYard()})
+			h.stations[0].enrol(list, 0, true)
+			for k, value := range c.before {
+				at := clock.StartOf(int64(k), time.Second)
+				h.Reading(at, 0, 0, int64(k), at, 0, value)
+			}
+			at := clock.StartOf(2, time.Second)
+			h.stations[to].enrol(list, at, false)
+			h.Reading(at.Add(c.took), to, 0, 2, at, 0, 50)
+			if r := h.stations[to].members[0].rate; (r.doubted || r.broken) != c.found {
+				t.Errorf("after %s, station %d has %+v", name, to, r)
+			}
+		}
+	}
+}
+
 func TestJumpIsKeptAcrossRestartsAndEditsUntilItsRateIsEdited(t *testing.T) {
 	meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
 	for name, c := range map[string]struct {
@@ -88,7 +118,7 @@ func TestJumpIsKeptAcrossRestartsAndEditsUntilItsRateIsEdited(t *testing.T) {
 				y.Reading(y.now, 0, 0, int64(k), y.now, 0, value)
 			}
 			if y.Tick(y.now); restart {
-				*s = newStation(s.name)
+				*s = newStation(s.name, trails{})
 				s.recallExcursions(saved)
 			}
 			c.edit(&edited)

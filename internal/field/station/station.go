@@ -36,6 +36,7 @@ type station struct {
 	sensorList     []wire.Spec
 	members        []member
 	excursions     excursions
+	trails         trails
 	// periods is those of the periodic members. onDemand says that there are others.
 	periods  []time.Duration
 	onDemand bool
@@ -64,9 +65,9 @@ type station struct {
 	redirections int
 }
 
-func newStation(name string) station {
+func newStation(name string, shared trails) station {
 	return station{
-		name: name, speakBy: clock.Never, reportBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never, watchAt: -clock.Never,
+		name: name, trails: shared, speakBy: clock.Never, reportBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never, watchAt: -clock.Never,
 		vouching: vouching{until: -clock.Never, beat: -clock.Never, nextWave: clock.Never},
 		carrying: carrying{recent: clock.Never},
 	}

@@ -22,8 +22,7 @@ import (
 func TestPublishedSensorsStayTrueWhateverBrokersAndNodesDo(t *testing.T) {
 	try(t, func(seed uint64) *world {
 		w := newWorld(seed)
-		w.broker = &broker{world: w, sources: map[*quantity]string{}, retained: map[string]publication{}, delay: w.between(ms, 40*ms)}
-		w.broker.addPublishers()
+		w.addBroker()
 		w.version, w.serverRestarts = 0, seed%2 == 0
 		w.nextGrid()
 		w.startServer()
@@ -32,6 +31,11 @@ func TestPublishedSensorsStayTrueWhateverBrokersAndNodesDo(t *testing.T) {
 		}
 		return w
 	})
+}
+
+func (w *world) addBroker() {
+	w.broker = &broker{world: w, sources: map[*quantity]string{}, retained: map[string]publication{}, delay: w.between(ms, 40*ms)}
+	w.broker.addPublishers()
 }
 
 // broker does all that package mqtt allows one, on a machine of its own.

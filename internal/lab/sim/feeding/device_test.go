@@ -28,18 +28,27 @@ func TestLinkedSensorsStayTrueWhileOnlyTheStationsClockStops(t *testing.T) {
 // device has a machine of its own, whose clock tells the true time.
 type device struct {
 	*world
-	link    *sensorlink.Device
-	signals string
+	link      *sensorlink.Device
+	signals   string
+	starts    uint32
+	downUntil clock.Time
 }
 
 func newDevice(w *world) *device {
+	d := &device{world: w, signals: oneOf(w, "asked", "free")}
+	d.restart(w.now)
+	return d
+}
+
+func (d *device) restart(at clock.Time) {
+	w := d.world
 	read := func(point string) (float64, time.Duration) {
 		q := w.quantity(point)
 		q.samples = append(q.samples, sample{measured: w.now, taken: w.now})
 		return q.at(w.now), 0
 	}
-	link := testtool.MustGet(sensorlink.NewDevice(sensorlink.Config{Name: "d", KeepAlive: 2 * time.Second, Read: read}))
-	return &device{w, link, oneOf(w, "asked", "free")}
+	d.link = testtool.MustGet(sensorlink.NewDevice(sensorlink.Config{Name: "d", KeepAlive: 2 * time.Second, Nonce: d.starts << 16, Read: read}))
+	d.starts, d.downUntil = d.starts+1, at
 }
 
 func (d *device) delay() time.Duration {
@@ -50,6 +59,9 @@ func (d *device) delay() time.Duration {
 }
 
 func (d *device) turn() {
+	if d.now < d.downUntil {
+		return
+	}
 	for datagram := d.link.Next(d.now.Sub(0)); datagram != nil; datagram = d.link.Next(d.now.Sub(0)) {
 		d.after(d.delay(), func() {
 			// A machine that is stopped may lose what comes, or find it waiting.
@@ -75,6 +87,9 @@ func (p *process) readDatagrams(now clock.Time) {
 // checkLinked wants a sample that was the device's latest in the query's window, or else the live value, to which a rate widens.
 // Servers ignore a stop of up to feed.Prompt.
 func (w *world) checkLinked(a *asking, q *quantity, x api.Explanation) {
+	if a.sent > q.unwitnessed && x.Low == x.High {
+		q.unwitnessed = 0
+	}
 	proven := q.rated && holds(x, q.at(a.sent))
 	for i, s := range q.samples {
 		proven = proven || holds(x, q.at(s.taken)) && (i+1 == len(q.samples) || q.samples[i+1].taken >= a.sent.Add(-feed.Prompt))

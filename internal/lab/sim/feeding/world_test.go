@@ -26,7 +26,7 @@ const (
 	ms        = time.Millisecond
 	step      = 2 * ms
 	linkDelay = 6 * ms
-	// Every sensor's limits are 0 and top.
+	// Every sensor's limits begin as 0 and top.
 	top = 1000
 )
 
@@ -41,6 +41,13 @@ type quantity struct {
 	rated, onDemand   bool
 	listed            bool
 	station           int
+	// lowest is its lower limit. It leaps by half of top at jumpedAt, unless that is zero.
+	lowest      int
+	jumpedAt    clock.Time
+	foundBroken bool
+	// unwitnessed is the end of a stop of the station's clock that no server ran through, until a later sample has been shown.
+	// Nothing can tell its move across that from a jump.
+	unwitnessed clock.Time
 	// told is its measurements, by the numbers that feeders gave for them.
 	told map[float64]clock.Time
 	// come is the lines that the station's present process has been given since it listed the key.
@@ -60,7 +67,11 @@ type sample struct {
 }
 
 func (q *quantity) at(t clock.Time) float64 {
-	return q.level + q.rate*math.Abs(math.Mod(t.Sub(0).Seconds()+400, 40)-20)
+	level := q.level
+	if q.jumpedAt != 0 && t >= q.jumpedAt {
+		level += top / 2
+	}
+	return level + q.rate*math.Abs(math.Mod(t.Sub(0).Seconds()+400, 40)-20)
 }
 
 // world has one server. Its clock tells the true time.
@@ -143,6 +154,9 @@ func newWorld(seed uint64) *world {
 // startServer begins a new generation, with no memory of the station's clock.
 func (w *world) startServer() {
 	w.starts++
+	for i := 0; i < len(w.quantities) && w.device != nil && w.now <= w.machine.stoppedUntil; i++ {
+		w.quantities[i].unwitnessed = w.machine.stoppedUntil
+	}
 	w.grid = node.Prepare(w.grid.Catalog, w.version, nil)
 	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Grid: w.grid, Out: w}))
 	self, list := replica.Identity{Server: 1, Start: w.starts}, replica.List{Index: 1, Servers: []int{1}}
@@ -161,7 +175,7 @@ func (w *world) reconnect() {
 
 func (w *world) nextGrid() *node.Grid {
 	var csv strings.Builder
-	csv.WriteString("station,id,quantity,min,max,period_ms,max_rate,read,source\n")
+	csv.WriteString("station,min,id,quantity,max,period_ms,max_rate,read,source\n")
 	for _, q := range w.quantities {
 		rate, read, heartbeat := "", "on_demand", ""
 		if q.rated {
@@ -171,16 +185,16 @@ func (w *world) nextGrid() *node.Grid {
 			read, heartbeat = "", fmt.Sprint("&heartbeat_ms=", q.heartbeat.Milliseconds())
 		}
 		if q.listed {
-			csv.WriteString(stations[q.station] + ",")
+			fmt.Fprintf(&csv, "%s,%d,", stations[q.station], q.lowest)
 		}
 		switch {
 		case !q.listed:
 		case w.device != nil:
-			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,,sensor://d/%[1]s?heartbeat_ms=1&signals=%[5]s\n", q.id, top, q.period.Milliseconds(), rate, w.device.signals)
+			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,,sensor://d/%[1]s?heartbeat_ms=1&signals=%[5]s\n", q.id, top, q.period.Milliseconds(), rate, w.device.signals)
 		case w.broker != nil:
-			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,,%sdeadband=%v%s\n", q.id, top, q.period.Milliseconds(), rate, w.broker.sources[q], q.deadband, heartbeat)
+			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,,%sdeadband=%v%s\n", q.id, top, q.period.Milliseconds(), rate, w.broker.sources[q], q.deadband, heartbeat)
 		default:
-			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
+			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
 		}
 	}
 	w.version++
@@ -246,7 +260,12 @@ func (w *world) ToField(link uint64, down *wire.Down) {
 }
 
 func (w *world) Amend(a *breach.Amendment) bool {
-	w.failf("a sensor that keeps to its rate and its limits was found not to: %+v", a.Breaches)
+	for _, b := range a.Breaches {
+		q := w.quantity(b.ID)
+		if q.foundBroken = true; q.jumpedAt == 0 && q.unwitnessed == 0 {
+			w.failf("a sensor that keeps to its rate and its limits was found not to: %+v", b)
+		}
+	}
 	w.ledger = w.ledger.Amended(a)
 	w.node.SetLedger(w.ledger)
 	return true
