@@ -129,7 +129,8 @@ func (u *unit) read(point string) (value float64, age time.Duration) {
 	}
 	s := &u.field.sites[u.station]
 	d := &s.devices[index]
-	k := clock.Time(u.StationTime(u.clock())).Sample(d.period)
+	// A device measures the present value, whichever sample it takes that to be.
+	k := u.field.now.Add(-s.phase).Sample(d.period)
 	if took := u.field.config.SensorLink.Took; took != nil {
 		took(d.id, k, u.field.now.Add(-s.phase))
 	}

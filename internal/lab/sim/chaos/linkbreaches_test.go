@@ -122,8 +122,6 @@ func TestLinkedClimbWithinItsDeadbandIsFoundAcrossAnyGap(t *testing.T) {
 
 func TestLinkedRateThatHoldsIsTrustedAcrossAnyGap(t *testing.T) {
 	acrossGaps(t, func(g *gapTrial) {
-		// A simulated device that is paused before its setup reads an old period's value, and so would really see a jump.
-		g.pauses = g.pauses && !g.deviceRestarts
 		g.begin(0.5, oneOf(g.dice, 0, 0.1), func(second int) float64 { return float64(second) / 2 }, g.badUntil())
 		if g.cross(); !g.trustsRate() {
 			g.t.Error("a sound rate is no longer trusted")
