@@ -68,13 +68,19 @@ func Run(ctx context.Context, config Config) (err error) {
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // Ending caused it.
 		}
-		// Two devices with one name close each other's connections, and must not do so at full speed.
-		if lasted := clock.Now().Sub(began); last != nil && lasted > 4*pause || bytes.Equal(last, sensorwire.Goodbye()) && lasted > 4*firstPause {
-			pause = firstPause
-		}
+		pause = pauseAfter(last, clock.Now().Sub(began), pause)
 		slog.Warn("the device has no connection to its station", "device", r.Device.Name, "station", r.Station, "cause", err)
 		r.sampleDuring(func() { clock.Sleep(ctx, pause/2+rand.N(pause/2)) })
 	}
+}
+
+// pauseAfter starts the backoff again if a connection worked for a while, or its station said goodbye.
+// Two devices with one name close each other's connections, and must not do so at full speed.
+func pauseAfter(last []byte, lasted, backoff time.Duration) time.Duration {
+	if last != nil && lasted > 4*backoff || bytes.Equal(last, sensorwire.Goodbye()) && lasted > 4*firstPause {
+		return firstPause
+	}
+	return backoff
 }
 
 // sampleDuring keeps the device running while it has no connection, so that it misses no breach. What it says is lost.
