@@ -14,6 +14,8 @@ import (
 const (
 	// MaxTopicBytes bounds all that follows a broker's name in a source.
 	MaxTopicBytes = 500
+	// maxTopicLevels is within Mosquitto's limit, beyond which it ends the connection that other sensors share.
+	maxTopicLevels = 200
 	// SparkplugPrefix begins every topic of Sparkplug B.
 	SparkplugPrefix = "spBv1.0/"
 )
@@ -146,6 +148,8 @@ func parseBroker(place string, o options, ownOptions ...string) (b Broker, path 
 		return b, "", errors.New("the broker must be written as HOST or HOST:PORT")
 	case err != nil || len(path) > MaxTopicBytes || !utf8.ValidString(path) || strings.ContainsFunc(path, unseen):
 		return b, "", fmt.Errorf("a topic must be at most %d bytes of printable text (write ? as %%3F and %% as %%25)", MaxTopicBytes)
+	case strings.Count(path, "/") >= maxTopicLevels:
+		return b, "", fmt.Errorf("a topic may have at most %d levels", maxTopicLevels)
 	case strings.ContainsAny(path, "+#"):
 		return b, "", errors.New("a sensor has one topic, so its source cannot hold the wildcards + and #")
 	case strings.Contains(escaped, "&"):

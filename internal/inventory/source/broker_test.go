@@ -14,6 +14,7 @@ func TestPublishedSourcesAreReadOrRefusedWithTheCure(t *testing.T) {
 		"mqtt://b":                                         "name the topic",
 		"mqtt://b/$share/g/t":                              "name the topic",
 		"mqtt://b/yard/+":                                  "wildcards",
+		"mqtt://b" + strings.Repeat("/a", 201):             "200 levels",
 		"mqtt://b/a%00":                                    "printable",
 		"mqtt://../t?user=ann":                             "HOST:PORT",
 		"mqtt://b/spBv1.0/g/NDATA/n":                       "write sparkplug://",
