@@ -16,7 +16,7 @@ import (
 
 var refusalMeanings = map[api.Reason]string{
 	api.Unreachable: "some sensors are long silent, read badly or outside their limits, or are out of service",
-	api.TooSlow:     "some sensors did not reply within the deadline",
+	api.TooSlow:     "some sensors are not known closely enough: they were too slow for the deadline, or a deadband or max_rate keeps them too wide",
 	api.NoQuorum:    "the server cannot reach a majority of the cluster, or has not caught up",
 	api.Overloaded:  "the servers, or this token's budget, have no room",
 	api.NoServer:    "no server replied",

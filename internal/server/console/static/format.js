@@ -68,7 +68,7 @@ export function groupName(value) {
 /** @type {Record<string, string>} */
 export const REASONS = {
   unreachable: "Some sensors are silent, read badly or outside their limits, or are out of service.",
-  too_slow: "Some sensors did not reply within the deadline.",
+  too_slow: "Some sensors are not known closely enough: they were too slow for the deadline, or a deadband or max_rate keeps them too wide.",
   no_quorum: "This server cannot reach a majority of the cluster, or has not caught up.",
   overloaded: "The servers, or this token's budget, have no room.",
   no_server: "This page has lost its server, or had no reply in time. It keeps asking.",
