@@ -80,6 +80,21 @@ A device's certificate has a usage that TLS refuses, so no server of any release
 
 Five of six planted bugs fail the simulations. The sixth, which forgets how late the unheard samples were, passed 60 seeds, and has a test of its own.
 
+## A jump that both ends forgot
+
+A tester restarted a device, and meanwhile edited its row or restarted the servers. Replies showed 10 and then 90, and a rate of 1 stayed trusted.
+The station kept the last good value in the point, which all of those replace. Fed, MQTT and polled sensors lost theirs in the same way, with no device's restart needed.
+We had dropped it on purpose there, since a new driver does not keep its first sample within a step of the last. A new search, `JumpIsFoundAcrossEdits`, failed 26 of 50 seeds on the old rule, and now fails none.
+
+| option | result |
+| --- | --- |
+| Hand the value from the old list to the new one. | Not built. A new generation brings an empty list first, and at a move either station may get its list first. |
+| Keep it for the life of the process, by sensor, until the rate, period or source changes. | Chosen. The first read afterwards is allowed all the time up to its reply. A jump that awaits its verdict follows a moved sensor, and counts as real. |
+
+The price is that a stop of the station's clock during a restart of the servers now looks like a jump, as it already did for reads on demand. Forgetting had hidden that.
+It broke a sound rate in 3 of 150 seeds of `OnlyTheStationsClockStops`, whose sensors move at exactly their rates. That trial now accepts a broken rate from such a stop until the next exact reply, and at no other time.
+We did not excuse these jumps in the product, since a real one would then be forgotten.
+
 ## Left
 
 - `up` and `bench` do not run devices as separate processes. A workload from `link.sh` runs them inside the field process, with no sockets or DTLS.
