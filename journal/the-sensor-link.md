@@ -93,6 +93,7 @@ We had dropped it on purpose there, since a new driver does not keep its first s
 
 The price is that a stop of the station's clock during a restart of the servers now looks like a jump, as it already did for reads on demand. Forgetting had hidden that.
 It broke a sound rate in 3 of 150 seeds of `OnlyTheStationsClockStops`, whose sensors move at exactly their rates. That trial now accepts a broken rate from such a stop until the next exact reply, and at no other time.
+That limit found a hole in the first fix: a new point could take the last sample again, and its new value was shown without being compared.
 We did not excuse these jumps in the product, since a real one would then be forgotten.
 
 ## Left

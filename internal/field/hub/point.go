@@ -33,6 +33,8 @@ type point struct {
 	// promised says that the host may hold a promise. spoiled says that the last report ended in no value within the limits.
 	promised, spoiled, rateBroken bool
 	probe                         probe
+	// compared says that one of its samples has been checked against the memory.
+	compared bool
 	*memory
 	exchange
 }

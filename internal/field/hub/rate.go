@@ -63,13 +63,14 @@ func (h *Hub) checkReport(now clock.Time, p *point, k int64, behind time.Duratio
 
 // checkSample takes the news that sample k lay within an interval.
 func (h *Hub) checkSample(now clock.Time, p *point, k int64, takenBy clock.Time, within interval.Interval) {
-	if !p.trustsRate() || k <= p.good {
+	// A new point may take a sample again, and get another value.
+	if !p.trustsRate() || k < p.good || k == p.good && p.compared {
 		return
 	}
-	most := p.step()*float64(k-p.good) + p.leeway(takenBy.Sub(clock.StartOf(k, p.spec.Period)))
+	most := p.step()*float64(max(1, k-p.good)) + p.leeway(takenBy.Sub(clock.StartOf(k, p.spec.Period)))
 	truth := within.Widen(p.source.Deadband)
 	if over := p.reach.MoveTo(truth.Lo, truth.Hi, most); over > 0 {
 		h.Host.Jumped(now, p.station, p.index, over, clock.StartOf(p.good, p.spec.Period).Add(-p.source.Heartbeat))
 	}
-	p.good = k
+	p.good, p.compared = k, true
 }
