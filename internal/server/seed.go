@@ -17,7 +17,8 @@ import (
 const (
 	seedPoll = 10 * time.Millisecond
 	// followerPatience gives the leader, which usually has the same file, time to use its own.
-	followerPatience = 5 * time.Second
+	// It has longer for a large one, or every follower would send it a copy again and again while it reads that.
+	followerPatience, patiencePerByte = 5 * time.Second, 400 * time.Nanosecond
 )
 
 // usedMarker lies beside the log's folder, so that it outlasts the log.
@@ -37,12 +38,16 @@ func (s *server) seed(ctx context.Context, c *Config) error {
 		slog.Warn("--inventory is not read after a damaged disk: if no other server has the inventory, restore or apply one", "damaged", damaged[0])
 		path = ""
 	}
+	patience := followerPatience
+	if file, err := os.Stat(path); err == nil {
+		patience = max(patience, time.Duration(file.Size())*patiencePerByte)
+	}
 	for lastTry := time.Now(); s.registry.State().InventoryVersion == 0; {
 		if !clock.Sleep(ctx, seedPoll) {
 			return nil
 		}
 		if path == "" || !s.cluster.Ready() || s.registry.State().InventoryVersion > 0 ||
-			(s.engine.Leader() != s.engine.self && time.Since(lastTry) < followerPatience) {
+			(s.engine.Leader() != s.engine.self && time.Since(lastTry) < patience) {
 			continue
 		}
 		csv, err := os.ReadFile(path)
