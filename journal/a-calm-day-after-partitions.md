@@ -29,3 +29,8 @@ The command and the Python library of 2807d74 were pointed at three new servers 
 
 `tail` (seed 872, full size, 120 s) ran in the same way against eb4ace2. The new runs cost 18,636, 18,785 and 18,797, answered 72.64% to 72.81%, and were all valid.
 The two valid old runs cost 21,544 and 21,890, and answered 72.82% and 72.78%. The third had 17 late replies. The host took 140 to 390 core-seconds from each of the last four runs, and one new run among those had 22 bad refusals.
+
+## Looking for the 2 ms
+
+A replay of `day` (seed 9, three servers, 12 s after the warm-up) shows no rise, so the cause is probably in real time and not in the decisions.
+The p99s of 200 ms counts, mins and sums were 97, 105 and 102 ms under 2807d74, and 96, 104 and 99 ms with [the new order of work](a-generator-trips.md). Field cost was 7,325 and 7,322.

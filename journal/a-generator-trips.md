@@ -63,3 +63,21 @@ So the unbounded batch had been doing good by accident. We kept the last row, al
 
 Planning on other goroutines could take away little more than that last row, and pricing already moves to another core when the engine is behind. Partitions divide all three.
 With four, and the first row's build, seed 3 had 1 refusal where one partition had 102. So we did not build the other design. That rests on this profile, and not on a trial.
+
+## On real processes
+
+These are single runs of 52 s (seed 1, three servers), on a virtual machine with 32 cores. No reply was wrong, and no run was valid.
+
+| cores | partitions | caller | bad refusals | worst class | late |
+| --- | --- | --- | --- | --- | --- |
+| 32 | 1 | Go client | 845 | 89.5% | 0 |
+| 32 | 4 | Go client | 113 | 97.4% | 0 |
+| 16, with the first row of the table about frames | 1 | Go client | 5,557 | 65% | 0 |
+| the same | 4 | Go client | 2,122 | 74% | 30 |
+| the same | 1 | `--plain` | 13,039 | 55% | 3,389 |
+| the same | 4 | `--plain` | 23,299 | 45% | 16,327 |
+
+Of the 113, 107 were sent in the first burst after the trip. The simulated field was over 20 ms behind for 0.5% of that run. The plain sender could not keep its own timetable.
+Four earlier runs say nothing, because the host took 478 and 725 core-seconds from the two pairs. Later runs touched 40 GB of memory first, and none was starved. That may be chance.
+
+A site of this size is still one partition by default, since four took 1.67 cores on each server where one took 0.97.

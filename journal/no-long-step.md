@@ -55,7 +55,7 @@ Timing each phase on its own thread, in one partition, gave at most 10 ms for pl
 
 The target of 5 ms for every step is missed. These are not in pieces, or their pieces are too large:
 
-- Frames are applied up to 1,024 entries at a time, but a vouch counts as one however many sensors it extends, and a batch is never split.
+- Frames are now applied in bounded batches, but up to 4,096 reports' worth from each stream in one tick, which is about 4 ms for each server. [Smaller pieces cost answers](a-generator-trips.md#frames-must-come-first).
 - An edit that changes a partition's layout still copies its evidence in one step. If no sensor has been added or removed, the new store could take over the old one's arrays.
 - One step at the start took 160 ms. We did not find it in any phase of the tick, so it may be among the inputs, such as 40,000 stations asking for their sensors.
 - The status report and the searches for lost stations each pass over all stations at once.

@@ -34,7 +34,8 @@ Such a count now never goes back before the last one's instant. In a replay with
 The target of 3,000 is still missed. A count then took about 300 µs: 70 in the index, 190 on the parts that the index leaves open, and 40 on plans and replies. Frames took a sixth of the engine.
 
 Looser counts are worse, which we had not expected. To within 1,200, that replay answered 7%, and a real server on quiet cores 12%. Nearly all the time went on reading parts, and almost none on the index.
-Our guess is that many sensors then hold no promise, and one such sensor keeps its whole part out of the index. We did not check that. It is the next thing to try.
+About 330 of the 4,000 parts then had no keys, against 44 at the finer accuracy. Another 60 were in a new sample or near a boundary in both.
+Our guess is that some sensors then hold no promise, and one such sensor keeps its whole part out of the index. Reading only that sensor is the next thing to try.
 
 ## New sums
 
@@ -46,3 +47,5 @@ We thought of skipping those judgements when the sum is already narrow enough. B
 ## Not changed
 
 Stations that vouch every five samples still all do so in the same second. An earlier trial that staggered them removed the pattern but no refusals, and it would change the field link.
+
+The known cases about floods, cold starts, loose refusals and edits were tried again on a busy machine, and all four still fail. In the flood of POSTs on one core, 8,725 of 26,808 replies were late.
