@@ -34,3 +34,13 @@ The two valid old runs cost 21,544 and 21,890, and answered 72.82% and 72.78%. T
 
 A replay of `day` (seed 9, three servers, 12 s after the warm-up) shows no rise, so the cause is probably in real time and not in the decisions.
 The p99s of 200 ms counts, mins and sums were 97, 105 and 102 ms under 2807d74, and 96, 104 and 99 ms with [the new order of work](a-generator-trips.md). Field cost was 7,325 and 7,322.
+
+Two pairs of real runs followed (seed 871, 50 s), with the builds side by side on quiet cores. All four were valid.
+
+| | 2807d74 | with the new order of work |
+| --- | --- | --- |
+| p99 of 200 ms queries | 104.0, 103.0 | 104.1, 104.0 |
+| p99 of all queries | 107.6, 110.2 | 120.9, 112.6 |
+| field cost a second | 6,802, 6,860 | 6,876, 6,936 |
+
+So the rise is among the queries with longer deadlines, and field cost is 1% higher in both pairs. Neither has been traced. The later build also has other changes to the policy and the field link.

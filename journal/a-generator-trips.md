@@ -66,18 +66,31 @@ With four, and the first row's build, seed 3 had 1 refusal where one partition h
 
 ## On real processes
 
-These are single runs of 52 s (seed 1, three servers), on a virtual machine with 32 cores. No reply was wrong, and no run was valid.
+These are single runs of 52 s (seed 1, three servers), on a virtual machine with 32 cores. No reply was wrong, but only the run with eight partitions was valid. That is the seed that we tuned on.
 
 | cores | partitions | caller | bad refusals | worst class | late |
 | --- | --- | --- | --- | --- | --- |
 | 32 | 1 | Go client | 845 | 89.5% | 0 |
 | 32 | 4 | Go client | 113 | 97.4% | 0 |
+| 32 | 8 | Go client | 33 | 99.3% | 0 |
 | 16, with the first row of the table about frames | 1 | Go client | 5,557 | 65% | 0 |
 | the same | 4 | Go client | 2,122 | 74% | 30 |
 | the same | 1 | `--plain` | 13,039 | 55% | 3,389 |
 | the same | 4 | `--plain` | 23,299 | 45% | 16,327 |
 
 Of the 113, 107 were sent in the first burst after the trip. The simulated field was over 20 ms behind for 0.5% of that run. The plain sender could not keep its own timetable.
-Four earlier runs say nothing, because the host took 478 and 725 core-seconds from the two pairs. Later runs touched 40 GB of memory first, and none was starved. That may be chance.
+Four earlier runs say nothing, because the host took 478 and 725 core-seconds from the two pairs. Later runs touched 40 GB of memory first, and only one of 15 was starved. That may be chance.
 
 A site of this size is still one partition by default, since four took 1.67 cores on each server where one took 0.97.
+
+## The other stories
+
+Each ran once at full size, for 50 or 55 s, on seed 7, which we had not tuned on. Each had one partition, and 10 to 16 cores beside other runs.
+
+| workload | Go client | `--plain` |
+| --- | --- | --- |
+| `clouds`, `heatwave`, `market` | valid, with no bad refusal | valid, with no bad refusal |
+| `evening` | valid, with no bad refusal | Not valid, because the sender fell 366 ms behind. No reply was late or bad. |
+| `storm` | valid | Not valid, because one reply in the first second was 28 ms late. |
+| `adhoc` | valid, with a worst class of 99.5% | not run |
+| `tail` | not run | Valid, with no late reply. So the four that an outside caller once had remain untraced. |

@@ -25,6 +25,7 @@ Only the first three rows share one goroutine, which has 16 µs for each query a
 
 A large round also counted as large however many queries it served. Its work is now divided by their number when turns are given out.
 These were measured only together. [The manual](../docs/performance.md#recurring-questions) has the result.
+A third run, on `utility` itself, was not valid: it answered 88%, and had late replies. Its host took 365 core-seconds from it, so it counts neither way.
 
 ## New counts
 
@@ -32,6 +33,7 @@ Callers take turns by their use of time. So the counts of a planner that was beh
 Such a count now never goes back before the last one's instant. In a replay with `--cpu-time 1`, at 3,000 new counts a second to within 100, that took the answers from 45% to 75%.
 
 The target of 3,000 is still missed. A count then took about 300 µs: 70 in the index, 190 on the parts that the index leaves open, and 40 on plans and replies. Frames took a sixth of the engine.
+A real server on quiet cores answered 41%. We did not try 100 a second over 480,000 sensors.
 
 Looser counts are worse, which we had not expected. To within 1,200, that replay answered 7%, and a real server on quiet cores 12%. Nearly all the time went on reading parts, and almost none on the index.
 About 330 of the 4,000 parts then had no keys, against 44 at the finer accuracy. Another 60 were in a new sample or near a boundary in both.
