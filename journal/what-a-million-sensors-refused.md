@@ -42,9 +42,15 @@ Only the pacer and the limit on wide rounds were measured by themselves. The oth
 | with the planner's new order of work | 3 | 8 | A worst class of 99.4%, but a slower cold start and 4 late. At 40,000 queries a second: 98.5% and 118 late. |
 | earlier interims | 4 | 73, 9, 23 | 9 late, 11 late, and **valid**. Each answered at least 99.996% after the warm-up. |
 | few wide rounds when cores are short; a judging run | 915 | 181, 117, 154 | 7, 50 and 1,172 late. They answered 99.998%, 98.0% and 99.994%. |
+| the same rules, on a later build; a judging run | 915 | 75, 9, 1 | **Valid three times in three.** They answered 99.996 to 99.999%, and the kill cost 10 to 32 refusals. The least time to spare was 4.5 to 7.9 ms. |
 
 One of the valid runs also had two edits of one row, which took 0.38 s each. Its restarted server was ready after 2.7 s. After a blackout the servers were ready in 3.2 s,
 94% of queries were answered in the eighth second, and 99% from the eleventh on. That is one run, and the last figure has no margin.
+
+## The default
+
+The servers now divide a site of over 300,000 sensors. A smaller one works on one core, and costs the field a few percent less there. Partitions have 100,000 sensors, which did best at a million.
+Above 5,000,000 they grow, so that there are about 50; that limit is argued, and not measured. A large site of the last release is divided as its upgraded servers start, since the upgrade is a cold start anyway.
 
 ## Towards ten million
 
@@ -65,7 +71,7 @@ A lone server was given 5,000,000 sensors and no field. It held 4.4 GB, idled at
 **Exact queries between centres.** Seeds 100000001507 and 100000003163 have centres 10 ms apart, and samples every 70 and 100 ms. A remote replica knew a station's clock to 64 ms:
 25 through the gateway, 14 for time that its own clock may have lost, and 26 for the coordinator's instant. Dating a moved round from a recent beat takes up to 12 ms off the last, which cured seed 100000002920.
 But the boundaries of 3163 leave no gap over 40 ms, so no such cut can cure the kind, and the exam was wrong to demand it. It now allows a `too_slow` refusal only where the true boundaries leave no gap of five round trips,
-and the same trial must then pass with its centres side by side. We also tried to demand that such a refusal is tight. It is not always, since a round looks for a clear instant until it has no time to probe.
+and the same trial must then pass with its centres side by side. The exam also demands that such a refusal is tight. It is not always, since a round looks for a clear instant until it has no time to probe.
 
 **A station left behind, again.** In seed 100000002053 a station that had moved never reached its new partition. Its old one counted a process's stations aloud only under a narrow condition.
 Every partition of a split site now does so every 2 s, with orders that it sends anyway.

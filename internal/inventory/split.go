@@ -36,6 +36,20 @@ func (s *Site) Split(size int) *Site {
 	return split.Split(size) // Large stations can leave a piece that is still too large.
 }
 
+// UsualPartitionSize applies unless an operator has chosen one. It is zero for a site that should stay whole.
+func (s *Site) UsualPartitionSize() int {
+	const (
+		// One core can plan for largestWhole sensors, which costs the field less than dividing them.
+		largestWhole = 300_000
+		// Partitions have usualSize, or more if there would be over usualMost. Every wide round passes messages to each.
+		usualSize, usualMost = 100_000, 50
+	)
+	if !s.IsSplit() && s.Size() <= largestWhole {
+		return 0
+	}
+	return max(usualSize, s.Size()/usualMost)
+}
+
 // Outgrows reports whether v is too large for one partition of that size.
 func (v *Inventory) Outgrows(size int) bool { return size > 0 && v.Len()/2 >= size }
 

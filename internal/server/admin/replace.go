@@ -62,7 +62,7 @@ func (r *replacement) toInventory(state *registry.State, file *inventory.Invento
 	if err != nil {
 		return nil, err
 	}
-	next = next.Split(cmp.Or(partitionSize, state.PartitionSizeInForce()))
+	next = next.Split(cmp.Or(partitionSize, state.PartitionSizeFor(next)))
 	if err := state.CheckSize(next); err != nil {
 		return nil, rpc.Mistake("bad_inventory", "%v", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/registry"
@@ -84,4 +85,28 @@ func TestLeaderSplitsAStoredSiteWithoutEditingIt(t *testing.T) {
 		}
 		mustPerform(t, a, ApplyInventory, "", strings.Replace(export.String(), ",0,10,", ",0,11,", 1))
 	})
+}
+
+func TestOnlyALargeSiteIsSplitUnasked(t *testing.T) {
+	a, _ := newAdmin(t)
+	a.Registry.Restore(nil)
+	var file strings.Builder
+	file.WriteString("id,station,quantity,min,max\n")
+	for i := range 300_000 {
+		fmt.Fprintf(&file, "s%d,st%d,load,0,10\n", i, i/500)
+	}
+	if state := mustPerform(t, a, ApplyInventory, "", file.String()); state.Site.IsSplit() || state.MayNeedSplit(0) {
+		t.Fatal("a site that one core can plan for is split")
+	}
+	file.WriteString("another,st0,load,0,10\n")
+	stored := registry.State{Site: inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(file.String()))))}
+	if change := testtool.MustGet(stored.NewSplit(0)); !stored.MayNeedSplit(0) || change == nil || len(change.Slices) != 4 {
+		t.Error("a large site that an earlier release stored is not split in three")
+	}
+	if change := testtool.MustGet(stored.NewSplit(inventory.MaxPartitionSensors)); change.SetsSite() {
+		t.Error("an operator cannot keep it whole")
+	}
+	if state := mustPerform(t, a, ApplyInventory, "", file.String()); len(state.Site.Slices()) != 4 || state.PartitionSize != 0 || state.MayNeedSplit(0) {
+		t.Errorf("a site that has grown has %d slices, of a chosen size of %d", len(state.Site.Slices()), state.PartitionSize)
+	}
 }

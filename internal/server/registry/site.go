@@ -7,11 +7,10 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-// DefaultPartitionSize applies unless an operator has chosen one. Zero keeps a site of any size in one partition.
-const DefaultPartitionSize = 0
-
-// PartitionSizeInForce is what inventory.Site.Split is to be given.
-func (s *State) PartitionSizeInForce() int { return cmp.Or(s.PartitionSize, DefaultPartitionSize) }
+// PartitionSizeFor is what a site's Split is to be given.
+func (s *State) PartitionSizeFor(site *inventory.Site) int {
+	return cmp.Or(s.PartitionSize, site.UsualPartitionSize())
+}
 
 // SetSite makes c the change that puts next in the place of present. Only the slices that differ go into the log.
 // So the leader alone chooses where a site is cut, and another release may choose otherwise.
@@ -25,13 +24,14 @@ func (c *Change) SetsSite() bool { return c.Inventory != nil || c.Slices != nil 
 
 // MayNeedSplit is a quick test of whether NewSplit can have anything to do.
 func (s *State) MayNeedSplit(size int) bool {
-	return size != 0 && size != s.PartitionSize || slices.ContainsFunc(s.Site.Slices(), func(v *inventory.Inventory) bool { return v.Outgrows(s.PartitionSizeInForce()) })
+	inForce := s.PartitionSizeFor(s.Site)
+	return size != 0 && size != s.PartitionSize || slices.ContainsFunc(s.Site.Slices(), func(v *inventory.Inventory) bool { return v.Outgrows(inForce) })
 }
 
 // NewSplit is the change that sets the size of partitions, unless that is zero, and splits those that are too large.
 // It is nil if there is nothing to do.
 func (s *State) NewSplit(size int) (*Change, error) {
-	change, next := &Change{PartitionSize: size}, s.Site.Split(cmp.Or(size, s.PartitionSizeInForce()))
+	change, next := &Change{PartitionSize: size}, s.Site.Split(cmp.Or(size, s.PartitionSizeFor(s.Site)))
 	if next != s.Site {
 		change.Edit = &Edit{By: "a split", Before: s.Site.Digest(), Split: true}
 		return change, change.SetSite(s.Site, next)

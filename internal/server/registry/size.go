@@ -22,7 +22,7 @@ func (s *State) CheckSize(next *inventory.Site) error {
 		return fmt.Errorf("the inventory's rows could take %d MiB in a backup, and may take only %d; shorten its cells, or remove labels", size>>20+1, MaxRows>>20)
 	}
 	if size := largestSlice(next); size > inventory.MaxPartitionSensors && size > largestSlice(s.Site) {
-		return fmt.Errorf("one partition would hold %d sensors, and the most is %d; start the servers with --partition-size 125000", size, inventory.MaxPartitionSensors)
+		return fmt.Errorf("one partition would hold %d sensors, and the most is %d; start the servers with a smaller --partition-size, such as 100000", size, inventory.MaxPartitionSensors)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type replayCommand struct {
 	Check        bool          `help:"Judge every reply, and exit with status 1 unless the run is valid." default:"true" negatable:""`
 	Servers      int           `help:"Number of servers. A lone one is spared the workload's faults of servers." default:"1"`
 	Processes    int           `help:"Number of field processes. The default is 1 for a lone server, and otherwise 20." placeholder:"N"`
-	Partitions   int           `help:"About how many partitions to divide the sensors into." default:"1" placeholder:"N"`
+	Partitions   int           `help:"About how many partitions to divide the sensors into. By default, as the servers would." placeholder:"N"`
 	Centres      []string      `help:"Control centre of each server, in order, such as north,north,south,south,west." placeholder:"NAME"`
 	distanceFlags
 	Plain        bool    `help:"Call as a script with no client library would, as bench --plain does."`

@@ -44,7 +44,7 @@ type Options struct {
 	Servers int
 	// Processes is the number of field processes. Zero means one for a lone server, and otherwise 20.
 	Processes int
-	// Partitions is about how many the site is split into. Below two, it is not split.
+	// Partitions is about how many the site is split into. With zero, it is split as the servers would.
 	Partitions int
 	Centres    Centres
 	// Plain makes the callers scripts with no client library.
@@ -90,8 +90,10 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	if err := o.Centres.Check(site.Servers, queries[len(queries)-1].At); err != nil {
 		return nil, err
 	}
-	if o.Partitions > 1 {
-		site.Split = inventory.SiteOf(w.Inventory).Split(w.Inventory.Len() / o.Partitions)
+	if whole := inventory.SiteOf(w.Inventory); o.Partitions > 1 {
+		site.Split = whole.Split(whole.Size() / o.Partitions)
+	} else if size := whole.UsualPartitionSize(); o.Partitions == 0 && size > 0 {
+		site.Split = whole.Split(size)
 	}
 	site.Centres = numbered(o.Centres)
 	site.Processes = min(site.Processes, len(w.Inventory.Stations))
