@@ -9,7 +9,8 @@ import { stopwatch } from "./watch.js";
 
 const EVERY_MS = 1000;
 const TIMEOUT_MS = 5000;
-const LASTS_MS = EVERY_MS + 2 * TIMEOUT_MS;
+/** A reading is shown for this long after it was asked for. */
+const LASTS_MS = 4000;
 
 /** @type {Record<string, string>} in the order in which they need attention */
 const STATES = { holds: "● HOLDS", unknown: "✕ CANNOT TELL", pending: "◐ PENDING", no: "○ NO", answered: "ANSWER" };
@@ -48,6 +49,11 @@ export async function pollAlarms() {
 
 export function dateAlarms() {
   if (rows.length > 0 && shownAgeMs() > LASTS_MS) withdraw("The last reading of them is too old to show.");
+}
+
+/** @param {Status | undefined} status undefined when the server did not reply */
+export function doubtAlarms(status) {
+  if (rows.length > 0 && !status?.ready) withdraw("This page's server is lost, or is not ready.");
 }
 
 /** @param {string} why */

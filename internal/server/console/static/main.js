@@ -1,5 +1,5 @@
 // Joins the views to the page's address, and to one poll of the server's status.
-import { dateAlarms, pollAlarms, showAlarmTable } from "./alarms.js";
+import { dateAlarms, doubtAlarms, pollAlarms, showAlarmTable } from "./alarms.js";
 import { drawBand } from "./band.js";
 import { add, chosen, showAges, showBoard } from "./board.js";
 import { showCatalog } from "./browse.js";
@@ -69,6 +69,7 @@ async function pollStatus() {
     /** @type {Status | undefined} */
     const status = await getJSON("v1/status").catch(() => undefined);
     showCluster(status);
+    doubtAlarms(status);
     showElsewhere(status);
     showRankings(status);
     if (!status) continue;

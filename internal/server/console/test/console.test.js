@@ -91,6 +91,16 @@ test("groups are in natural order, paged and counted", async () => {
   await shows("#groups .pager", "41 to 45 of 45");
 });
 
+test("an all-clear is not shown beside a lost connection", async () => {
+  let silent = false;
+  await page.route("**/v1/questions", (route) => silent || route.fulfill({ json: { questions: [{ name: "over", query: "max(load) > 9", parts: [{ state: "no" }] }] } }));
+  await shows("#holding", "No alarm holds");
+  silent = true;
+  await page.route(/v1\/status|readyz/, (route) => route.abort());
+  await shows("#connection", "No connection");
+  assert.match(await page.innerText("#holding"), /The alarms are not known/);
+});
+
 test("a label's value is browsed to and watched", async () => {
   await page.click("nav >> text=Browse");
   const feeders = page.locator("#catalog section", { has: page.getByRole("button", { name: "load", exact: true }) }).locator("details", { hasText: "feeder:" });
