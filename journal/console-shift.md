@@ -16,3 +16,11 @@ They do not move between hosts with a token, since a wall that waits for its ser
 
 Still open: servers do not know each other's HTTP addresses, so the page guesses them.
 The chart of a standing question fetches whole records, with all their groups, to draw one. A filter by group in `/v1/replies` would let it reach further back.
+
+## What a tester found
+
+The all-clear outlived a paused server by up to 11 s, since the alarms waited for their own request to time out. They are now withdrawn with the connection, or at 4 s old.
+A list of 2,000 questions with 40 groups each takes 9.4 MB, so on a slow link the page will often say that the alarms are not known.
+
+Two finds are left. A question named `load` has its history crowded out by other queries, which needs a search by exact name.
+And `/readyz` shows only that the responder claims the cluster. If the status gave each member's real HTTP address, nothing would need to be guessed.
