@@ -92,3 +92,17 @@ On `tail`, each feeder is asked about so often that some query in nearly every s
 
 - Rounds across partitions and decisions still use the old rule. A coordinator would need each partition's offers by round trip.
 - Follow-up vouches and requests for them add 2,500 a second to `tail`. We did not work on them, since they are under 3% on the sites.
+
+## Together with the changes for calm days
+
+The sites above had led to a fix, so 4a7535d1 was compared with 2807d74 on 200 others, in one replay each with three servers.
+
+| sites | cost, over 2807d74's | bad refusals | not valid |
+| --- | --- | --- | --- |
+| outside sites 7001 to 7100, with faults | 0.82 | 18 to 14 | 2 to 2 |
+| our faulty seeds 3001 to 3060 | 0.94 | 17 to 20 | 1 to 3 |
+| our hard seeds 3061 to 3100 | 0.93 | 68 to 50 | 4 to 3 |
+| all | 0.88 | 103 to 84 | 7 to 8 |
+
+No reply was wrong. The share answered was level, and fell by at most 0.46 points on one site.
+**One more run was not valid, so that limit is not met.** Seeds 3046, 3054, 3080 and 3092 became invalid, and 3072, 3073 and 3087 became valid. None has been traced.
