@@ -44,3 +44,16 @@ Two pairs of real runs followed (seed 871, 50 s), with the builds side by side o
 | field cost a second | 6,802, 6,860 | 6,876, 6,936 |
 
 So the rise is among the queries with longer deadlines, and field cost is 1% higher in both pairs. Neither has been traced. The later build also has other changes to the policy and the field link.
+
+## After the work on calm days and scheduling
+
+b4ad330e and 2807d74 ran 75 s of `day` at seed 9313 in turn, three times each, on a quiet machine of 32 cores. All six runs were valid, and answered every query after the warm-up.
+
+| | 2807d74 | b4ad330e |
+| --- | --- | --- |
+| field cost | 7,168 to 7,210 | 6,888 to 6,925 |
+| p99 of queries with 200 ms | 103.3 to 103.9 | 104.1 to 105.6 |
+| p99 of queries with 2 s | 136 to 144 | 170 to 182 |
+| p99 of all | 107.3 to 107.6 | 111.2 to 113.0 |
+
+Cost fell by 4%. The p99 at 200 ms was not to rise, and it rose by about 1 ms, which has not been traced. Longer deadlines now wait for pushes on purpose.

@@ -17,9 +17,11 @@ The machines were virtual, with tunnels between them that use their own cores. T
 | 2 | plain, centres in turn | **Not valid.** The cut had about 170 refusals. The return had 613 in one second, and nearly all of the 452 late replies. The cold start had 10 late. Cost 11,064. |
 | 3 | library | **Not valid, by one reply.** A query sent at the instant of the cut heard from no server. There were 19 extra refusals, and the worst class was 99.84%. Cost 8,421, and 462 kB/s. |
 | 4 | plain, centres in turn | **Valid,** with 1.8 ms to spare. There were 18 extra refusals, and the worst class was 99.87%. Cost 10,869, and 531 kB/s. |
+| 5 | library, asking a far server sooner | **Valid,** with 6.9 ms to spare. There were 48 extra refusals, and the worst class was 99.63%. Cost 7,844, and 429 kB/s. |
 
 Runs 3 and 4 had [the fixes for a return](losing-a-centre.md) and terse links. They were also on new machines, with eight cores for each server and sender, so they do not show what the fixes gain alone.
-The judge allowed 5 ms between clocks in all four, which is less than NTP could prove.
+Run 5 was of 4a7535d1, which also had the later work on field cost and scheduling. Its senders had four cores.
+The judge allowed 5 ms between clocks in all five, which is less than NTP could prove.
 
 **Wrong guess.** All our work had gone into the loss. The relays had shown no trouble at the return.
 
