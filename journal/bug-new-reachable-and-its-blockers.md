@@ -44,6 +44,10 @@ The first is narrower, so it is sent. It is true, but it names three sensors who
 - **Wait before leaving a narrowest instant.** Gathering took 45 to 270 ms here, which would be lost to the search for an answer.
 - **Keep the narrowest round open beside the search,** and make the refusal from its last reports. This seems right. It changes how long rounds live and who pays for their probes, and has not been built.
 
+The first guess was a real fault too. After later changes moved the timing again, the same seed failed with two healthy sensors at their limits, and counted as spent.
+A sensor is now spent only once its probe has asked for every sample that may count, which was already the rule for real devices. That moved field cost by 0.1% on 12 faulty sites, and added no bad refusal.
+The seed passes again, but only a unit test shows the rule itself. The fault of the narrowest round remains, so a change of timing may fail this seed once more.
+
 ## Left over
 
 A `min` whose lowest sensor has a deadband wider than the accuracy can be refused before the others have been probed. It then has no reachable part, even on a whole site.

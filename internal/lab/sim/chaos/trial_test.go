@@ -156,7 +156,7 @@ func TestProbeThatGotTheSampleBeforeIsSentAgain(t *testing.T) {
 func TestExactQueriesThatDistanceRulesOutAreRefusedTightlyAndAnsweredWithoutIt(t *testing.T) {
 	for _, seed := range []uint64{1507, 3163} {
 		if _, err := survive(PartitionSeeds+seed, nil); err != nil {
-			t.Error(err)
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
