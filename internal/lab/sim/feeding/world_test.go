@@ -262,7 +262,8 @@ func (w *world) ToField(link uint64, down *wire.Down) {
 func (w *world) Amend(a *breach.Amendment) bool {
 	for _, b := range a.Breaches {
 		q := w.quantity(b.ID)
-		if q.foundBroken = true; q.jumpedAt == 0 && q.unwitnessed == 0 {
+		excused := q.unwitnessed != 0 && b.Rate != nil && b.Stretch == nil
+		if q.foundBroken = true; q.jumpedAt == 0 && !excused {
 			w.failf("a sensor that keeps to its rate and its limits was found not to: %+v", b)
 		}
 	}
