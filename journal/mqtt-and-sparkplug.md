@@ -69,6 +69,18 @@ With those added, the old rules fail 26 seeds of 150. The new ones pass, and ans
   One date now serves the whole message: the newest timestamp of any metric since the birth, or the payload's if that is earlier. The oldest would be needlessly early, since a birth may give each metric's last change.
   A birth with only old timestamps looks like a queued one, so it now waits for the next message.
 
+## A clock that is ahead
+
+A station uses only values that were measured after it took the sensor up. We took timestamps at their word, although the manual lets a publisher's clock be 100 ms ahead.
+On real processes, with a clock 95 ms ahead, 8 of 200 topics went from 90 or `offline` back to a retained 10 when they moved to another station.
+A Sparkplug birth was dated too late in the same way, and a retained value could seem newer than the will that followed it. A feeder gives an age, so no second clock is involved.
+
+Now every timestamp is judged against the latest time that a publisher's clock may show. A margin at the taking up alone would have left the will, and would have delayed feeders too.
+The price is that a stamped value may seem up to 100 ms older. A birth is asked for no sooner than 200 ms after a sensor list, so that it counts even if the node's clock is behind.
+
+The simulation had no skew, and forgave a date that was 100 ms late. With skew, and no such allowance for stamped values, the old rule fails 61 seeds of 150 and the new one none.
+Without skew, 14,370 of about 51,000 queries are answered, where 13,865 were. We did not look into why that rose.
+
 ## Speed
 
 A message takes 1.1 µs from bytes to value, or 4.3 µs as JSON with a timestamp (`BenchmarkMessageToValue`). [Performance](../docs/performance.md) has whole sites.

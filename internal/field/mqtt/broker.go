@@ -123,12 +123,18 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	if settled := b.session.acceptedAt.Add(SubscribeAfter); now < settled {
 		return min(settled, b.session.ping(now))
 	}
-	if d := &b.session.dating; d.after >= b.enrolledAt {
+	if b.session.dating.after >= b.enrolledAt {
 		b.session.sendChanges(func(filter string) bool { return b.subscriptions[filter] != nil })
-	} else {
-		d.pingBy(now.Add(feed.LookEvery))
+	}
+	if !b.birthWouldCount(now) {
+		b.session.dating.pingBy(now.Add(feed.LookEvery))
 	}
 	return b.session.ping(now)
+}
+
+// birthWouldCount allows for a node whose clock is behind, although it is taken to be ahead.
+func (b *broker) birthWouldCount(now clock.Time) bool {
+	return min(b.session.dating.after, now.Add(-2*maxSkew)) >= b.enrolledAt
 }
 
 func (b *broker) take(now clock.Time, e *Event) {
@@ -172,7 +178,7 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 		if to := b.subscriptions[filterMatching(p.TopicName)]; to != nil {
 			to.take(&message{
 				topic: p.TopicName, payload: p.Payload, retained: p.Retain, tooLarge: !whole,
-				arrival: arrival{now: now, after: s.dating.after, by: e.At, wall: e.Wall},
+				arrival: arrival{now: now, after: s.dating.after, by: e.At, wall: e.Wall.Add(maxSkew)},
 			})
 		}
 	default:
@@ -222,7 +228,7 @@ func (b *broker) askForWhatIsMissing(now clock.Time, wall time.Time) {
 		s.changed, s.refused = append(s.changed, s.refused...), nil
 	}
 	b.nodes = slices.DeleteFunc(b.nodes, func(to *subscription) bool { return len(to.listener.(*node).devices) == 0 })
-	if b.Passive || s.dating.after < b.enrolledAt {
+	if b.Passive || !b.birthWouldCount(now) {
 		return
 	}
 	for _, to := range b.nodes {

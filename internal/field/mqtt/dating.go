@@ -15,7 +15,8 @@ const (
 	longestCatchUp = time.Second
 	// The usual round trip grows by at most slowing with each ping, so that one stall does not hide the next.
 	slowing = 20 * time.Millisecond
-	// furthestAhead is how far in the future a timestamp may lie.
+	// A publisher's clock is trusted to be within maxSkew of ours, and is refused if it is over furthestAhead.
+	maxSkew       = 100 * time.Millisecond
 	furthestAhead = time.Second
 	// ancient is beyond any heartbeat.
 	ancient = 365 * 24 * time.Hour
@@ -71,7 +72,7 @@ func (d *dating) answered(at clock.Time, gap time.Duration) {
 	d.awaited, d.due, d.usualTrip = false, max(at, d.askedAt.Add(gap)), min(at.Sub(d.askedAt), d.usualTrip+slowing)
 }
 
-// arrival is when a message came. The broker got it from after to by, when the wall clock read no later than wall.
+// arrival is when a message came. The broker got it from after to by, when no publisher's clock read later than wall.
 type arrival struct {
 	now, after, by clock.Time
 	wall           time.Time
@@ -84,7 +85,7 @@ type message struct {
 	arrival
 }
 
-func (a *arrival) isAhead(stamp time.Time) bool { return stamp.Sub(a.wall) > furthestAhead }
+func (a *arrival) isAhead(stamp time.Time) bool { return stamp.Sub(a.wall) > furthestAhead-maxSkew }
 
 // age counts back from after. So a timestamp, which may be zero, can only make a value older.
 func (a *arrival) age(stamp time.Time) time.Duration {

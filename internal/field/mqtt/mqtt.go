@@ -30,7 +30,7 @@
 //   - Values of one topic with the same timestamp are published in order, and none again after the next.
 //   - A Sparkplug payload whose metrics tell no time was stamped when it was made.
 //   - A broker's answer to a ping overtakes no message, except while it catches up after a stall. That takes no longer than the stall did, and at most a second.
-//   - A clock that stamps messages agrees with the station's to within feed.Prompt. Only one that is over a second ahead is noticed.
+//   - A clock that stamps messages agrees with the station's to within maxSkew. Only one that is over a second ahead is noticed.
 //   - A node reports each change beyond its deadband before it sends anything else, and tells of a device that it has lost.
 //   - Lost messages leave a gap in their node's sequence. A loss of just 256, or of a birth and just as many as had followed the last, leaves none.
 package mqtt

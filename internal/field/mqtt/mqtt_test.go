@@ -185,6 +185,26 @@ func TestCopyOfAMessageDoesNotUndoWhatFollowedIt(t *testing.T) {
 	}
 }
 
+// A later date could pass the instant at which a station took the sensor up, or at which the value was taken back.
+func TestClockThatIsAheadMakesNoValueNewer(t *testing.T) {
+	const text = "mqtt://b/t?json=v&time=t"
+	stamp := func(ago time.Duration) uint64 { return uint64(noon.Add(100*time.Millisecond - ago).UnixMilli()) }
+	retained := func(ago time.Duration) []byte {
+		return append([]byte{0x31}, publication("t", fmt.Appendf(nil, `{"v": 10, "t": %d}`, stamp(ago)))[1:]...)
+	}
+	y := newYard(text, metricSource+"m")
+	y.tell(Received, slices.Concat(retained(time.Second), fromNode("NBIRTH", 0, int16Metric("m", 1, 10, whole(3, stamp(time.Second))))))
+	for _, from := range []string{text, metricSource + "m"} {
+		v := y.values[source.FedOf(from).Address()]
+		if age := y.now.Sub(v.After) + v.Age; v.Number != 10 || age != time.Second {
+			t.Errorf("%s has %v with an age of %v, want 10 and 1s", from, v.Number, age)
+		}
+	}
+	if y.tell(Received, slices.Concat(publication("t", []byte("offline")), retained(time.Millisecond))); !strings.Contains(y.shown(text), "not a JSON") {
+		t.Errorf("a value from before the will gave %s", y.shown(text))
+	}
+}
+
 func nodeCases() map[string]struct {
 	data []byte
 	want string
@@ -261,9 +281,9 @@ func TestBirthThatIsAskedForIsDatedAfterItsSensorWasAdded(t *testing.T) {
 	for y.rebirths = 0; y.rebirths == 0; {
 		y.pass(time.Millisecond)
 	}
-	y.tell(Received, fromNode("NBIRTH", 0, int16Metric("added", 1, 10)))
-	if v := y.values[source.FedOf(metricSource+"added").Address()]; v.After < added {
-		t.Errorf("it is dated %v too early", added.Sub(v.After))
+	y.tell(Received, fromNode("NBIRTH", 0, int16Metric("added", 1, 10, whole(3, uint64(noon.UnixMilli()-100))))) // Its clock is behind.
+	if v := y.values[source.FedOf(metricSource+"added").Address()]; v.After.Add(-v.Age) < added {
+		t.Errorf("it is dated %v too early", added.Sub(v.After)+v.Age)
 	}
 }
 

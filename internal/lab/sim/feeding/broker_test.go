@@ -20,17 +20,27 @@ import (
 )
 
 func TestPublishedSensorsStayTrueWhateverBrokersAndNodesDo(t *testing.T) {
+	try(t, newPublishedWorld)
+}
+
+func TestPublishedSensorsStayTrueWhenClocksDisagree(t *testing.T) {
 	try(t, func(seed uint64) *world {
-		w := newWorld(seed)
-		w.addBroker()
-		w.version, w.serverRestarts = 0, seed%2 == 0
-		w.nextGrid()
-		w.startServer()
-		for at := time.Second; at < 29*time.Second; at += w.between(200*ms, 12*time.Second) {
-			w.after(at, oneOf(w, w.broker.strike, w.broker.strike, oneOf(w, w.broker.nodes...).strike, oneOf(w, w.broker.nodes...).strike, w.move))
-		}
+		w := newPublishedWorld(seed)
+		w.broker.skew = oneOf(w, 100*ms, 100*ms, -100*ms)
 		return w
 	})
+}
+
+func newPublishedWorld(seed uint64) *world {
+	w := newWorld(seed)
+	w.addBroker()
+	w.version, w.serverRestarts = 0, seed%2 == 0
+	w.nextGrid()
+	w.startServer()
+	for at := time.Second; at < 29*time.Second; at += w.between(200*ms, 12*time.Second) {
+		w.after(at, oneOf(w, w.broker.strike, w.broker.strike, oneOf(w, w.broker.nodes...).strike, oneOf(w, w.broker.nodes...).strike, w.move))
+	}
+	return w
 }
 
 func (w *world) addBroker() {
@@ -44,6 +54,8 @@ type broker struct {
 	sources    map[*quantity]string
 	publishers []*publisher
 	nodes      []*edgeNode
+	// skew is how far their clocks are ahead of the station's.
+	skew time.Duration
 
 	delay    time.Duration
 	clients  []*connection
@@ -217,9 +229,13 @@ func (p *process) startClient() {
 
 // checkAndPut judges the date of every value, since most of a backlog is replaced before a sample can show it.
 func (p *process) checkAndPut(now clock.Time, address string, v *feed.Value) feed.Use {
+	allowed := feed.Prompt
+	if strings.HasPrefix(address, "sparkplug:") || strings.HasSuffix(address, `"t"`) {
+		allowed = 0 // A message with a timestamp may come again, and only its date keeps it from a station that has just taken it up.
+	}
 	for _, q := range p.quantities {
 		measured, told := q.told[v.Number]
-		if late := v.After.Add(-v.Age).Sub(p.machine.reading(measured)); told && late > feed.Prompt && v.Bad == "" && strings.Contains(address, q.id) {
+		if late := v.After.Add(-v.Age).Sub(p.machine.reading(measured)); told && late > allowed && v.Bad == "" && strings.Contains(address, q.id) {
 			p.failf("%s was published at %v, and dated %v later", q.id, measured.Sub(0), late)
 		}
 		if strings.HasPrefix(address, "mqtt:") && strings.Contains(address, q.id) {

@@ -46,7 +46,7 @@ func (p *publisher) turn() {
 	}
 	m := publication{topic: p.of.id, payload: fmt.Append(nil, p.number(p.of, p.now)), retain: p.IntN(4) == 0, news: []*quantity{p.of}, measured: p.now}
 	if p.next = p.now.Add(p.gap); p.timed {
-		m.payload = fmt.Appendf(nil, `{"v": %s, "t": %d}`, m.payload, p.wall(p.now).Truncate(p.grain).UnixMilli())
+		m.payload = fmt.Appendf(nil, `{"v": %s, "t": %d}`, m.payload, p.wall(p.now).Add(p.skew).Truncate(p.grain).UnixMilli())
 	}
 	switch draw := p.IntN(40); {
 	case p.healed:
@@ -191,7 +191,7 @@ func (n *edgeNode) emit(kind string, metrics []byte, news []*quantity) {
 	n.seq, n.sent, n.queued = (n.seq+1)%256, append(n.sent, m), append(n.queued, m)
 }
 
-func (n *edgeNode) stamp() uint64 { return uint64(n.wall(n.now).UnixMilli()) }
+func (n *edgeNode) stamp() uint64 { return uint64(n.wall(n.now).Add(n.skew).UnixMilli()) }
 
 func (n *edgeNode) lifeMetric() []byte {
 	return nested(2, nested(1, []byte("bdSeq")), whole(3, n.stamp()), whole(4, 8), whole(11, n.life))
