@@ -52,3 +52,10 @@ A station tries to connect at least every 1.5 s, so the true end was probably ne
 
 Nothing was wrong or late. The loss of power had no refusal, and refusals ended 6 s after the servers were started again.
 Calm seconds carried 210 to 260 kB. The handshakes after the blackout took 22 MB, which is a third of all the bytes after the warm-up. The same probably explains the bytes of runs 3 and 4 above.
+
+## Are the brief's faults valid on 100 machines, and then on 1,000?
+
+The run on 100 is repeated, with the parting measured. Only if it is valid do we borrow 1,000, which the brief names: each link then has a machine and a clock of its own.
+
+The rule for the parting is fixed here, before either run. Each parted machine tries a connection to every server about 15 times a second, and logs each change.
+Its stations count as cut off for exactly as long as it reached no server.
