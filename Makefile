@@ -13,6 +13,11 @@ test:
 build:
 	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -o $(OUT)/bracket ./cmd/bracket
 
+# Writes docs/commands.md from the commands' help texts.
+.PHONY: docs
+docs:
+	go test -count=1 ./cmd/bracket -run TestCommandReferenceIsCurrent -update
+
 # The cases that show open bugs. They take minutes, and some need the programs that .ci/run installs.
 .PHONY: known
 known: build

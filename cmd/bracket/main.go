@@ -34,14 +34,18 @@ var services = []string{"server", "station", "sensor run", "simulate"}
 
 func main() { os.Exit(int(run(os.Args[1:]))) }
 
-func run(args []string) cli.ExitStatus {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	parser := kong.Must(&commands{},
+func newParser(ctx context.Context) *kong.Kong {
+	return kong.Must(&commands{},
 		kong.Name("bracket"),
 		kong.Description("Bounded answers, on time, over sensors that are costly to contact."),
 		kong.Vars{"version": version()},
 		kong.BindTo(ctx, (*context.Context)(nil)))
+}
+
+func run(args []string) cli.ExitStatus {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parser := newParser(ctx)
 	parsed, err := parser.Parse(args)
 	if err != nil {
 		parser.Errorf("%s", err)

@@ -45,7 +45,7 @@ func (c *questionAddCommand) Run(ctx context.Context) error {
 }
 
 type questionRemoveCommand struct {
-	Name string `arg:""`
+	Name string `arg:"" help:"The standing question's name."`
 	cli.ConnectionFlags
 }
 

@@ -18,7 +18,7 @@ type systemFlags struct {
 	Partitions     int      `help:"About how many partitions to divide the sensors into. By default, the servers choose." placeholder:"N"`
 	FieldProcesses int      `help:"Number of simulated field processes, each with its own links." default:"20"`
 	Data           string   `help:"Folder for the servers' disks and all logs. By default a temporary one, removed at the end." type:"path" placeholder:"DIR"`
-	Policy         string   `help:"How servers shape promises. By default, the servers' own default." placeholder:"NAME"`
+	Policy         string   `help:"How servers shape the sensors' bands. By default, the servers' own default." placeholder:"NAME"`
 	Port           int      `help:"Server n serves HTTP on this port + n - 1. The next 99 ports may be used." default:"7400"`
 	StartAt        int64    `help:"The workload's time zero. By default, when all is ready." placeholder:"UNIX_MS"`
 }

@@ -34,7 +34,7 @@ type changeFlags struct {
 // replaceFlags is for those that do so from a file.
 type replaceFlags struct {
 	changeFlags
-	File string `arg:"" type:"existingfile"`
+	File string `arg:"" type:"existingfile" help:"The file to read."`
 }
 
 func (f *replaceFlags) send(ctx context.Context, method, path string, parameters url.Values) error {

@@ -46,7 +46,7 @@ func (c *tokenAddCommand) Run(ctx context.Context) error {
 
 type tokenRevokeCommand struct {
 	cli.ConnectionFlags
-	Name string `arg:""`
+	Name string `arg:"" help:"The token's name."`
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {

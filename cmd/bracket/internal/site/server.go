@@ -21,7 +21,7 @@ type serverCommand struct {
 	Data          string          `required:"" placeholder:"DIR" help:"This server's own folder. It is made if need be."`
 	Inventory     string          `placeholder:"FILE" help:"Sensors for a new cluster. Once the cluster has an inventory, the file is not read."`
 	PartitionSize uint32          `placeholder:"SENSORS" help:"Divide a site of twice this many sensors, or more, into partitions of about this size. Give every server the same. By default, the servers divide a site of over 300,000."`
-	Policy        string          `placeholder:"NAME" help:"How promises are shaped. Leave it out for the default."`
+	Policy        string          `placeholder:"NAME" help:"How the sensors' bands are shaped. Leave it out for the default."`
 	Credentials   string          `placeholder:"DIR" help:"This server's folder from 'bracket credentials'. Needed on any address but loopback."`
 	RecordMiB     uint32          `name:"record-mib" default:"2048" env:"BRACKET_RECORD_MIB" help:"The most disk that the record of replies takes. With 0 nothing is recorded."`
 	StopNotice    time.Duration   `default:"5s" help:"How long to go on answering after SIGTERM with /readyz failing, so that a load balancer can notice. Ctrl-C skips it."`
