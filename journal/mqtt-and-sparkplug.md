@@ -81,6 +81,25 @@ The price is that a stamped value may seem up to 100 ms older. A birth is asked 
 The simulation had no skew, and forgave a date that was 100 ms late. With skew, and no such allowance for stamped values, the old rule fails 61 seeds of 150 and the new one none.
 Without skew, 14,370 of about 51,000 queries are answered, where 13,865 were. We did not look into why that rose.
 
+## No value from a retained message
+
+That was the second mend of retained messages, and it left a third hole. A retained 10 and an unretained 90 are published after a station takes a sensor up, but before its subscription takes effect.
+The station then gets only the 10, which is recent enough to count. At a new site's first start, the two could be of any age within the heartbeat. We first wrote this down as an assumption.
+
+Each mend had asked whether a retained message was recent. That was the wrong question, since no timestamp can show that nothing has followed it.
+
+| option | why, or why not |
+| --- | --- |
+| A retained message never gives a value. | Chosen. It deletes the rule for ties, the time of the last will, the subscribing again for a retained message, and the wait before subscribing. |
+| A source may declare that its publisher retains everything. | It would keep all those rules for a small gain. A value counts only if it was measured after the take-up, so a retained one helped only at a first start and after a lost connection. |
+| A lost connection also ends a topic's value, as it does a node's. | A meter that publishes every 15 minutes would be unknown for that long after each reset. A value is promised to stand for its heartbeat, and a broker may drop a message on a sound connection too. |
+| A retained message is ignored altogether. | After a reconnection, the station would go on answering 10 although it had just been sent a later 90. So one that differs, and is not stamped earlier, takes the value back. |
+
+The simulation had no check for a value that was replaced unseen. With one, the old rule fails 99 seeds of 150, and the new one none. The old rule also fails against Mosquitto.
+Of about 51,200 queries, 13,813 are now answered, where 14,370 were. With skew, 11,656 of about 44,200 are, where 11,713 were. `bracket check` must now wait for a topic's next message.
+
+This also narrows what is assumed of a publisher's clock. A live message is never dated later than the broker got it, so a clock that is ahead now matters only for a message that was queued or sent again.
+
 ## Speed
 
 A message takes 1.1 µs from bytes to value, or 4.3 µs as JSON with a timestamp (`BenchmarkMessageToValue`). [Performance](../docs/performance.md) has whole sites.

@@ -114,6 +114,27 @@ func TestTopicOutlastsItsBrokerAndOldMessagesAreNotNew(t *testing.T) {
 	})
 }
 
+func TestRetainedValueThatWasReplacedBeforeTheSubscriptionIsNeverShown(t *testing.T) {
+	m := newMosquitto(t)
+	m.start("")
+	publish := func(flag string, value int) {
+		m.publish(fmt.Sprintf(`-t m %s -m '{"v": %d, "t": %d}'`, flag, value, time.Now().UnixMilli()))
+	}
+	publish("-r", 10)
+	publish("", 90)
+	s := newFedSite(t, fmt.Sprintf(",,mqtt://127.0.0.1:%d/m?security=none&json=v&time=t&heartbeat_ms=600000", m.port))
+	s.await("the sensor is unreachable", 7, func(r *api.Reply) bool {
+		if between(10, 10)(r) {
+			t.Fatalf("90 has replaced 10, and the reply is %+v", r)
+		}
+		return r.Unreachable == 1
+	})
+	s.await("the next value shows", 7, func(r *api.Reply) bool {
+		publish("-r", 30)
+		return between(30, 30)(r)
+	})
+}
+
 func TestCheckLogsInToABrokerUnderTLSOrSaysWhatIsMissing(t *testing.T) {
 	m := newMosquitto(t)
 	testtool.Program(t, "openssl")
@@ -124,7 +145,9 @@ func TestCheckLogsInToABrokerUnderTLSOrSaysWhatIsMissing(t *testing.T) {
 		mkdir -p mqtt/127.0.0.1; echo sesame >mqtt/127.0.0.1/ann.password; echo sesame >mqtt/127.0.0.1/bob.password`)
 	const secured = "listener %d 127.0.0.1\ncertfile broker.crt\nkeyfile broker.key\n"
 	m.start(fmt.Sprintf(secured+"password_file passwords\n"+secured+"cafile client.crt\nrequire_certificate true\nuse_identity_as_username true\n", m.port+1, m.port+2))
-	m.publish(fmt.Sprintf(`-t t -r -m '{"oil": {"top": 941}, "at": %d}'`, time.Now().Unix()-60))
+	payload := fmt.Sprintf(`{"oil": {"top": 941}, "at": %d}`, time.Now().Unix()-60)
+	m.publish("-t kept -r -m '" + payload + "'")
+	m.launch(m.command("mosquitto_pub", "-h", "127.0.0.1", "-p", fmt.Sprint(m.port), "-t", "t", "-r", "-m", payload, "--repeat", "9999", "--repeat-delay", "0.2"))
 	const topic = "/t?json=oil.top&time=at&scale=0.1&heartbeat_ms=3600000"
 	m.check(map[string]string{"mqtt://127.0.0.1:{1}" + topic + "&user=ann": "UNKNOWN: .*not trusted.*mqtt/127.0.0.1/ca.pem"})
 	m.run("cp broker.crt mqtt/127.0.0.1/ca.pem; mkdir mqtt/localhost; cp broker.crt mqtt/localhost/ca.pem")
@@ -138,7 +161,7 @@ func TestCheckLogsInToABrokerUnderTLSOrSaysWhatIsMissing(t *testing.T) {
 		"mqtt://127.0.0.1:{1}" + topic + "&security=none":           "UNKNOWN: .*security=none out",
 		"mqtt://127.0.0.1:{0}" + topic:                              "UNKNOWN: .*needs security=none",
 		"mqtt://127.0.0.1:{0}/t?security=none&json=oil.top&time=at": "UNKNOWN: .*1m.*beyond its heartbeat_ms",
-		"mqtt://127.0.0.1:{0}/t?security=none&json=oil.top":         "UNKNOWN: a retained message",
+		"mqtt://127.0.0.1:{0}/kept?security=none&json=oil.top":      "UNKNOWN: a retained message",
 		"mqtt://127.0.0.1:{0}/t?security=none&json=top":             `UNKNOWN: .*lacks the field "top"`,
 		"mqtt://127.0.0.1:{0}/t?security=none":                      "UNKNOWN: .*json=FIELD",
 		"mqtt://127.0.0.1:{0}/T?security=none":                      "UNKNOWN: nothing has been published",

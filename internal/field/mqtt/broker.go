@@ -62,7 +62,7 @@ type broker struct {
 	subscriptions map[string]*subscription
 	nodes         []*subscription
 	pingEvery     time.Duration
-	// A retained message or a birth would not count if it were dated before enrolledAt, so none is asked for until it will be.
+	// A birth would not count if it were dated before enrolledAt, so none is asked for until it will be.
 	enrolledAt clock.Time
 
 	// session is nil until retryAt. failure is what ended the last, until another is accepted.
@@ -123,9 +123,7 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	if settled := b.session.acceptedAt.Add(SubscribeAfter); now < settled {
 		return min(settled, b.session.ping(now))
 	}
-	if b.session.dating.after >= b.enrolledAt {
-		b.session.sendChanges(func(filter string) bool { return b.subscriptions[filter] != nil })
-	}
+	b.session.sendChanges(func(filter string) bool { return b.subscriptions[filter] != nil })
 	if !b.birthWouldCount(now) {
 		b.session.dating.pingBy(now.Add(feed.LookEvery))
 	}

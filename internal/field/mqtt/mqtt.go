@@ -7,7 +7,7 @@
 //
 //   - It refuses a connection or a subscription, closes, restarts, or falls silent for good.
 //   - It pauses or is held up for any time, and then delivers all that has waited, in pieces of any size.
-//   - It drops messages, or gives a retained one of any age.
+//   - It drops messages, or gives a retained one of any age, which others may have followed.
 //   - It sends a message of any size, or to a topic that was not asked for. That harms no other topic.
 //   - It sends what is not MQTT. That ends the connection.
 //
@@ -181,15 +181,10 @@ func (c *Client) Heard(now clock.Time) clock.Time {
 	return now
 }
 
-// AskAgain is for feed.Config. It asks for a topic's retained message, or for a node's birth.
+// AskAgain is for feed.Config. It asks for a node's birth. A plain topic cannot be asked.
 func (c *Client) AskAgain(from source.Fed) {
-	switch from := from.(type) {
-	case source.Topic:
-		if s := c.brokerOf(from).session; s != nil && from.TimeField != "" {
-			s.changed = append(s.changed, from.Name)
-		}
-	case source.Metric:
-		c.brokerOf(from).subscriptions[filterOf(from)].listener.(*node).needsBirth = true
+	if m, ok := from.(source.Metric); ok {
+		c.brokerOf(m).subscriptions[filterOf(m)].listener.(*node).needsBirth = true
 	}
 }
 

@@ -174,8 +174,8 @@ func TestCopyOfAMessageDoesNotUndoWhatFollowedIt(t *testing.T) {
 		want          string
 	}{
 		{will, retained("10", 5), "not a JSON"}, {will, live("10", 5), "not a JSON"}, {will, retained("20", 4), "not a JSON"},
-		{live("90", 5), retained("10", 5), "90 of 5s"}, {live("null", 5), retained("10", 5), "not a finite"},
-		{will, live("20", 4), "20 of 4s"}, {will, retained("20", -1), "20 of 0s"}, {live("90", 5), retained("20", 4), "20 of 4s"},
+		{live("90", 5), retained("10", 5), "retained"}, {live("null", 5), retained("10", 5), "not a finite"},
+		{will, live("20", 4), "20 of 4s"}, {will, retained("20", -1), "not a JSON"}, {retained("20", 3), live("15", 4), "retained"},
 	} {
 		const text = "mqtt://b/t?json=v&time=t"
 		y := newYard(text)
@@ -185,23 +185,41 @@ func TestCopyOfAMessageDoesNotUndoWhatFollowedIt(t *testing.T) {
 	}
 }
 
-// A later date could pass the instant at which a station took the sensor up, or at which the value was taken back.
+func TestRetainedMessageCanOnlyTakeAValueBack(t *testing.T) {
+	message := func(value string, ago int64) []byte {
+		return publication("t", fmt.Appendf(nil, `{"v": %s, "t": %d}`, value, noon.Unix()-ago))
+	}
+	for i, c := range []struct {
+		options        string
+		live, retained []byte
+		want           string
+	}{
+		{"", nil, message("20", 0), "nothing"}, {"&time=t", nil, message("20", 0), "nothing"},
+		{"", message("10", 5), message("10", 0), "10 of 0s"}, {"&time=t", message("10", 5), message("10", 0), "10 of 5s"},
+		{"", message("10", 5), message("20", 9), "retained"}, {"&time=t", message("10", 5), message("20", 9), "10 of 5s"},
+		{"&time=t", message("10", 5), message("20", 5), "retained"}, {"&time=t", message("10", 5), message("20", 0), "retained"},
+		{"", message("0", 5), message("null", 0), "retained"}, {"&time=t", message("0", 5), publication("t", []byte("offline")), "retained"},
+	} {
+		text := "mqtt://b/t?json=v" + c.options
+		y := newYard(text)
+		if y.tell(Received, slices.Concat(c.live, []byte{0x31}, c.retained[1:])); !strings.Contains(y.shown(text), c.want) {
+			t.Errorf("case %d gave %s, want %s", i, y.shown(text), c.want)
+		}
+	}
+}
+
+// A later date could pass the instant at which a station took the sensor up.
 func TestClockThatIsAheadMakesNoValueNewer(t *testing.T) {
 	const text = "mqtt://b/t?json=v&time=t"
 	stamp := func(ago time.Duration) uint64 { return uint64(noon.Add(100*time.Millisecond - ago).UnixMilli()) }
-	retained := func(ago time.Duration) []byte {
-		return append([]byte{0x31}, publication("t", fmt.Appendf(nil, `{"v": 10, "t": %d}`, stamp(ago)))[1:]...)
-	}
+	late := publication("t", fmt.Appendf(nil, `{"v": 10, "t": %d}`, stamp(time.Second)))
 	y := newYard(text, metricSource+"m")
-	y.tell(Received, slices.Concat(retained(time.Second), fromNode("NBIRTH", 0, int16Metric("m", 1, 10, whole(3, stamp(time.Second))))))
+	y.tell(Received, slices.Concat(late, fromNode("NBIRTH", 0, int16Metric("m", 1, 10, whole(3, stamp(time.Second))))))
 	for _, from := range []string{text, metricSource + "m"} {
 		v := y.values[source.FedOf(from).Address()]
 		if age := y.now.Sub(v.After) + v.Age; v.Number != 10 || age != time.Second {
 			t.Errorf("%s has %v with an age of %v, want 10 and 1s", from, v.Number, age)
 		}
-	}
-	if y.tell(Received, slices.Concat(publication("t", []byte("offline")), retained(time.Millisecond))); !strings.Contains(y.shown(text), "not a JSON") {
-		t.Errorf("a value from before the will gave %s", y.shown(text))
 	}
 }
 

@@ -3,7 +3,6 @@ package mqtt
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -14,12 +13,16 @@ import (
 // These say why a source has no value although its broker works.
 var (
 	ErrNoMessage = errors.New("nothing has been published to its topic")
-	ErrRetained  = errors.New("a retained message may be of any age, so it counts only if the source names its time")
+	ErrRetained  = errors.New("a retained message may have been replaced, so the next one is awaited")
+	errMissed    = errors.New("its topic has another retained message, which may have been published while the station was not subscribed")
 	errEarlier   = errors.New("a message is stamped earlier than the one before it")
 	errReplaced  = errors.New("a message may be a copy of one that has since been replaced")
 )
 
 // topic is a listener for plain messages.
+//
+// The invariant: a value comes only from a message that was published while the station was subscribed.
+// A retained one cannot show that nothing has followed it, whatever its timestamp, so all that it can do is take a value back.
 type topic struct {
 	config *Config
 	fields []*field
@@ -28,11 +31,11 @@ type topic struct {
 // field is one number in them.
 type field struct {
 	address, name, timeName string
-	// stamp is the latest that has been given to the sampler. It came with number, which is NaN for a bad value.
-	stamp  time.Time
-	number float64
-	// withdrawnAt is when a message with no usable timestamp took that value back, or zero if none has.
-	withdrawnAt time.Time
+	// stamp is the latest of any message, or zero if the source names none.
+	stamp time.Time
+	// number is the last that was given to the sampler. It stands until a bad value follows, or it is withdrawn.
+	number            float64
+	stands, withdrawn bool
 	// skipped is why the last message gave nothing, or nil.
 	skipped error
 }
@@ -72,37 +75,41 @@ func (t *topic) take(m *message) {
 
 func (t *topic) takeField(f *field, m *message, content *document) (skipped error) {
 	number, bad := content.number(f.name)
-	switch {
-	case errors.Is(bad, errNoField):
+	if errors.Is(bad, errNoField) {
 		return bad // Some devices publish each field in a message of its own.
-	case f.timeName == "" && m.retained:
-		return cmp.Or(bad, ErrRetained)
-	case f.timeName == "":
-		t.config.Put(m.now, f.address, m.value(number, bad, time.Time{}))
-		return nil
 	}
-	switch stamp, undated := content.time(f.timeName); {
-	case undated != nil || m.isAhead(stamp):
-		f.withdrawnAt = m.wall
-		t.config.Put(m.now, f.address, withdrawal(m.now, cmp.Or(bad, undated, errAhead)))
+	stamp, undated := f.stampOf(m, content)
+	switch bad = cmp.Or(bad, undated); {
 	case stamp.Before(f.stamp):
 		return errEarlier
-	case bad == nil && f.mayHaveReplaced(m, number, stamp):
+	case m.retained:
+		if f.stamp = stamp; f.stands && (bad != nil || number != f.number) {
+			t.withdraw(m.now, f, errMissed)
+		}
+		return cmp.Or(bad, ErrRetained)
+	case undated != nil:
+		t.withdraw(m.now, f, bad)
+	case bad == nil && f.withdrawn && !stamp.IsZero() && stamp.Equal(f.stamp):
 		return errReplaced
 	default:
-		if f.stamp, f.number, f.withdrawnAt = stamp, number, (time.Time{}); bad != nil {
-			f.number = math.NaN()
-		}
+		f.stamp, f.number, f.stands, f.withdrawn = stamp, number, bad == nil, false
 		t.config.Put(m.now, f.address, m.value(number, bad, stamp))
 	}
 	return nil
 }
 
-// mayHaveReplaced is for a value that is stamped no earlier than the last. A retained one comes again
-// at each subscription, so its place in the stream does not show that it is the newer.
-func (f *field) mayHaveReplaced(m *message, number float64, stamp time.Time) bool {
-	if f.withdrawnAt.IsZero() {
-		return m.retained && stamp.Equal(f.stamp) && number != f.number
+// stampOf gives the last timestamp for a message that has no usable one, since it may be the newest.
+func (f *field) stampOf(m *message, content *document) (stamp time.Time, undated error) {
+	if f.timeName == "" {
+		return f.stamp, nil
 	}
-	return stamp.Equal(f.stamp) || m.retained && !stamp.After(f.withdrawnAt)
+	if stamp, undated = content.time(f.timeName); undated != nil || m.isAhead(stamp) {
+		return f.stamp, cmp.Or(undated, errAhead)
+	}
+	return stamp, nil
+}
+
+func (t *topic) withdraw(now clock.Time, f *field, cause error) {
+	f.stands, f.withdrawn = false, true
+	t.config.Put(now, f.address, withdrawal(now, cause))
 }

@@ -45,8 +45,8 @@ SCADA's link, run this check again with --first-connection HOST:PORT. Until then
 A broker gave no message for a topic. If it is published less often than --wait, check again with a longer one.
 Otherwise check its spelling, in which letter case counts, and that this user may read it. A broker may refuse that silently.
 `}, {mqtt.ErrRetained, `
-A broker had only a retained message for a topic. If it is published less often than --wait, check again with a longer one.
-If its JSON holds a timestamp, name that field with time=FIELD.
+A broker had only a retained message for a topic. A station uses only messages that are published while it listens.
+If the topic is published less often than --wait, check again with a longer one.
 `}, {mqtt.ErrNoBirth, `
 A Sparkplug node gave no birth. Check its group and its name, in which letter case counts, and that it is online.
 This user must be allowed to read the node's topics, and to publish to its NCMD topic.

@@ -44,7 +44,7 @@ func newPublishedWorld(seed uint64) *world {
 }
 
 func (w *world) addBroker() {
-	w.broker = &broker{world: w, sources: map[*quantity]string{}, retained: map[string]publication{}, delay: w.between(ms, 40*ms)}
+	w.broker = &broker{world: w, sources: map[*quantity]string{}, retained: map[string]publication{}, missed: map[float64]bool{}, delay: w.between(ms, 40*ms)}
 	w.broker.addPublishers()
 }
 
@@ -60,6 +60,8 @@ type broker struct {
 	delay    time.Duration
 	clients  []*connection
 	retained map[string]publication
+	// missed is true for the numbers that were retained and then replaced, and false for those that a subscriber was sent live.
+	missed map[float64]bool
 	// unread has come from publishers. After a pause it is read in some steps, and after the clients' pings.
 	unread                                         []publication
 	pausedUntil, downUntil, heldUntil, lossesUntil clock.Time
@@ -69,6 +71,7 @@ type publication struct {
 	topic   string
 	payload []byte
 	retain  bool
+	number  float64
 	// news is the quantities of which it has a value that was measured then.
 	news     []*quantity
 	measured clock.Time
@@ -139,12 +142,16 @@ func (b *broker) turn() {
 	}
 	for n := 5 + len(b.unread)/10; n > 0 && len(b.unread) > 0 && !b.during(b.pausedUntil); n-- {
 		p := b.unread[0]
+		if _, known := b.missed[b.retained[p.topic].number]; !known && b.retained[p.topic].number != p.number {
+			b.missed[b.retained[p.topic].number] = true
+		}
 		if b.unread = b.unread[1:]; p.retain {
-			b.retained[p.topic] = publication{topic: p.topic, payload: p.payload}
+			b.retained[p.topic] = publication{topic: p.topic, payload: p.payload, number: p.number}
 		}
 		for _, c := range b.clients {
 			if c.filters[filterOf(p.topic)] && (!b.during(b.lossesUntil) || b.IntN(3) > 0) {
 				b.deliver(c, p, false)
+				b.missed[p.number] = false
 			}
 		}
 	}
@@ -253,6 +260,9 @@ func (p *process) checkNoReturn(q *quantity, v *feed.Value) {
 	}
 	if slices.Contains(q.put, number) && q.put[len(q.put)-1] != number {
 		p.failf("%s has its value of %v again, which had been replaced", q.id, q.told[number].Sub(0))
+	}
+	if p.broker.missed[number] {
+		p.failf("%s has its value of %v, which was replaced before the station subscribed", q.id, q.told[number].Sub(0))
 	}
 	q.put = append(q.put, number)
 }

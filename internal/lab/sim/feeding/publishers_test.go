@@ -44,7 +44,8 @@ func (p *publisher) turn() {
 	if p.now < p.next {
 		return
 	}
-	m := publication{topic: p.of.id, payload: fmt.Append(nil, p.number(p.of, p.now)), retain: p.IntN(4) == 0, news: []*quantity{p.of}, measured: p.now}
+	number := p.number(p.of, p.now)
+	m := publication{topic: p.of.id, number: number, payload: fmt.Append(nil, number), retain: p.IntN(4) == 0, news: []*quantity{p.of}, measured: p.now}
 	if p.next = p.now.Add(p.gap); p.timed {
 		m.payload = fmt.Appendf(nil, `{"v": %s, "t": %d}`, m.payload, p.wall(p.now).Add(p.skew).Truncate(p.grain).UnixMilli())
 	}
