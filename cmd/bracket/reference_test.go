@@ -32,7 +32,7 @@ const referenceOpening = "# Commands\n\n" +
 	"The page is made from the program by `make docs`, so do not edit it by hand.\n\n" +
 	"Write a length of time with its unit, as in `500ms`, `5s` or `12h`. Where a flag has an environment variable, you may set either, and the flag wins.\n\n" +
 	"A command exits with 0 if it succeeds, 1 for an error, and 2 for a bad flag or argument.\n" +
-	"Status 3 means that a query was refused, that the cluster is not ready, or that a change has not reached every server.\n"
+	"Status 3 means that a query was [refused](refusals.md), that the cluster is not ready, or that a change has not reached every server.\n"
 
 const tableHead = "\n| argument or flag | meaning | default |\n| --- | --- | --- |\n"
 

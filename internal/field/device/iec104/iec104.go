@@ -18,6 +18,12 @@
 // And a reply's number is true unless a second reply has it within that time.
 //
 // The type account makes all these decisions, and model_test.go searches them against the list above.
+//
+// # Backing off
+//
+// An RTU that serves no group and numbers no reply gains a debt with each try that it misses. So once it has been read,
+// and then misses three replies in a row, the time between tries doubles. One that closes the connection when it is sent a marker
+// is read on the next connection as if it ignored markers. After three such closings it is sent one only rarely.
 package iec104
 
 import (

@@ -2,6 +2,10 @@
 //
 // source.Group turns sensors into requests. A Reader makes one of them whenever it is told to,
 // and a Network sees that each line has one connection and carries one request at a time.
+//
+// A part of a line that keeps failing while others answer is tried less often, down to once a minute.
+// A connection is closed after 90 idle seconds. It is closed sooner if an OPC UA server grants a shorter session,
+// and for a day after a router on the way has forgotten an idle one.
 package line
 
 import (

@@ -19,6 +19,19 @@
 //   - Every master shares the device folder. Another is looked for, but cannot always be seen.
 //
 // The decisions are in account, unit and read, which the tests search exhaustively against that model.
+//
+// # Extra requests
+//
+// A changed value is read twice, since the first reply may have been another master's. A block that differs in three replies in a row
+// moves faster than its line, so the third is taken, and so is each of the next 30 for as long as it keeps changing.
+//
+// A unit that is new to the device folder gets one marker. After a lost or slow reply, it gets one if it answers markers,
+// or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.
+// That margin is small because a slow unit looks like a distant gateway with a short timeout.
+// A unit that returns after a day thus takes 20 to 30 requests, or up to four times that if it refuses markers and the gateway retries three times.
+//
+// A marker that is ignored costs one wait, and then another of the four kinds is tried. If a unit ignores them all,
+// each read takes one more request for each copy that may be owed, and the unit is unknown from about 30.
 package modbus
 
 import (

@@ -1,4 +1,12 @@
 // Package opcua reads the nodes of OPC UA servers.
+//
+// Each read includes the server's list of namespaces, since an index may change its meaning at any time.
+//
+// One dead node can hold up or spoil a whole read, so such nodes are read apart from the others, and take turns to be tried.
+// A controller's nodes die together and have like names, so every other turn goes to a name unlike those that failed last.
+//
+// By default a value is dated by the server's timestamp. The source's is used too once it is seen to follow polls: it must move
+// under an unchanged value and status three times without pausing for a period, or six times at an even pace.
 package opcua
 
 import (
