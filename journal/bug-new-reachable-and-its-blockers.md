@@ -27,7 +27,7 @@ Scaling adds two to the count of roundings, and the doubt was divided by that co
 ## A check that had been loosened
 
 The simulation demands that a healed site's refusal is held up only by boundaries between samples. That had been loosened twice, and is now restored.
-Partitioned seed 100000003163 fails with the strict check at 37eaf630. It passes today, most likely because its timing has moved. Nothing has mended the cause, so **the fault is still there**.
+Partitioned seed 100000003163 fails with the strict check at 37eaf630. It passed again for a while only because its timing had moved.
 
 The first guess was that a sensor counts as spent when its probe left after the instant but got the sample before. A trace of every round showed another cause for this seed.
 The query moves to a new instant about every 28 ms, and each time keeps its narrowest refusal so far.
@@ -42,12 +42,16 @@ The first is narrower, so it is sent. It is true, but it names three sensors who
 - **Send the last refusal.** The check would pass, and the caller would get twice the width.
 - **Do not name the awaited sensors.** That hides the looseness.
 - **Wait before leaving a narrowest instant.** Gathering took 45 to 270 ms here, which would be lost to the search for an answer.
-- **Keep the narrowest round open beside the search,** and make the refusal from its last reports. This seems right. It changes how long rounds live and who pays for their probes, and has not been built.
+- **Keep the narrowest round open beside the search,** and make the refusal from its last reports. This was chosen.
+  The round is dealt no new targets, and closes once it has gathered and named its blockers. Whatever it still spends is added to its query's cost.
 
 The first guess was a real fault too. After later changes moved the timing again, the same seed failed with two healthy sensors at their limits, and counted as spent.
 A sensor is now spent only once its probe has asked for every sample that may count, which was already the rule for real devices. That moved field cost by 0.1% on 12 faulty sites, and added no bad refusal.
-The seed passes again, but only a unit test shows the rule itself. The fault of the narrowest round remains, so a change of timing may fail this seed once more.
+The seed passes again, but only a unit test shows the rule itself.
+A scripted test shows the narrowest round too: the old coordinator names the awaited sensor there.
 
 ## Left over
+
+A planner that moves a round of its own also keeps its narrowest refusal, and does not go on gathering for it. No seed has shown that.
 
 A `min` whose lowest sensor has a deadband wider than the accuracy can be refused before the others have been probed. It then has no reachable part, even on a whole site.

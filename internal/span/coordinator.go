@@ -98,9 +98,11 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 		for r != nil {
 			moved := c.advance(now, r)
 			if c.rounds[i] = r; len(r.waiters) == 0 {
-				delete(c.byName, r.name)
-				r.close(c.server)
 				c.pacer.settle(now, r, c.warm)
+				if c.close(r.narrowest); moved == nil || moved.narrowest != r {
+					c.close(r)
+				}
+				r.narrowest = nil
 			}
 			r = moved
 		}
@@ -170,6 +172,14 @@ func (c *Coordinator) open(now clock.Time, l *lane, waiters []*Query, instant cl
 	return r
 }
 
+// close ends a round, which may be nil.
+func (c *Coordinator) close(r *round) {
+	if r != nil {
+		delete(c.byName, r.name)
+		r.close(c.server)
+	}
+}
+
 // giveUp is for a query that can have no further round.
 func (c *Coordinator) giveUp(q *Query) {
 	if q.earlier == nil {
@@ -189,6 +199,10 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 			return true
 		})
 		return nil
+	}
+	if r.narrowest != nil && !c.gatherNarrowest(now, r.narrowest, r.waiters) {
+		c.close(r.narrowest)
+		r.narrowest, r.nextDeal = nil, now
 	}
 	if r.shares == nil {
 		r.dating = c.nearestBefore(r.instant, r.dating)
@@ -225,19 +239,17 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 		next, moves = r.nextInstant(now, r.gathered())
 	}
 	if !moves {
-		if r.askForBlockers(now); r.overdrawn || r.exhausted() {
+		if r.askForBlockers(now); r.overdrawn || r.exhausted() && r.narrowest == nil {
 			c.settle(now, r, true)
 		}
 		return nil
 	}
-	for _, q := range r.waiters {
-		if r.passed {
-			q.keep(c.tightest(now, r, q))
-		} else {
-			q.probed, q.cost = r.spent(q)
-		}
+	r.bill()
+	for i := 0; i < len(r.waiters) && r.passed; i++ {
+		r.waiters[i].keep(c.tightest(now, r, r.waiters[i]))
 	}
 	moved = c.open(now, r.lane, r.waiters, next, r.dating)
+	r.passNarrowest(moved)
 	if moved.disownings, r.waiters, r.moved = r.disownings, nil, true; r.disowned() {
 		moved.disownings++
 	}
@@ -255,7 +267,7 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 			return true
 		case over || final || r.meets(q):
 			reply, instant := c.tightest(now, r, q)
-			if reply.Status == api.Answer || final || !spare || r.gathered() {
+			if reply.Status == api.Answer || final || !spare || r.gathered() && r.narrowest == nil {
 				q.send(c.site, c.server, reply, instant)
 				return true
 			}

@@ -250,3 +250,42 @@ func TestWideRoundsAreFewWhileCoresAreShort(t *testing.T) {
 		t.Errorf("%d wide rounds with cores to spare; %d small and %d wide ones without", calm, small, wide)
 	}
 }
+
+func TestNarrowestRoundGathersWhatItAwaitedAfterItsQueryHasMovedOn(t *testing.T) {
+	s := newScript(1)
+	a := s.ask("sum(load)", 0)
+	straddled := func(width float64) tally.Total {
+		total := blocking(a, interval.Interval{Hi: width}, 100, 1)
+		total.Sensors, total.Straddled, total.Spent = 2, total.Blocked, 1
+		return total
+	}
+	closed := map[deal.Round]bool{}
+	run := func(ms int) (opened *deal.Message) {
+		for range ms {
+			for _, m := range s.step() {
+				if closed[m.Round] = closed[m.Round] || m.Close != nil; m.Open != nil {
+					opened = m
+				}
+			}
+		}
+		return opened
+	}
+	boundary, coming := tally.Blocker{Sensor: "boundary"}, tally.Blocker{Sensor: "coming"}
+	first, awaiting := run(1), straddled(5)
+	awaiting.Proven, awaiting.Awaited, awaiting.AwaitedSensors = interval.Interval{Hi: 9}, interval.Interval{Hi: 9}, 1
+	s.report(first, &deal.Report{Number: 1, InventoryVersion: 1, Later: time.Millisecond, Probed: 1, Groups: []deal.Group{{Total: awaiting, Blockers: []tally.Blocker{boundary, coming}}}})
+	second := run(5)
+	for n := range uint64(2) {
+		s.report(second, &deal.Report{Number: 1 + n, Aim: 9, InventoryVersion: 1, Idle: true, Probed: 4, Groups: []deal.Group{{Total: straddled(27), Blockers: []tally.Blocker{boundary}}}})
+		if run(5); s.last != nil {
+			t.Fatalf("refused while evidence was on its way: %+v", s.last)
+		}
+	}
+	s.report(first, &deal.Report{Number: 2, Aim: 9, InventoryVersion: 1, Idle: true, Probed: 2, Groups: []deal.Group{{Total: straddled(5), Blockers: []tally.Blocker{boundary}}}})
+	if run(5); s.last == nil || s.last.High-s.last.Low > 5.001 || !slices.Equal(s.last.Blockers, []string{"boundary"}) || s.last.Probed != 6 {
+		t.Errorf("the refusal was %+v", s.last)
+	}
+	if !closed[first.Round] || !closed[second.Round] || len(s.byName) > 0 {
+		t.Errorf("rounds were left open: %v", closed)
+	}
+}

@@ -141,11 +141,18 @@ func (r *round) dealWidths(now clock.Time, group int, target float64) (dealt boo
 
 // charge has a waiter pay for the probes from now on, so that each is counted in one reply.
 func (r *round) charge(payer *Query) {
-	if last := r.payer; payer != last {
-		probed, cost := r.spent(last)
-		r.paidProbes, r.paidCost = r.paidProbes+probed-last.probed, r.paidCost+cost-last.cost
-		last.probed, last.cost, r.payer = probed, cost, payer
+	if payer != r.payer {
+		r.bill()
+		r.payer = payer
 	}
+}
+
+// bill adds what the partitions have spent since the last bill to the payer's own count.
+func (r *round) bill() {
+	q := r.payer
+	probed, cost := r.spent(q)
+	r.paidProbes, r.paidCost = r.paidProbes+probed-q.probed, r.paidCost+cost-q.cost
+	q.probed, q.cost = probed, cost
 }
 
 // spent is what has been sent for a query, in all its rounds.
