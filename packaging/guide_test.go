@@ -26,8 +26,24 @@ func blocksOf(t *testing.T, name string) (blocks []string) {
 	return blocks
 }
 
+// follow installs as the site guide says, and runs the manual's commands in an empty folder, on free ports.
+func follow(t *testing.T, script string) string {
+	t.Helper()
+	port, bin := testtool.Ports(t), t.TempDir()
+	offsets := map[string]int{"7400": 0, "7420": 20, "7421": 21, "7440": 40, "7502": 52, "7503": 53}
+	script = regexp.MustCompile(`\b7[45]\d\d\b`).ReplaceAllStringFunc(script, func(written string) string {
+		offset, known := offsets[written]
+		if !known {
+			t.Fatalf("no free port stands in for %s", written)
+		}
+		return fmt.Sprint(port + offset)
+	})
+	return shell(t, guideBlocks(t)[0]+"cd \"$EMPTY\"\n"+script, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir())
+}
+
 // afterTheGuide changes the running site's credentials, as docs/security.md says to.
 const afterTheGuide = `
+export BRACKET_TOKEN=$(cat control-room.token)
 ask() { bracket query 'sum(load)' --accuracy 1 --json; }
 answers() { until ask; do sleep 0.2; done; }
 answers | tail -n 1 | sed 's/^/first: /'
@@ -53,16 +69,12 @@ func TestSiteGuide(t *testing.T) {
 	meter.Do("set 1 holding 2 uint16 abcd 1000")
 	rtu := devicetest.StartRTU(t, devicetest.Points(t, asdu.MeasuredFloat{IOA: 4001, Value: 61.5}))
 
-	blocks, port, bin := guideBlocks(t), testtool.Ports(t), t.TempDir()
-	script := blocks[0] + `cd "$EMPTY"` + "\n" + strings.Join(blocks[1:], "")
-	for written, used := range map[string]string{
-		"meter.example:502": meter.Address, "rtu.example:2404": rtu.Address,
-		":7400": fmt.Sprint(":", port), ":7420": fmt.Sprint(":", port+20), ":7440": fmt.Sprint(":", port+40),
-	} {
+	script := strings.Join(append(guideBlocks(t)[1:], blocksOf(t, "tasks/add-an-rtu.md")...), "")
+	for written, used := range map[string]string{"127.0.0.1:7502": meter.Address, "rtu.example:2404": rtu.Address} {
 		wantOutput(t, script, written)
 		script = strings.ReplaceAll(script, written, used)
 	}
-	out := shell(t, script+afterTheGuide, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir())
+	out := follow(t, script+afterTheGuide)
 	wantOutput(t, out, "231.5 kW", "100 kW", "61.5 C", "yes: 61.")
 
 	replies := regexp.MustCompile(`(?m)^(?:first|last): .*"low":([\d.]+),"high":([\d.]+)`).FindAllStringSubmatch(out, -1)

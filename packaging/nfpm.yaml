@@ -31,8 +31,10 @@ contents:
     dst: /usr/share/doc/bracket/
   - src: LICENSE
     dst: /usr/share/doc/bracket/
-  - src: docs/*
+  - src: docs/*.*
     dst: /usr/share/doc/bracket/docs/
+  - src: docs/tasks/*
+    dst: /usr/share/doc/bracket/docs/tasks/
   - src: audit/*.md
     dst: /usr/share/doc/bracket/audit/
   - src: journal/*

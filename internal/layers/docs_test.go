@@ -15,7 +15,7 @@ import (
 var repository = os.DirFS(root)
 
 // manual is the pages about today's product. The journal may name what has since gone.
-var manual = []string{"README.md", "CHANGELOG.md", "docs/*.md", "audit/*.md"}
+var manual = []string{"README.md", "CHANGELOG.md", "docs/*.md", "docs/tasks/*.md", "audit/*.md"}
 
 func read(name string) string { return string(testtool.MustGet(fs.ReadFile(repository, name))) }
 
