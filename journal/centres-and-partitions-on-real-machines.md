@@ -59,3 +59,10 @@ The run on 100 is repeated, with the parting measured. Only if it is valid do we
 
 The rule for the parting is fixed here, before either run. Each parted machine tries a connection to every server about 15 times a second, and logs each change.
 Its stations count as cut off for exactly as long as it reached no server.
+
+Both use 180 s of `day` at seed 8841, through the library, with five servers of eight cores and two senders of four. The faults come in turn:
+5% of stations at 800 ms for 12 s, one server's loss of power for 6 s, every server's for 5 s, and 5% of the field machines parted for 15 s.
+The tunnels between the virtual machines forget an idle peer, so each machine sent every server one datagram in 10 s.
+
+**On 100 machines the run was valid** (24b6152d). None of 539,257 replies broke a promise, with 5.9 ms to spare. There were 28 bad refusals, and the worst class was 99.85% good.
+The field cost 10,460 a second and carried 480 kB/s. The loss of one server had no refusal. NTP held the clocks to 1.8 ms, and one server's host took up to 35% of its time.
