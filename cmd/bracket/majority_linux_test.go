@@ -13,7 +13,7 @@ import (
 	"halden.example/bracket/internal/lab/testtool"
 )
 
-// This is the drill of docs/control-centres.md. Servers 1 and 2 are lost for good, and server 3 goes on alone.
+// This is the drill of docs/tasks/rebuild-from-a-survivor.md. Servers 1 and 2 are lost for good, and server 3 goes on alone.
 func TestDrillForAMajorityThatIsGoneForGood(t *testing.T) {
 	s := newMeterSite(t, 0, 40)
 	t.Chdir(s.dir)
