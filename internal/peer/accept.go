@@ -60,7 +60,7 @@ func (m *Mesh) serve(conn net.Conn) {
 	from, contact := caller{g.From, g.Process}, m.contact(g.From)
 	m.learnAddress(g.From, g.Address)
 	if !contact.isStray(g.Process) {
-		m.centres.Store(g.From, g.Centre)
+		m.places.Store(g.From, place{g.Centre, g.HTTP})
 	}
 	stream.attach(from, conn)
 	defer stream.detach(from, contact, conn)

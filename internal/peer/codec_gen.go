@@ -66,8 +66,8 @@ func (z *acceptance) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt(o, z.From)
 	o = msgp.AppendInt(o, z.To)
 	o = msgp.AppendString(o, z.Stream)
@@ -79,6 +79,7 @@ func (z *greeting) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Centre)
+	o = msgp.AppendString(o, z.HTTP)
 	return
 }
 
@@ -147,6 +148,14 @@ func (z *greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HTTP, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HTTP")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -161,6 +170,6 @@ func (z *greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *greeting) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.Stream) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + z.Levels.Msgsize() + msgp.StringPrefixSize + len(z.Centre)
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.Stream) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + z.Levels.Msgsize() + msgp.StringPrefixSize + len(z.Centre) + msgp.StringPrefixSize + len(z.HTTP)
 	return
 }

@@ -33,6 +33,7 @@ type greeting struct {
 	Address  string // the caller's own, as it has it
 	Levels   wire.Levels
 	Centre   string // where the caller stands, if it has been told
+	HTTP     string // where the caller serves clients, if it can tell
 }
 
 // acceptance is what the listener tells of itself.

@@ -25,6 +25,7 @@ type Config struct {
 	Listen string
 	Peers  map[int]string // addresses by server number; may include Self
 	Centre string         // where this server stands; may be empty
+	HTTP   string         // where it serves clients; may be empty
 
 	// ServerTLS and ClientTLS are both nil for plain TCP. ServerTLS must admit only servers.
 	ServerTLS *tls.Config
@@ -46,7 +47,7 @@ type Mesh struct {
 	process  uint64
 	isolated atomic.Bool
 	arriving atomic.Int32
-	centres  sync.Map        // server number to name
+	places   sync.Map        // server number to place
 	ctx      context.Context // ends with Close, and closes every connection
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
@@ -73,7 +74,7 @@ func Listen(c Config) (*Mesh, error) {
 		config: c, listener: listener, dialer: newDialer(), process: rand.Uint64() | 1, ctx: ctx, cancel: cancel,
 		addresses: map[int]*addresses{}, contacts: map[int]*contact{}, streams: map[string]*Stream{},
 	}
-	m.centres.Store(c.Self, c.Centre)
+	m.places.Store(c.Self, place{c.Centre, c.HTTP})
 	for server, address := range c.Peers {
 		m.SetAddresses(server, address)
 	}
@@ -84,13 +85,20 @@ func Listen(c Config) (*Mesh, error) {
 // Addr returns the address that the mesh listens on.
 func (m *Mesh) Addr() string { return m.listener.Addr().String() }
 
-// Centre is where a server stands, as it said when it last called. It is empty if that is not known.
-func (m *Mesh) Centre(server int) string {
-	if name, told := m.centres.Load(server); told {
-		return name.(string)
-	}
-	return ""
+// place is what a server said of itself when it last called. What is not known is empty.
+type place struct{ centre, http string }
+
+func (m *Mesh) placeOf(server int) place {
+	told, _ := m.places.Load(server)
+	p, _ := told.(place)
+	return p
 }
+
+// Centre is where a server stands, or empty.
+func (m *Mesh) Centre(server int) string { return m.placeOf(server).centre }
+
+// HTTP is where a server serves clients, or empty.
+func (m *Mesh) HTTP(server int) string { return m.placeOf(server).http }
 
 // Isolate silently drops every message to and from this server while on, as a cut cable would.
 func (m *Mesh) Isolate(on bool) { m.isolated.Store(on) }

@@ -117,7 +117,7 @@ func (s *sender) logComplaints(conn net.Conn) {
 func (m *Mesh) greet(conn net.Conn, to int, stream string) (process uint64, err error) {
 	_ = conn.SetDeadline(time.Now().Add(greetingTimeout))
 	self := m.config.Self
-	g := greeting{From: self, To: to, Stream: stream, Process: m.process, Address: m.config.Peers[self], Levels: m.Level.Levels(), Centre: m.config.Centre}
+	g := greeting{From: self, To: to, Stream: stream, Process: m.process, Address: m.config.Peers[self], Levels: m.Level.Levels(), Centre: m.config.Centre, HTTP: m.config.HTTP}
 	if err := writeGreeting(conn, g); err != nil {
 		return 0, err
 	}

@@ -28,3 +28,20 @@ func listenAddress(ctx context.Context, names *socket.Dialer, address string, gu
 	slog.Info("listening on all addresses, since this name means loopback here", "name", address, "loopback", ip)
 	return net.JoinHostPort("", port), nil
 }
+
+// httpForOthers is where those who reach this server's peer address surely find it serving clients, or empty.
+// A console takes its token there, so it must never be a guess.
+func (c *Config) httpForOthers() string {
+	host, port, _ := net.SplitHostPort(c.HTTP)
+	peerHost, _, _ := net.SplitHostPort(c.Peers[c.ID])
+	// Only listening at the peer address shows that its host is this machine, and not one that forwards some ports to it.
+	if isEveryAddress(host) && c.peerListen() == c.Peers[c.ID] {
+		host = peerHost
+	}
+	if isEveryAddress(host) || socket.IsLoopback(host) && !socket.IsLoopback(peerHost) {
+		return ""
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func isEveryAddress(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

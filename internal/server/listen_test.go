@@ -29,3 +29,19 @@ func TestOnlyAGuardedServerWidensANameThatMeansLoopback(t *testing.T) {
 		}
 	}
 }
+
+func TestServerTellsOnlyAnHTTPAddressThatIsSurelyItsOwn(t *testing.T) {
+	for _, c := range []struct{ http, peer, peerListen, want string }{
+		{"desk.example:443", "one.example:7440", ":7440", "desk.example:443"},
+		{":7401", "one.example:7440", "", "one.example:7401"},
+		{"[::]:7400", "[2001:db8::1]:7440", "", "[2001:db8::1]:7400"},
+		{"127.0.0.1:7401", "127.0.0.1:7441", "", "127.0.0.1:7401"},
+		{"0.0.0.0:7400", "router.example:7440", ":7440", ""},
+		{"localhost:7400", "one.example:7440", "", ""},
+	} {
+		config := Config{ID: 1, HTTP: c.http, Peers: map[int]string{1: c.peer}, PeerListen: c.peerListen}
+		if got := config.httpForOthers(); got != c.want {
+			t.Errorf("%+v gave %q", c, got)
+		}
+	}
+}

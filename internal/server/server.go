@@ -173,7 +173,7 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 		return fmt.Errorf("--peers: %w", err)
 	}
 	s.mesh, err = peer.Listen(peer.Config{
-		Self: c.ID, Listen: forPeers, Peers: c.Peers, Centre: c.Centre,
+		Self: c.ID, Listen: forPeers, Peers: c.Peers, Centre: c.Centre, HTTP: c.httpForOthers(),
 		ServerTLS: guards.fromPeers, ClientTLS: guards.toPeers, Watch: guards.watchPeer,
 	})
 	if err != nil {
@@ -218,7 +218,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	calls := newCalls(ctx)
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize)},
-		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre,
+		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {

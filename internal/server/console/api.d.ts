@@ -115,7 +115,7 @@ interface Status {
   inventory_version: number;
   sensors: number;
   out_of_service: number;
-  servers?: { server: number; address: string; role: string; reachable: boolean; lag: number; disk_fault?: string; centre?: string }[];
+  servers?: { server: number; address: string; role: string; reachable: boolean; lag: number; disk_fault?: string; centre?: string; http?: string }[];
   field?: Field;
 }
 

@@ -59,8 +59,8 @@ type Config struct {
 	// ExpectInventory keeps the server unready until the cluster has its first inventory.
 	ExpectInventory bool
 	Sandbox         *Sandbox
-	// Centre, if set, says where a server stands.
-	Centre func(server int) string
+	// Centre and HTTP say where a server stands, and where it serves clients. Both or neither are set.
+	Centre, HTTP func(server int) string
 }
 
 // Handler serves the whole interface.

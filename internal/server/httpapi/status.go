@@ -51,6 +51,8 @@ type Member struct {
 	DiskFault string `json:"disk_fault,omitempty"`
 	// Centre is its --centre, if it has told the server that was asked.
 	Centre string `json:"centre,omitempty"`
+	// HTTP is the host and port at which it serves clients, if it has told that too.
+	HTTP string `json:"http,omitempty"`
 }
 
 // Field is all stations and sensors, as any server that is ready sees them. Its totals start again when that server does.
@@ -101,7 +103,8 @@ func (h *Handler) status(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 		}
 	}
 	for i := 0; i < len(status.Servers) && h.Centre != nil; i++ {
-		status.Servers[i].Centre = h.Centre(status.Servers[i].Server)
+		m := &status.Servers[i]
+		m.Centre, m.HTTP = h.Centre(m.Server), h.HTTP(m.Server)
 	}
 	own := h.Cluster.Status()
 	status.Cluster, status.Conflict = own.Cluster, cmp.Or(own.Conflict, status.Conflict)

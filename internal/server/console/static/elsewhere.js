@@ -32,7 +32,7 @@ export async function showElsewhere(status) {
 }
 
 /**
- * A server lets this page read its reply only if it is of the same cluster, so a wrong guess never leads to another site's values.
+ * A server lets this page read its reply only if it is of the same cluster, so an address that has been reused never leads to another site's values.
  * @param {Status} status
  */
 async function readyAmong(status) {
@@ -44,17 +44,10 @@ async function readyAmong(status) {
 }
 
 /**
- * A server knows only the others' peer addresses. Each is taken to serve HTTP on that host, at this page's port,
- * or at consecutive ports where they share a host, as under `bracket up`.
+ * A wall takes its token along, so no address is ever guessed.
  * @param {Status} status
  */
 function addresses({ server: own, servers = [] }) {
-  const hostOf = (/** @type {string} */ address) => address.replace(/:\d+$/, "");
-  const ownHost = hostOf(servers.find(({ server }) => server === own)?.address ?? "");
-  return servers.filter(({ server }) => server !== own).map(({ server, address }) => {
-    const url = new URL(location.href);
-    if (hostOf(address) === ownHost) url.port = `${Number(url.port) + server - own}`;
-    else url.hostname = hostOf(address);
-    return { server, url };
-  });
+  return servers.filter(({ server, http }) => server !== own && http)
+    .map(({ server, http }) => ({ server, url: new URL(`//${http}/${location.hash}`, location.href) }));
 }

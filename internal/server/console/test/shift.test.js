@@ -4,6 +4,7 @@ import { execFile, spawn } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:https";
 import { connect } from "node:net";
 import { tmpdir } from "node:os";
 import { after, before, test } from "node:test";
@@ -14,7 +15,7 @@ import { chromium } from "playwright-core";
 const SERVERS = [1, 2, 3];
 const MARKUP = "<img src=x>";
 const [program, port] = [process.env.BRACKET ?? "", Number(process.env.PORT)];
-const address = (/** @type {number} */ server, offset = 0) => `127.0.0.${server}:${port + offset}`;
+const address = (/** @type {number} */ server, offset = 0) => `127.0.0.${server}:${port + 3 * (server - 1) + offset}`;
 const folder = mkdtempSync(`${tmpdir()}/shift`);
 const options = { cwd: folder, env: { ...process.env, BRACKET_SERVER: SERVERS.map((n) => address(n)).join(), BRACKET_CA: "site/admin/ca.pem", BRACKET_TOKEN: "" } };
 /** @type {import("node:child_process").ChildProcess[]} the servers, and then the station */
@@ -170,13 +171,29 @@ test("another server tells a page that it is ready only if they are of one clust
   assert.deepEqual([await read(cluster), await read("another"), await read("")], ["ready\n", "hidden", "hidden"]);
 });
 
-test("a wall leaves a frozen server and then a dead one, with its token, and is offered none that is not ready", async () => {
+/**
+ * Another program on a server's host has the first server's port and a trusted certificate, and claims to be of the cluster.
+ * @param {number} server
+ */
+async function startImpostor(server) {
+  const identity = readFileSync(`${folder}/site/server-${server}/identity.pem`);
+  const impostor = createServer({ key: identity, cert: identity }, (request, response) => {
+    problems.push(`a program that is no member was asked for ${request.url}`);
+    response.writeHead(200, { "Access-Control-Allow-Origin": "*" }).end("ready\n");
+  });
+  await once(impostor.listen(port, `127.0.0.${server}`).unref(), "listening");
+}
+
+test("a wall leaves a frozen server and then a dead one, with its token, and is offered only members that are ready", async () => {
+  await Promise.all([2, 3].map(startImpostor));
   await open("wall", "max(load) > 300");
   await shows(".outcome", "YES");
   const { hash } = new URL(page.url());
   page.on("framenavigated", (frame) => frame.url().includes(token) && problems.push("the token was in an address"));
   running[0].kill("SIGSTOP");
-  await page.waitForURL((url) => url.host !== address(1) && url.hash === hash);
+  await page.waitForURL((url) => url.host !== address(1));
+  assert.deepEqual(problems, []);
+  await page.waitForURL((url) => url.hash === hash);
   await shows(".outcome", "YES");
   await shows("#holding", "1 holding");
   assert.equal(await page.evaluate(() => window.name), "");
