@@ -121,6 +121,7 @@ Three changes outdated many entries, which are marked:
 
 ## Operating a site
 
+- [A manual that an engineer can act on](a-manual-by-task.md)
 - [Reading inventories](reading-inventories.md)
 - [Safe defaults](safe-defaults.md)
 - [Certificates that never expire](certificates-that-never-expire.md)

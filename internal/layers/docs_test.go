@@ -94,6 +94,24 @@ func TestLinksLeadToTheirPageAndHeading(t *testing.T) {
 	})
 }
 
+func TestIndexLinksEveryPage(t *testing.T) {
+	index := read("docs/README.md")
+	for _, page := range filesEndingIn(t, ".md") {
+		if name, ours := strings.CutPrefix(page, "docs/"); ours && name != "README.md" && !strings.Contains(index, "("+name+")") {
+			t.Errorf("docs/README.md does not link %s", name)
+		}
+	}
+}
+
+func TestManualSaysWhatToDoAboutEachAlert(t *testing.T) {
+	sections := anchors(read("docs/alarms.md"))
+	eachMention(t, []string{"packaging/alerts.yml"}, `- alert: (\w+)`, func(_, alert string) {
+		if !slices.Contains(sections, strings.ToLower(alert)) {
+			t.Errorf("docs/alarms.md has no section for %s", alert)
+		}
+	})
+}
+
 // anchors names a page's headings as GitHub does.
 func anchors(text string) (names []string) {
 	punctuation := regexp.MustCompile(`[^\w -]`)
