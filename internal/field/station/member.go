@@ -96,11 +96,18 @@ func (m *member) learnLag(k int64, sampling clock.Time) {
 	if m.heartbeat > 0 {
 		taken = min(taken, sampling.Add(-time.Millisecond)) // A fed sample takes no time, and servers take a lag of zero for a sensor never heard.
 	}
-	m.noteLag(max(0, sampling.Sub(taken)))
+	// A signal that a far quicker one has overtaken tells of a slow spell that is over.
+	if lag := max(0, sampling.Sub(taken)); k >= m.heard || m.signals == 0 || m.overUsual(lag) <= oddLag {
+		m.noteLag(lag)
+	}
+}
+
+func (m *member) overUsual(lag time.Duration) float64 {
+	return float64(lag+lagFloor) / float64(m.lag+lagFloor)
 }
 
 func (m *member) noteLag(lag time.Duration) {
-	ratio := float64(lag+lagFloor) / float64(m.lag+lagFloor)
+	ratio := m.overUsual(lag)
 	odd := int8(0)
 	if ratio > oddLag {
 		odd = 1
