@@ -38,13 +38,24 @@ func (s *Setting) hoping(o Status, state *evidence.Sensor, last *evidence.Probe)
 func (s *Setting) silentSensor(state *evidence.Sensor, last *evidence.Probe) Status {
 	o := s.missedSignal(state.SilentSince)
 	if s.SampleGroup.Kind == wire.Periodic && s.Instant.At.Sub(max(s.View.Began, last.EarlierAt)) < recoveryTime {
-		return o
+		return s.untilSignalIsMissed(o, state, last)
 	}
 	return s.hoping(o, state, last)
 }
 
+// untilSignalIsMissed is for a sample that has only just begun. Until news of its signal could have come,
+// the last sign that the sensor is silent is a whole period older, and it may have been back for long.
+func (s *Setting) untilSignalIsMissed(o Status, state *evidence.Sensor, last *evidence.Probe) Status {
+	lastSign := max(s.View.Began.Add(-s.SampleGroup.Period), last.EarlierAt)
+	toldBy := s.View.Began.Add(wire.SignalDue(state.Lag) + wire.NoticeDelay + s.LinkTrip)
+	if s.Now < toldBy && s.Instant.At.Sub(lastSign) >= recoveryTime && s.mayFit(state) {
+		o.Prospect, o.Changes = Doubtful, min(o.Changes, toldBy)
+	}
+	return o
+}
+
 func (s *Setting) silentStation() Status {
-	o, retry := s.silent(s.silentSince, s.Deadline), s.Station.AskedAt.Add(askAgainAfter)
+	o, retry := s.unanswered(s.silentSince), s.Station.AskedAt.Add(askAgainAfter)
 	if o.AskVouch = s.Now >= retry && s.Station.Synced; s.Now < retry {
 		o.Changes = min(o.Changes, retry)
 	}
@@ -60,17 +71,28 @@ func (s *Setting) missedSignal(since clock.Time) Status {
 }
 
 func (s *Setting) signalPatience() time.Duration {
-	return min(s.Deadline, wire.SignalDue(longestPromptTrip(s.Deadline)/2)+evidence.Slack, evidence.Overdue)
+	longest := evidence.Overdue
+	// A sensor is of use if its signals usually come while their evidence is kept, though some take longer, and make it unreachable for a moment.
+	// Waiting for those may outlast the round's instant, so there must be time for a whole second round.
+	if s.Deadline >= 2*evidence.Memory && s.SampleGroup.Kind == wire.Periodic && !s.SampleGroup.Timed() {
+		longest = Tail(evidence.Memory)
+	}
+	return min(s.Deadline, wire.SignalDue(longestPromptTrip(s.Deadline)/2)+evidence.Slack, longest)
+}
+
+// unanswered is for a sensor or a station that owes a reply. It is not waited for once it is unreachable.
+func (s *Setting) unanswered(since clock.Time) Status {
+	return s.silent(since, min(s.Deadline, evidence.Overdue))
 }
 
 // silent is for a sensor that should have been heard from. Once it is later than patience,
-// it is too slow for the deadline even if it is alive. Nor is it waited for once it is unreachable.
+// it is too slow for the deadline even if it is alive.
 func (s *Setting) silent(since clock.Time, patience time.Duration) Status {
 	o := Status{Prospect: Hopeless, Why: api.WhySilent, SilentSince: since, Changes: clock.Never}
 	if lost := since.Add(evidence.Overdue); s.Now < lost {
 		o.Changes = lost
 	}
-	if givenUp := since.Add(min(patience, evidence.Overdue)); s.Now < givenUp {
+	if givenUp := since.Add(patience); s.Now < givenUp {
 		o.Prospect, o.Changes = Doubtful, min(o.Changes, givenUp)
 	}
 	return o

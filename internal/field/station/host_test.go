@@ -206,7 +206,7 @@ func TestSensorThatWasGivenUpIsVouchedForWhenItReturns(t *testing.T) {
 	y.order(wire.Order{Ack: y.stations[0].sent})
 	y.frames()
 	y.Signal(y.now, 0, 1, wire.Signal{Sample: 1, Promise: firstPromise})
-	y.pass(2 * noticeDelay)
+	y.pass(2 * wire.NoticeDelay)
 	if !slices.ContainsFunc(y.frames(), func(f wire.Frame) bool { return f.Vouch != nil && f.Vouch.Behind == nil }) {
 		t.Error("no vouch came")
 	}

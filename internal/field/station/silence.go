@@ -25,7 +25,7 @@ func (s *station) watchSilence(sampling clock.Time) {
 		return
 	}
 	if s.acked != s.sent {
-		s.watchAt = sampling.Add(noticeDelay) // It adds nothing to a link that has not answered.
+		s.watchAt = sampling.Add(wire.NoticeDelay) // It adds nothing to a link that has not answered.
 		return
 	}
 	// A sensor that recovers meanwhile cannot be overdue by then.
@@ -38,7 +38,7 @@ func (s *station) watchSilence(sampling clock.Time) {
 		if overdue := m.overdue(sampling); overdue >= tellSilenceAfter && m.silentFor(sampling) > 0 {
 			s.speakBy = min(s.speakBy, sampling)
 		} else {
-			s.watchAt = min(s.watchAt, sampling.Add(max(tellSilenceAfter-overdue, noticeDelay)))
+			s.watchAt = min(s.watchAt, sampling.Add(max(tellSilenceAfter-overdue, wire.NoticeDelay)))
 		}
 	}
 }

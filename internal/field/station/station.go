@@ -16,8 +16,6 @@ const (
 	knockEvery = time.Second
 	// resendFor is how long a frame is kept. After that its readings are of no use, and a snapshot is cheaper.
 	resendFor = time.Second
-	// noticeDelay gathers the recoveries of one sample into one frame.
-	noticeDelay = 200 * time.Millisecond
 )
 
 // station keeps the latest promise of every sensor, so it can always rebuild the servers' knowledge with one snapshot.
@@ -109,7 +107,7 @@ func (s *station) heardFrom(m *member, sampling clock.Time) {
 		s.speakBy = min(s.speakBy, s.beat.Add(s.patience/2))
 	}
 	if m.recovered(sampling) {
-		s.speakBy = min(s.speakBy, sampling.Add(noticeDelay))
+		s.speakBy = min(s.speakBy, sampling.Add(wire.NoticeDelay))
 	}
 }
 

@@ -75,7 +75,7 @@ func TestNewsOfASensorsReturnBringsItsLateSample(t *testing.T) {
 		}
 		y.signalAt(time.Duration(y.now)+40*time.Millisecond, 1)
 		y.frames()
-		y.pass(noticeDelay + time.Millisecond)
+		y.pass(wire.NoticeDelay + time.Millisecond)
 		if sent := y.frames(); len(sent) != 1 || sent[0].Vouch == nil || !slices.Contains(sent[0].Vouch.Behind, wire.Behind{Sensor: 1, Through: 1}) {
 			t.Errorf("if the next beat is over (%t), it sent %+v", nextBeatIsOver, sent)
 		}
