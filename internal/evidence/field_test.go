@@ -15,3 +15,16 @@ func TestRoundTripFollowsItsGatewaysGapAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOldMessagesOverALinkThatWasLeftDoNotSlowTheRoundTrip(t *testing.T) {
+	b, then, now := newBench(t), midway(1), midway(6)
+	b.Take(then, 2, Moment{then, then}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 2}}}, b)
+	process := b.Stations[0].Process
+	usual := process.RoundTrip
+	for range 10 {
+		b.Take(now, 1, Moment{then, then}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1}}}, b)
+	}
+	if process.RoundTrip != usual {
+		t.Errorf("a round trip of %v is taken for %v", usual, process.RoundTrip)
+	}
+}

@@ -73,7 +73,8 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 			p.Gateway, p.Move, p.MovedAt = gateway, a.Move, now
 			p.setGap(b.Gap)
 			to.Moved(p)
-		} else if sealed.Earliest > s.absent && !a.Undated {
+		} else if a.Move == p.Move && sealed.Earliest > s.absent && !a.Undated {
+			// A server that returns brings old messages of processes that have since left it, which say nothing of their present links.
 			p.learnTrip(max(0, now.Sub(left.Earliest)))
 		}
 		s.countDevices(p, a)
