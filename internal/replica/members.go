@@ -29,8 +29,9 @@ func (r *Replica) Configure(m Members) {
 }
 
 // followVoters is needed after a peer's lists too, since the servers may have changed and changed back unseen.
+// A server that has not caught up leaves this to the others. Its own lists may be too old to show who is a newcomer.
 func (r *Replica) followVoters() {
-	if last := r.lists[len(r.lists)-1]; r.voters.Index > last.Index && !slices.Equal(r.voters.Servers, last.Servers) && !r.awaitsNewcomer(last) {
+	if last := r.lists[len(r.lists)-1]; r.live && r.voters.Index > last.Index && !slices.Equal(r.voters.Servers, last.Servers) && !r.awaitsNewcomer(last) {
 		r.learnLists([]List{r.lists[0], r.voters})
 	}
 }

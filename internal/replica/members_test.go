@@ -26,3 +26,35 @@ func TestAddedServerRaisesTheMajorityOnlyOnceItCounts(t *testing.T) {
 		}
 	}
 }
+
+// A new server begins with the founders' list. Beside that, its own addition looks like a removal, which nobody puts off.
+func TestAddedServerThatMissedARemovalRaisesNoMajorityEither(t *testing.T) {
+	for _, lists := range [][][]int{{{1, 2}, {1}, {1, 3}}, {{1}, {1, 2}, {2}, {2, 3}}, {{1, 2}, {1}, {1, 3, 4}}} {
+		g := newRig(t, lists[0]...)
+		g.write(1, 7)
+		for _, voters := range lists[1:] {
+			g.setVoters(voters...)
+			for _, server := range voters {
+				if g.servers[server] == nil {
+					g.start(server)
+				}
+			}
+			for range 10 {
+				if !g.confirms(voters[0], 20*tick) {
+					t.Fatalf("%v: no barrier passes on the way to %v", lists, voters)
+				}
+			}
+			for server, s := range g.servers {
+				if s.stopped = !slices.Contains(voters, server); s.stopped {
+					continue
+				}
+				if g.expect(server, 7); !s.Live() || !s.Settled() {
+					t.Fatalf("%v: server %d has the lists %v, want only %v", lists, server, s.lists, voters)
+				}
+				if s.Alone() {
+					s.witnesses.GiveUp() // As a gateway does that has no field.
+				}
+			}
+		}
+	}
+}

@@ -164,8 +164,8 @@ func (r *Replica) Beat(now clock.Time) {
 	urgent := r.openBarrier(now)
 	var common *Beat
 	for _, p := range r.peers {
-		// A partition's servers must hear each other to ask for a renewal, even if none is in another's lists.
-		if !r.listed(p.Server) && !p.heardWithin(now, keepFor) && (!r.led || !slices.Contains(r.voters.Servers, p.Server)) {
+		// The voters must hear each other to join or to ask for a renewal, even if none is in another's lists.
+		if !r.listed(p.Server) && !p.heardWithin(now, keepFor) && !slices.Contains(r.voters.Servers, p.Server) {
 			continue
 		}
 		runs := r.runsFor(now, p)
