@@ -98,8 +98,8 @@ func (s *Store) outlived(index int32, k int64) bool {
 		return false
 	}
 	if s.feds[index].OwnClock {
-		// The device went on to later samples while the station's clock stood still.
-		return clock.StartOf(k, sampleGroup.Period) < s.Stations[sampleGroup.Station].leads.stoppedBy
+		// The device went on to later samples while the station's clock stood still. It may have stood at the very reading that showed that, which the link rounds down.
+		return clock.StartOf(k, sampleGroup.Period) < s.Stations[sampleGroup.Station].leads.stoppedBy.Add(wire.Tick)
 	}
 	measured := s.measuredFrom(sampleGroup, index, k)
 	stood := s.Stations[sampleGroup.Station].leads.stoodSince(measured)

@@ -12,17 +12,37 @@ import (
 )
 
 // Package chaos tries the sensor link under all other faults, but its devices stand still with their station.
-func TestLinkedSensorsStayTrueWhileOnlyTheStationsClockStops(t *testing.T) {
+func TestLinkedSensorsStayTrueWhileOnlyTheStationsClockStops(t *testing.T) { try(t, newLinkedWorld) }
+
+// The device takes that sample during the stop. By the station's clock, its datagram then comes in good time.
+func TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample(t *testing.T) {
 	try(t, func(seed uint64) *world {
-		w := newWorld(seed)
-		for _, q := range w.quantities {
-			q.onDemand, q.deadband = false, 0
+		w := newLinkedWorld(seed)
+		w.device.queues = seed%2 == 0
+		for at := 3 * time.Second; at < 26*time.Second; at += w.between(3*time.Second, 6*time.Second) {
+			w.after(at, w.stopBeforeASample)
 		}
-		w.serverRestarts, w.device = true, newDevice(w)
-		w.nextGrid()
-		w.startServer()
 		return w
 	})
+}
+
+func (w *world) stopBeforeASample() {
+	untilSample := time.Second - w.machine.now().Sub(0)%time.Second
+	w.after(untilSample-oneOf(w, 0, 0, step, 2*step, 5*step), func() {
+		w.machine.stoppedUntil = w.now.Add(w.between(300*ms, 3*time.Second))
+		w.tracef("stopped clock, until %v", w.machine.stoppedUntil.Sub(0))
+	})
+}
+
+func newLinkedWorld(seed uint64) *world {
+	w := newWorld(seed)
+	for _, q := range w.quantities {
+		q.onDemand, q.deadband = false, 0
+	}
+	w.serverRestarts, w.device = true, newDevice(w)
+	w.nextGrid()
+	w.startServer()
+	return w
 }
 
 // device has a machine of its own, whose clock tells the true time.
@@ -32,6 +52,8 @@ type device struct {
 	signals   string
 	starts    uint32
 	downUntil clock.Time
+	// queues says that the network keeps what comes during a stop, and passes it on in the moments after.
+	queues bool
 }
 
 func newDevice(w *world) *device {
@@ -63,7 +85,11 @@ func (d *device) turn() {
 		return
 	}
 	for datagram := d.link.Next(d.now.Sub(0)); datagram != nil; datagram = d.link.Next(d.now.Sub(0)) {
-		d.after(d.delay(), func() {
+		delay := d.delay()
+		if d.queues && d.now < d.machine.stoppedUntil {
+			delay += d.machine.stoppedUntil.Sub(d.now)
+		}
+		d.after(delay, func() {
 			// A machine that is stopped may lose what comes, or find it waiting.
 			if d.now >= d.machine.stoppedUntil || d.machine.stoppedUntil%2 == 0 {
 				d.process.datagrams = append(d.process.datagrams, datagram)

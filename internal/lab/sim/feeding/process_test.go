@@ -67,6 +67,7 @@ const pipeBytes = 600
 
 func (w *world) startProcess() {
 	if w.process != nil {
+		w.tracef("the process starts again")
 		w.node.LinkDown(w.now, w.link)
 	}
 	w.link++

@@ -51,4 +51,9 @@ var linkBugs = []bug{
 		[]edit{{"evidence/leads.go", "l.stoppedBy = next.From", "_ = next"}},
 		stationStops,
 	},
+	{
+		"a device's sample counts if its station's clock stood at its very start",
+		[]edit{{"evidence/leads.go", "leads.stoppedBy.Add(wire.Tick)", "leads.stoppedBy"}},
+		catcher{"lab/sim/feeding", "JustBeforeASample", "said to be"},
+	},
 }
