@@ -68,9 +68,15 @@ func (s *station) recallJump(r, was *rate) {
 }
 
 // inheritJump is for a sensor that has moved here from a station that may not have told the servers of its jump.
+// One that was still in doubt gets its verdict here.
 func (s *station) inheritJump(r *rate, sampling clock.Time) {
-	if t := r.trail; t != nil && !r.broken && t.jumpedAt != "" && t.jumpedAt != s.name {
+	switch t := r.trail; {
+	case t == nil || r.broken || t.jumpedAt == "" || t.jumpedAt == s.name:
+	case t.excess == 0:
 		s.breakRate(r, sampling)
+	default:
+		r.excess, r.since, r.frame = t.excess, t.since, s.sent+1
+		s.doubt(r, true, sampling)
 	}
 }
 
@@ -120,6 +126,8 @@ func (s *station) jump(r *rate, over float64, since, sampling clock.Time) {
 	if r.excess = min(r.excess+needed+1, clock.AnyLoss); first {
 		r.since, r.frame = since, s.sent+1
 		s.doubt(r, true, sampling)
+	} else {
+		s.leaveTrail(r)
 	}
 }
 
@@ -147,13 +155,18 @@ func (r *rate) moveTo(next read, reach float64) (over float64) {
 func (s *station) doubt(r *rate, doubted bool, sampling clock.Time) {
 	r.doubted, r.changed, s.speakBy = doubted, true, min(s.speakBy, sampling)
 	s.verdictDue = s.verdictDue || r.excess > 0
-	if s.noteJump(r); r.trail == nil {
-		return
-	}
-	if r.broken || r.excess > 0 {
-		r.trail.jumpedAt = s.name
-	} else if r.trail.jumpedAt == s.name {
-		r.trail.jumpedAt = ""
+	s.noteJump(r)
+	s.leaveTrail(r)
+}
+
+// leaveTrail lets the sensor's next station take up its jumps.
+func (s *station) leaveTrail(r *rate) {
+	switch t := r.trail; {
+	case t == nil:
+	case r.broken || r.excess > 0:
+		t.jumpedAt, t.excess, t.since = s.name, r.excess, r.since
+	case t.jumpedAt == s.name:
+		t.jumpedAt = ""
 	}
 }
 

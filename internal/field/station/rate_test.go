@@ -96,6 +96,25 @@ func TestJumpIsFoundWhenAMemberStartsAfreshOrMoves(t *testing.T) {
 	}
 }
 
+func TestJumpThatMovesBeforeItsVerdictCanStillBeExcused(t *testing.T) {
+	list := &wire.SensorList{Sensors: []wire.Spec{{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}}}
+	for stop, broken := range map[time.Duration]bool{0: true, 12 * time.Second: true, 20 * time.Second: false} {
+		h := NewHost(Config{Stations: []string{"a", "b"}, Servers: 1, Driver: newYard()})
+		h.stations[0].enrol(list, 0, true)
+		for k, value := range []float64{10, 20, 30} { // Each jump needs 8 s.
+			at := clock.StartOf(int64(k), time.Second)
+			h.Reading(at, 0, 0, int64(k), at, 0, value)
+		}
+		at, next := clock.StartOf(3, time.Second), &h.stations[1]
+		next.enrol(list, at, false)
+		h.Reading(at, 1, 0, 3, at, 0, 30)
+		next.judgeRates(next.sent+1, at, func(clock.Time) time.Duration { return stop })
+		if r := next.members[0].rate; r.broken != broken {
+			t.Errorf("after a stop of %v, the new station has %+v", stop, r)
+		}
+	}
+}
+
 func TestJumpIsKeptAcrossRestartsAndEditsUntilItsRateIsEdited(t *testing.T) {
 	meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
 	for name, c := range map[string]struct {

@@ -2,8 +2,10 @@ package station
 
 import (
 	"math"
+	"time"
 
 	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/clock"
 )
 
 // trail is what a process has seen of one sensor's rate. Members start afresh at an edit, a move or a new generation.
@@ -15,6 +17,9 @@ type trail struct {
 	readBy string
 	// jumpedAt names a station that has seen a jump which nothing has excused.
 	jumpedAt string
+	// excess and since are as in that station's rate. So excess is zero once the rate is broken.
+	excess time.Duration
+	since  clock.Time
 }
 
 // trails is shared by the stations of a host.
