@@ -17,10 +17,11 @@ import (
 
 // rate checks a real device's values against its max_rate.
 type rate struct {
-	of             breach.Key
-	declared       breach.Rate
-	step, deadband float64
-	live           bool
+	of       breach.Key
+	declared breach.Rate
+	// The truth may move by step to the next sample, and by laterStep to each one after. A fed value's age counts only in the first.
+	step, laterStep, deadband float64
+	live                      bool
 	// trail may be nil until the first read.
 	trail *trail
 	// excess is the time that the jumps since the last verdict would have needed, beyond what this clock has counted.
@@ -48,7 +49,7 @@ func newRate(spec wire.Spec) rate {
 	feeding := source.FeedingOf(spec)
 	return rate{
 		of: pointOf(spec), declared: breach.Rate{MaxRate: spec.MaxRate, Period: spec.Period},
-		step: feeding.MaxStep(spec), deadband: feeding.Deadband, live: spec.Kind == wire.Live,
+		step: feeding.MaxStep(spec), laterStep: spec.MaxStep(), deadband: feeding.Deadband, live: spec.Kind == wire.Live,
 	}
 }
 
@@ -62,7 +63,7 @@ func (s *station) recallJump(r, was *rate) {
 	}
 	fresh := *r
 	*r = *was
-	if r.step, r.live = fresh.step, fresh.live; fresh.trail != nil || !was.live || !fresh.live {
+	if r.step, r.laterStep, r.live = fresh.step, fresh.laterStep, fresh.live; fresh.trail != nil || !was.live || !fresh.live {
 		r.trail = fresh.trail
 	}
 }
@@ -113,7 +114,8 @@ func (s *station) checkRate(m *member, next read, through int64, sampling clock.
 		r.trail.readBy, through = s.name, max(through, sampling.Add(max(last.age, next.age)).Sample(m.period)+1)
 	}
 	samples := through - min(next.sample, last.sample)
-	if over := r.moveTo(next, r.step*float64(samples)); over > 0 && (r.live || samples > 0) {
+	reach := r.step*float64(min(samples, 1)) + r.laterStep*float64(max(samples-1, 0))
+	if over := r.moveTo(next, reach); over > 0 && (r.live || samples > 0) {
 		s.jump(r, over, last.asked, sampling)
 	} else {
 		s.endDoubt(r, sampling)

@@ -115,6 +115,20 @@ func TestJumpThatMovesBeforeItsVerdictCanStillBeExcused(t *testing.T) {
 	}
 }
 
+func TestGapInFedSamplesAllowsForOneHeartbeat(t *testing.T) {
+	list := &wire.SensorList{Sensors: []wire.Spec{{ID: "m", Max: 1000, Period: time.Second, MaxRate: 1, Source: "feed://m?heartbeat_ms=60000"}}}
+	for value, jumped := range map[float64]bool{80: false, 81: true} {
+		h := NewHost(Config{Stations: []string{"a"}, Servers: 1, Driver: newYard()})
+		h.stations[0].enrol(list, 0, true)
+		h.Reading(0, 0, 0, 0, 0, 0, 0)
+		at := clock.StartOf(10, time.Second)
+		h.Reading(at, 0, 0, 10, at, 0, value)
+		if r := h.stations[0].members[0].rate; r.doubted != jumped {
+			t.Errorf("after a rise of %v, the station has %+v", value, r)
+		}
+	}
+}
+
 func TestJumpIsKeptAcrossRestartsAndEditsUntilItsRateIsEdited(t *testing.T) {
 	meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
 	for name, c := range map[string]struct {
