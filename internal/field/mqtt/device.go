@@ -31,6 +31,8 @@ type device struct {
 
 type metric struct {
 	address string
+	// last outlasts deaths and births.
+	last telling
 	// The rest counts only if it is known. Data can change it only if it is declared too, as bornAs.
 	known, declared bool
 	bornAs          uint64
@@ -39,6 +41,13 @@ type metric struct {
 	// The value is stamped so, and came in the message that its node counted as givenBy.
 	stamp   time.Time
 	givenBy uint64
+}
+
+// telling is the latest good value of a metric that had its own timestamp, and the alias that its birth gave it.
+type telling struct {
+	stamp  time.Time
+	number float64
+	alias  uint64
 }
 
 func (d *device) add(name, address string) {
@@ -56,24 +65,39 @@ func (d *device) remove(name string) {
 func (d *device) lose(now clock.Time, cause error) {
 	for i := 0; i < len(d.metrics) && d.absent == nil; i++ {
 		held := d.metrics[i]
-		*held = metric{address: held.address}
+		*held = metric{address: held.address, last: held.last}
 		d.node.config.Put(now, held.address, withdrawal(now, cause))
 	}
 	d.absent = cause
 }
 
+// isOfEarlierLife reports whether a birth contradicts what is stamped later. An early timestamp alone may be that of a value's last change.
+func (d *device) isOfEarlierLife(p sparkplug.Payload) bool {
+	for told := range p.Metrics {
+		if held := d.byName[string(told.Name)]; held != nil && isWellBefore(d.node.timeOf(told.Stamp), held.last.stamp) {
+			if number, err := told.Number(told.Type); err == nil && (number != held.last.number || told.Alias != held.last.alias) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // takeBirth dates values by the message, since a metric's own timestamp may be that of its last change.
-func (d *device) takeBirth(m *message, p sparkplug.Payload, made time.Time) {
+func (d *device) takeBirth(m *message, p sparkplug.Payload, made time.Time) error {
 	d.absent, d.byAlias = nil, map[uint64]*metric{}
+	if d.isOfEarlierLife(p) {
+		return errBackwards
+	}
 	for _, held := range d.metrics {
-		*held = metric{address: held.address, known: true, bad: errNotInBirth}
+		*held = metric{address: held.address, last: held.last, known: true, bad: errNotInBirth}
 	}
 	var ambiguous []*metric
 	for told := range p.Metrics {
 		if held := d.byName[string(told.Name)]; held != nil && held.declared {
 			ambiguous = append(ambiguous, held)
 		} else if held != nil {
-			held.declared, held.bornAs = true, told.Type
+			held.declared, held.bornAs, held.last.alias = true, told.Type, told.Alias
 			if d.set(m, held, &told, made); told.HasAlias {
 				d.byAlias[told.Alias] = held
 			}
@@ -90,6 +114,7 @@ func (d *device) takeBirth(m *message, p sparkplug.Payload, made time.Time) {
 	for _, held := range d.metrics {
 		d.node.put(m, held, made)
 	}
+	return nil
 }
 
 func (d *device) set(m *message, held *metric, told *sparkplug.Metric, made time.Time) {
@@ -101,6 +126,9 @@ func (d *device) set(m *message, held *metric, told *sparkplug.Metric, made time
 	held.stamp = stamp
 	if held.number, held.bad = told.Number(held.bornAs); told.Historical {
 		held.bad = errHistorical
+	}
+	if held.bad == nil && told.Stamp != 0 {
+		held.last.stamp, held.last.number = later(held.last.stamp, stamp), held.number
 	}
 }
 

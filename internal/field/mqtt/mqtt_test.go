@@ -418,3 +418,28 @@ func BenchmarkMessageToValue(b *testing.B) {
 		})
 	}
 }
+
+// The node's next message follows the repeated birth in sequence, and would vouch for its values and use its aliases.
+func TestBirthOfAnEarlierLifeBringsNothingBack(t *testing.T) {
+	metric := func(name string, alias, value uint64, ago int64) []byte {
+		return int16Metric(name, alias, value, whole(3, uint64(noon.UnixMilli()-1000*ago)))
+	}
+	for name, c := range map[string]struct {
+		second []byte
+		want   string
+	}{
+		"an old value":     {metric("m", 1, 10, 5), "backwards"},
+		"an old alias":     {metric("m", 2, 20, 5), "backwards"},
+		"its last change":  {metric("m", 1, 20, 5), "20 of 0s"},
+		"a new life's own": {metric("m", 3, 30, 1), "30 of 0s"},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, slices.Concat(fromNode("NBIRTH", 0, metric("m", 1, 20, 2)), fromNode("NBIRTH", 0, c.second), fromNode("NDATA", 1, metric("", 2, 99, 0))))
+		if got := y.shown(metricSource + "m"); !strings.Contains(got, c.want) {
+			t.Errorf("a birth with %s gave %s, want %s", name, got, c.want)
+		}
+		if y.tell(Received, fromNode("NBIRTH", 0, metric("m", 1, 40, 0))); y.shown(metricSource+"m") != "40 of 0s" {
+			t.Errorf("after a birth with %s, the next gave %s", name, y.shown(metricSource+"m"))
+		}
+	}
+}

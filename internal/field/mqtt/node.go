@@ -175,7 +175,7 @@ func (n *node) follow(m *message, kind string, d *device) error {
 	case kind == "DDEATH":
 		d.lose(m.now, errDeviceDead)
 	case kind == "NBIRTH" || kind == "DBIRTH":
-		d.takeBirth(m, p, made)
+		err = d.takeBirth(m, p, made)
 	default:
 		err = d.takeData(m, p, made)
 	}
