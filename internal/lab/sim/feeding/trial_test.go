@@ -127,8 +127,9 @@ func (w *world) strike(until clock.Time) {
 	case 7:
 		w.startServer()
 	case 8:
-		w.machine.stoppedUntil = until
-		w.after(w.between(ms, until.Sub(w.now)), w.startServer)
+		wait := w.between(ms, until.Sub(w.now))
+		w.machine.stoppedUntil, w.lastRestart = until, max(w.lastRestart, w.now.Add(wait))
+		w.after(wait, w.startServer)
 	default:
 		w.process.pausedUntil = until
 	}
@@ -140,12 +141,17 @@ func (w *world) examine() {
 	for _, f := range w.feeders {
 		f.silentUntil, f.waiting = 0, nil
 	}
+	if w.broker != nil {
+		for _, p := range w.broker.publishers {
+			p.next = min(p.next, w.now.Add(p.gap))
+		}
+	}
 	// A read on demand that was lost is made again only after about twice the time that the last one took.
 	for seconds, sound := 0, 0; seconds < 60 && sound < 5; seconds++ {
 		a := w.ask(api.Request{Query: "sum(level)", Accuracy: api.Within(0), DeadlineMs: 1000})
 		w.pass(time.Second)
 		unheard := func(x api.Explanation) bool { return x.Why == api.WhySilent || x.High-x.Low > 25 }
-		if sound++; a.reply == nil || slices.ContainsFunc(a.reply.Explain, unheard) {
+		if sound++; a.sent <= w.lastRestart || a.reply == nil || slices.ContainsFunc(a.reply.Explain, unheard) {
 			sound = 0
 		}
 	}

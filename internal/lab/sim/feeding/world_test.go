@@ -88,6 +88,8 @@ type world struct {
 	trace      io.Writer
 
 	serverRestarts bool
+	// lastRestart is the latest time for which one has been arranged.
+	lastRestart clock.Time
 	// device, unless it is nil, measures every quantity in place of the feeders.
 	device *device
 	// broker, unless it is nil, brings every quantity in place of the feeders.
@@ -160,6 +162,9 @@ func (w *world) startServer() {
 	w.grid = node.Prepare(w.grid.Catalog, w.version, nil)
 	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Grid: w.grid, Out: w}))
 	self, list := replica.Identity{Server: 1, Start: w.starts}, replica.List{Index: 1, Servers: []int{1}}
+	if w.now > 0 {
+		list.Index = w.starts // Only a site that is founded on empty disks begins at the log's first entry.
+	}
 	w.node.SetMembers(w.now, node.Members{Generation: w.starts, Founders: list, Voters: list, Starts: []replica.Identity{self}, Self: self, Founder: true})
 	if w.process != nil {
 		w.reconnect()
