@@ -211,8 +211,14 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.T
 		p.gaps++
 		b.postSoon()
 	}
-	p.behind = p.behind || p.last.Edition != post.Edition || !slices.Equal(p.last.Hears, post.Hears)
+	p.behind = p.behind || p.last.Edition != post.Edition || b.mayHaveMissed(p.last.Hears, post.Hears)
 	p.last, p.heardAt, p.dated = *post, now, dated
 	p.last.Results = nil
 	return p, sent
+}
+
+// mayHaveMissed reports whether a peer has ceased to hear some server, or begun to hear this one.
+// That it has met a third is no reason to begin sending everything again, which would put off its briefing.
+func (b *Scheduler) mayHaveMissed(heard, hears []int) bool {
+	return count(hears, heard) < len(heard) || slices.Contains(hears, b.self) && !slices.Contains(heard, b.self)
 }

@@ -13,18 +13,19 @@ func (b *Scheduler) share(now clock.Time) {
 	var heardAsking, asking []int
 	holders, awaitsResults := []int{b.self}, false
 	for server, p := range b.inTouch(now) {
-		// After a long absence its own results may be too old to count on from.
-		awaitsResults = awaitsResults || p.last.More && now.Sub(b.sharedAt) > grace/2
+		// After a long absence its own results may be too old to count on from. It has missed nothing if nobody could ask.
+		missed := p.last.Asking || len(p.last.Askers) > 0 || b.backAt > b.sharedAt
+		awaitsResults = awaitsResults || p.last.More && missed && now.Sub(b.sharedAt) > grace/2
 		// A server whose questions may be old, and are not this one's, might never ask or hold some of them.
 		hasQuestions := p.last.Sure || p.last.List == b.list
-		if p.last.Asking && hasQuestions {
+		if p.last.Asking && hasQuestions && slices.Contains(b.servers, server) {
 			heardAsking = append(heardAsking, server)
 		}
 		if asking = append(asking, p.last.Askers...); p.last.Briefed && hasQuestions && slices.Equal(p.last.Servers, b.servers) {
 			holders = append(holders, server)
 		}
 	}
-	asking = slices.DeleteFunc(asking, func(server int) bool { return server == b.self })
+	asking = slices.DeleteFunc(asking, func(server int) bool { return server == b.self || !slices.Contains(b.servers, server) })
 	if b.briefed && now.Sub(b.readySince) >= settleFor && b.isMajority(holders) && !awaitsResults {
 		asking, b.sharedAt = append(asking, b.self), now
 	} else {
