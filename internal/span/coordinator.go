@@ -51,6 +51,10 @@ func (c *Coordinator) Ask(q *Query) { c.arrivals = append(c.arrivals, q) }
 
 // admit reports whether a query has joined its lane, or has run out of time.
 func (c *Coordinator) admit(now clock.Time, q *Query) bool {
+	if at := q.failedAt; at != (address{}) {
+		c.of(at.partition, at.server).shun(now)
+		q.failedAt = address{}
+	}
 	if !c.server.Find(q) {
 		return now >= q.ReplyBy
 	}

@@ -66,6 +66,8 @@ type progress struct {
 	earlierAt clock.Time
 	probed    int
 	cost      float64
+	// failedAt is the replica that the relay has given up on, if there is one. A coordinator would otherwise wait for it all over again.
+	failedAt address
 	// noted says that it has counted towards the standing demand.
 	noted bool
 	// Its round has changed since the last fallback was made if outdated is set. The next is not made before nextFallback.

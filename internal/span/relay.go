@@ -183,6 +183,7 @@ func (r *Relay) giveUp(now clock.Time, l *line) {
 	}
 	for _, q := range l.queries {
 		if !q.answered() {
+			q.failedAt = l.address
 			r.handOn(q)
 		}
 	}

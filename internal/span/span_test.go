@@ -69,6 +69,16 @@ func TestAnotherReplicaStandsInForASilentOne(t *testing.T) {
 	})
 }
 
+func TestQueryWaitsForASilentReplicaOnlyOnce(t *testing.T) {
+	for deaf := range 3 {
+		s := newSite(1, 2)
+		s.partitions[2].members[deaf].deaf = true
+		if c := s.ask(1, api.Request{Query: `sum(tenth{station="s1"})`, Accuracy: api.Within(1000), DeadlineMs: 1000}, 0); s.await(t, c).Status != api.Answer || c.repliedAt.Sub(c.sent) >= 80*time.Millisecond {
+			t.Error(c, c.repliedAt.Sub(c.sent))
+		}
+	}
+}
+
 func TestNobodyWaitsForAReplicaThatItsServerLacks(t *testing.T) {
 	for _, text := range []string{"sum(tenth)", `sum(tenth{station="s1"})`} {
 		s := newSite(1, 2)
