@@ -2,10 +2,14 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"halden.example/bracket/internal/wire"
 )
@@ -15,6 +19,8 @@ const (
 	queueBytes        = 64 << 20
 	redialDelay       = 20 * time.Millisecond
 	complaintInterval = 30 * time.Second
+	// A write costs both servers far more than a message does. So after writeBurst of them, messages gather for writeGap.
+	writeGap, writeBurst = time.Millisecond, 4
 )
 
 // sender owns one stream's connection to one peer.
@@ -89,13 +95,21 @@ func (s *sender) converse(msg []byte) error {
 		s.logComplaints(conn)
 		hangUp()
 	})
-	w := bufio.NewWriterSize(conn, bufferBytes)
+	return s.write(ctx, conn, msg)
+}
+
+// write sends msg and all that follow it.
+func (s *sender) write(ctx context.Context, conn io.Writer, msg []byte) error {
+	w, writes := bufio.NewWriterSize(conn, bufferBytes), rate.NewLimiter(rate.Every(writeGap), writeBurst)
 	for more := true; more; msg, more = s.next(ctx) {
+		time.Sleep(writes.Reserve().Delay())
 		err := writeMessage(w, wire.SitePartition, msg)
-		if err == nil && len(s.queue) == 0 {
-			err = w.Flush()
+		for err == nil && len(s.queue) > 0 {
+			if msg, more = s.next(ctx); more {
+				err = writeMessage(w, wire.SitePartition, msg)
+			}
 		}
-		if err != nil {
+		if err = cmp.Or(err, w.Flush()); err != nil {
 			return err
 		}
 	}
