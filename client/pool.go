@@ -14,6 +14,8 @@ type pool struct {
 	servers []*server
 	turn    atomic.Uint32
 	races   listeners
+	// interims says that its servers send interim refusals.
+	interims bool
 	outage
 }
 
@@ -22,6 +24,7 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 	for _, url := range urls {
 		s := &server{url: url, wake: newSignal(), pool: p}
 		s.carrier = carry(s)
+		_, p.interims = s.carrier.(*streamer)
 		p.servers = append(p.servers, s)
 	}
 	p.turn.Store(rand.Uint32()) // Short-lived clients must not all start on the first server.

@@ -320,6 +320,26 @@ func TestServerThatStallsAtTheLastMomentIsCoveredByAnother(t *testing.T) {
 	})
 }
 
+func TestQueriesWithNoInterimRefusalAreSpreadOverOtherServersInTimeForBusyOnes(t *testing.T) {
+	const busy = 25 * time.Millisecond
+	p := newPool([]string{"a", "b", "c", "d"}, func(*server) carrier {
+		return &countingCarrier{carrier: distantCarrier{cannedCarrier(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`), busy}}
+	})
+	p.interims, p.servers[p.homeOf(aQuestion.Query)].carrier = true, &countingCarrier{carrier: cannedCarrier("")}
+	synctest.Test(t, func(t *testing.T) {
+		for range 200 {
+			if reply, err := newRace(p, aQuestion, time.Now().Add(200*time.Millisecond)).run(t.Context()); err != nil || reply == nil {
+				t.Fatalf("got %+v, %v", reply, err)
+			}
+		}
+	})
+	for _, s := range p.servers {
+		if s.carrier.(*countingCarrier).asked == 0 {
+			t.Errorf("server %s was never asked", s.url)
+		}
+	}
+}
+
 func TestLastMomentRefusalNeitherBeatsAnAnswerNorCountsAsOverload(t *testing.T) {
 	for name, c := range map[string]struct {
 		early time.Duration

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ type race struct {
 	deadline time.Time
 	allowed  time.Duration
 	first    int
+	spare    int // where the search for another begins, so that a stalled server's queries do not all fall on one
 	standing []standing
 	outcomes chan outcome
 	best     *api.Reply // the tightest refusal so far
@@ -54,6 +56,7 @@ type race struct {
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
 	return &race{
 		pool: p, request: request, deadline: deadline, allowed: time.Until(deadline), first: p.homeOf(request.Query),
+		spare:    rand.IntN(len(p.servers)),
 		standing: make([]standing, len(p.servers)),
 		outcomes: make(chan outcome, len(p.servers)),
 	}
@@ -135,9 +138,15 @@ func (r *race) overdueAt() time.Duration {
 	if r.askedAnother || r.best != nil {
 		return 0
 	}
+	afterInterim := min(r.allowed/6, longestMargin)
+	switch another := r.another(); {
+	case another < 0 || r.interim.Load() != nil:
 	// A server in another centre is asked as soon as the interim refusal is overdue. If this centre is lost, that one is both far and busy.
-	if another := r.another(); another >= 0 && r.pool.servers[another].far && r.interim.Load() == nil {
-		return r.overdue() + max(min(r.allowed/6, longestMargin), min(r.pool.servers[another].trips.roundTrip(), r.allowed/5))
+	case r.pool.servers[another].far:
+		return r.overdue() + max(afterInterim, min(r.pool.servers[another].trips.roundTrip(), r.allowed/5))
+	// A near one may be as busy as the first, so it gets as long for its refusal as the first has been overdue. Lengthy replies have no interim.
+	case r.pool.interims && !r.request.Explain && !r.request.List:
+		return r.overdue() + afterInterim/2
 	}
 	return r.overdue()
 }
@@ -157,8 +166,9 @@ func (r *race) askAnother() {
 // another is a ready server that has not been asked, or -1. A far one comes first, since the near ones may all be lost together.
 func (r *race) another() (choice int) {
 	choice = -1
-	for i, s := range r.pool.servers {
-		if r.standing[i] == untried && s.health() == ready && (choice < 0 || s.far && !r.pool.servers[choice].far) {
+	for offset := range r.standing {
+		i := (r.spare + offset) % len(r.standing)
+		if s := r.pool.servers[i]; r.standing[i] == untried && s.health() == ready && (choice < 0 || s.far && !r.pool.servers[choice].far) {
 			choice = i
 		}
 	}
