@@ -142,7 +142,8 @@ func (h *historian) findOwnReply(ctx context.Context, call *rpc.Call) (any, erro
 func readSearch(rawQuery string) (f record.Filter, limit int, _ error) {
 	f.UntilMs, limit = math.MaxInt64, 100
 	err := rpc.Parameters{
-		"from_ms": &f.FromMs, "until_ms": &f.UntilMs, "client": &f.Client, "question": &f.Question, "status": (*string)(&f.Status), "limit": &limit,
+		"from_ms": &f.FromMs, "until_ms": &f.UntilMs, "client": &f.Client, "question": &f.Question, "standing": &f.Standing,
+		"status": (*string)(&f.Status), "limit": &limit,
 	}.Read(rawQuery)
 	switch {
 	case err != nil:

@@ -21,7 +21,7 @@ func plainSearch(records []Record, f Filter, limit int) (found []Record) {
 	for i := len(records) - 1; i >= 0 && len(found) < limit; i-- {
 		r := &records[i]
 		byClient := f.Client == "" || f.Client == r.Token || f.Client == r.Client || r.Client != "" && f.Client == r.Token+"/"+r.Client
-		byText := f.Question == r.Question || strings.Contains(r.Query, f.Question)
+		byText := (f.Question == r.Question || strings.Contains(r.Query, f.Question)) && (f.Standing == "" || f.Standing == r.Question)
 		if byClient && byText && f.FromMs <= r.AtMs && r.AtMs <= f.UntilMs && (f.Status == "" || f.Status == r.Status) {
 			found = append(found, *r)
 		}
@@ -64,6 +64,7 @@ func TestIndexedSearchAgreesWithThePlainOne(t *testing.T) {
 					UntilMs: math.MaxInt64, Status: api.Status(maybe(string(r.Status))),
 					Client:   []string{"", r.Token, r.Client, r.Caller(), other.Caller()}[random.IntN(5)],
 					Question: []string{"", r.Question, r.Query, r.Query[3:6], other.Query}[random.IntN(5)],
+					Standing: []string{"", "", "", r.Question, r.Query[3:6]}[random.IntN(5)],
 				}
 				if random.IntN(3) == 0 {
 					f.FromMs, f.UntilMs = min(r.AtMs, other.AtMs), max(r.AtMs, other.AtMs)

@@ -114,6 +114,8 @@ type Filter struct {
 	Client string
 	// Question is the name of a standing question, or a part of a query's text.
 	Question string
+	// Standing is only ever the name of a standing question.
+	Standing string
 	Status   api.Status
 }
 
@@ -125,10 +127,11 @@ func (f *Filter) takes(r *Record) bool {
 func (f *Filter) takesKind(k *kind) bool {
 	return (f.Status == "" || f.Status == k.Status) &&
 		(f.Client == "" || f.Client == k.Token || f.Client == k.Client || f.Client == caller(k.Token, k.Client)) &&
+		(f.Standing == "" || f.Standing == k.Question) &&
 		(k.AnyQuery || f.Question == k.Question || strings.Contains(k.Query, f.Question))
 }
 
 // words is text that every record which the filter takes has in one of its fields.
 func (f *Filter) words() []string {
-	return append(strings.Split(f.Client, "/"), f.Question, string(f.Status))
+	return append(strings.Split(f.Client, "/"), f.Question, f.Standing, string(f.Status))
 }

@@ -67,14 +67,14 @@ async function load({ name, query, every_ms, deadline_ms }, group, from, until, 
   const gaps = new Set();
   let unread = until;
   for (let page = 0; page < MOST_PAGES && unread > from; page++) {
-    const search = new URLSearchParams({ client: "(standing)", question: name, from_ms: `${from}`, until_ms: `${unread}`, limit: `${PAGE_REPLIES}` });
+    const search = new URLSearchParams({ standing: name, from_ms: `${from}`, until_ms: `${unread}`, limit: `${PAGE_REPLIES}` });
     /** @type {Replies} */
     const found = await getJSON(`v1/replies?${search}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]) });
     // The page is whole only after this time.
     unread = Math.max(found.stopped_at_ms ?? 0, found.replies[PAGE_REPLIES - 1]?.at_ms ?? 0);
     for (const gap of gapsOf({ ...found, stopped_at_ms: 0 }, from)) gaps.add(gap);
     for (const record of found.replies) {
-      // The search also finds queries whose text has the name, and an earlier question of that name.
+      // The search also finds an earlier question of that name.
       if (record.at_ms <= unread || record.question !== name || record.query !== query) continue;
       const result = record.groups ? record.groups.find(({ value }) => value === group) : record;
       if (!result) continue;

@@ -152,7 +152,8 @@ test("alarms say since when they hold, and their history outlasts a reload", asy
   await bracket("question", "add", "patient", "sum(load) > 300", "--every=1s", "--for=1h");
   await shows("#holding", /1 holding: load \[<img src=x>\] since \d.*Cannot tell: load \[west\].*1 pending/);
   await shows("#alarms table", /HOLDS.*\(([3-9]|\d\d)[.\d]* s\).*CANNOT TELL.*no for those alone.*PENDING/);
-  await page.getByRole("link", { name: "load [west]" }).click();
+  const [search] = await Promise.all([page.waitForResponse(/v1\/replies/), page.getByRole("link", { name: "load [west]" }).click()]);
+  assert.doesNotMatch(await search.text(), /patient/, "a query that contains the name takes up room");
   await shows("#history-note", /: 0 answers, and [1-9]\d* refusal/);
   await page.getByRole("link", { name: MARKUP }).click();
   await page.reload();
