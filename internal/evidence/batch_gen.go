@@ -265,8 +265,8 @@ func (z *Asked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Bytes)
 	o = msgp.AppendDuration(o, z.Gap)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
@@ -296,6 +296,7 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.WantsLedger)
+	o = msgp.AppendUint32(o, z.Bare)
 	return
 }
 
@@ -391,6 +392,14 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Bare, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bare")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -419,7 +428,7 @@ func (z *Batch) Msgsize() (s int) {
 	} else {
 		s += z.Ledger.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

@@ -105,6 +105,9 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		reports += len(up.Frames[i].Reports)
 	}
 	g.crowd.count(now, l, reports)
+	if up.Ping || len(up.Frames) == 0 {
+		g.bare++
+	}
 	if up.Ping && !l.pinged {
 		l.pinged, g.pinged = true, append(g.pinged, l)
 	}
@@ -157,6 +160,12 @@ func (g *Gateway) Arrivals(now clock.Time) (all []evidence.Arrival) {
 	clear(g.arrivals)
 	g.arrivals = g.arrivals[:0]
 	return all
+}
+
+// TakeBare returns how many pings and checks of the clock there have been since the last call.
+func (g *Gateway) TakeBare() (exchanges uint32) {
+	exchanges, g.bare = g.bare, 0
+	return exchanges
 }
 
 // Call brings over the processes whose gateway no longer serves, if this is the first of their choices that does.

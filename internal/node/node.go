@@ -351,7 +351,7 @@ func (n *Node) awaitsField() bool {
 }
 
 func (n *Node) append(b *evidence.Batch) {
-	b.Gap = n.gateway.Gap(n.now)
+	b.Gap, b.Bare = n.gateway.Gap(n.now), n.gateway.TakeBare()
 	if n.FieldBytes != nil {
 		b.Bytes = n.FieldBytes() - n.toldBytes
 		n.toldBytes += b.Bytes
