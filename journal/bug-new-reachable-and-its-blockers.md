@@ -55,3 +55,14 @@ A scripted test shows the narrowest round too: the old coordinator names the awa
 A planner that moves a round of its own also keeps its narrowest refusal, and does not go on gathering for it. No seed has shown that.
 
 A `min` whose lowest sensor has a deadband wider than the accuracy can be refused before the others have been probed. It then has no reachable part, even on a whole site.
+
+The cause is in `chooseLowest`, which probes nothing above that sensor, since nothing there can narrow the refusal. We tried lifting that ceiling whenever a sensor is unreachable.
+The scene had 60 fed meters, of which one was dead and the lowest had a deadband of 2. The accuracy was 1.
+
+| deadband of the other 58 | probes now | probes with the ceiling lifted | reachable part with it lifted |
+| --- | --- | --- | --- |
+| 0 | 1 | 2 | 58 sensors |
+| 0.1, 0.6 or 2 | 1 | 59 | none, and all 60 are named as blockers |
+
+Each probed sensor with a deadband has told all it can, and so leaves the reachable part, which makes the next one the lowest. A site usually gives all its meters a deadband, so we did not keep this.
+The real mend is to count such sensors in the reachable part, and to let that be as wide as their deadbands. It changes what `reachable` means for every aggregate and between partitions, and was not tried.
