@@ -65,6 +65,8 @@ Their handshakes took 19 s of its CPU. It then idled at 0.01 cores and 850 MB, w
 A 1% sum probes nearly all of them. At first that was refused in four of five tries of 5 s: every answer was late because the station was behind, so it asked again, and fell further behind.
 Retries now share an allowance of 2,000 a second, and sending yields to receiving every 128 devices. The sum then took 0.55 to 0.95 s in five of five tries. We did not measure those two changes apart.
 
+[A whole site of devices](a-whole-site-of-devices.md) has the later runs of `bench` over real sockets.
+
 ## Keys
 
 Certificates reuse the site's authority and its list of revocations, where shared keys would have put every device's secret on the station.
@@ -98,9 +100,6 @@ We did not excuse these jumps in the product, since a real one would then be for
 
 ## Left
 
-- `up` and `bench` do not run devices as separate processes. A workload from `link.sh` runs them inside the field process, with no sockets or DTLS.
-  One `bench` of that kind was valid, on 10,000 sensors at 200 queries a second for 60 s.
-  The next step is a `hub.Path` over UDP in `internal/lab/sim`, with its units in another process.
 - The first ten seconds of a site cost two to six times as much as with simulated sensors, and have some refusals. The cause has not been found.
 - The servers treat a linked sensor like one that its station reads, so they send no spare copy of a risky probe. That would help under loss.
 - The C device has not been run over DTLS or on a small processor, and no other DTLS library has been tried against the station.

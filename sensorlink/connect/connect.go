@@ -39,6 +39,8 @@ type Config struct {
 	Station string
 	// Credentials is the device's folder from `bracket credentials`. Only a station on loopback may do without.
 	Credentials string
+	// FixedCredentials reads that folder only once. Otherwise it is read and checked every second, so that a key can be replaced.
+	FixedCredentials bool
 	// Prepare, unless it is nil, is called before each time that the device may read its points. It may wait briefly.
 	// If it returns false, it is called again with a new time.
 	Prepare func(device *sensorlink.Device, now time.Duration) (ready bool)
@@ -103,6 +105,11 @@ func (r *runner) sampleDuring(wait func()) {
 func (r *runner) openCredentials(ctx context.Context) (err error) {
 	if _, _, err := net.SplitHostPort(r.Station); err != nil || r.Credentials == "" {
 		return creds.RequireLoopback(r.Station)
+	}
+	if r.FixedCredentials {
+		var stopRereading context.CancelFunc
+		ctx, stopRereading = context.WithCancel(ctx)
+		defer stopRereading()
 	}
 	if r.identity, err = creds.Open(ctx, r.Credentials); err != nil {
 		return err

@@ -28,14 +28,21 @@ type field struct {
 	loaded atomic.Bool
 }
 
+func (c *Config) fieldProcesses() int {
+	return max(1, min(c.FieldProcesses, len(c.Inventory.Stations)))
+}
+
 func (s *System) startField() (err error) {
 	args := append([]string{
 		"simulate", "--server", strings.Join(list(s.config.Servers, s.ports.field), ","),
-		"--processes", fmt.Sprint(max(1, min(s.config.FieldProcesses, len(s.config.Inventory.Stations)))),
+		"--processes", fmt.Sprint(s.config.fieldProcesses()),
 		"--listen", s.FieldAddress(), "--start-on-stdin",
 	}, append(s.centreFlags(), s.config.WorkloadFlags...)...)
 	if s.config.Record {
 		args = append(args, "--record", s.Record())
+	}
+	if s.config.Fleet != nil {
+		args = append(append(args, s.socketFlags()...), "--sensor-loss", fmt.Sprint(s.config.SensorLoss))
 	}
 	f, cmd := &field{}, exec.Command(s.config.Program, args...)
 	if f.input, err = cmd.StdinPipe(); err != nil {
@@ -71,6 +78,11 @@ func (s *System) giveWay() error {
 			return err
 		}
 	}
+	for _, p := range s.devices {
+		if err := lowerPriority(p.cmd.Process.Pid); err != nil {
+			return err
+		}
+	}
 	return lowerPriority(s.field.cmd.Process.Pid)
 }
 
@@ -83,6 +95,7 @@ func (s *System) FieldAddress() string { return s.ports.simulator() }
 // AwaitFirstContacts returns once the servers have probed each sensor, as they do when it connects. A large question that came
 // sooner would have to probe them all within its deadline. Under a fault or another policy the probes may stop short, which also ends the wait.
 func (s *System) AwaitFirstContacts(ctx context.Context) {
+	clock.Sleep(ctx, s.devicesLead())
 	probes, roseAt := uint64(0), time.Now()
 	for probes < uint64(s.config.Inventory.Len()) && time.Since(roseAt) < probesStopped && clock.Sleep(ctx, probesStopped/10) {
 		if totals := s.totals(ctx); totals != nil && totals.Probes > probes {

@@ -18,6 +18,7 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/distance"
+	"halden.example/bracket/internal/lab/fleet"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -43,6 +44,10 @@ type Config struct {
 	// FieldProcesses share the stations. There are never more of them than stations.
 	FieldProcesses int
 	Port           int
+	// Fleet, unless it is nil, runs in processes of its own, over the sensor link. Inventory must then be the fleet's.
+	Fleet *fleet.Fleet
+	// SensorLoss is the share of the fleet's datagrams to lose, each way.
+	SensorLoss float64
 	// Data is kept. If it is empty, a temporary folder is used and then removed.
 	Data   string
 	Policy string
@@ -62,6 +67,7 @@ type System struct {
 	ports     ports
 	servers   []*server
 	field     *field
+	devices   []deviceProcess
 	client    *client.Client
 	controls  *http.Server
 	zero      time.Time
@@ -113,7 +119,7 @@ func (c *Config) validate() error {
 			return fmt.Errorf("the %s fault at %v strikes server %d, but --servers is %d", f.Kind, f.At, f.Server, c.Servers)
 		}
 	}
-	return nil
+	return c.validateSensorLink()
 }
 
 func (s *System) start(ctx context.Context) error {
@@ -122,6 +128,9 @@ func (s *System) start(ctx context.Context) error {
 	}
 	replaced, err := s.prepareData()
 	if err != nil {
+		return err
+	}
+	if err := s.issueDeviceKeys(ctx); err != nil {
 		return err
 	}
 	if s.client, err = client.New(client.Config{Servers: s.URLs()}); err != nil {
@@ -144,10 +153,13 @@ func (s *System) start(ctx context.Context) error {
 	if err := s.await(ctx, "the field", func(context.Context) bool { return s.field.loaded.Load() }); err != nil {
 		return err
 	}
+	if err := s.startDevices(); err != nil {
+		return err
+	}
 	if err := s.giveWay(); err != nil {
 		return err
 	}
-	unixMs := time.Now().Add(lead + time.Duration(s.config.Inventory.Len())*leadPerSensor).UnixMilli()
+	unixMs := time.Now().Add(lead + s.devicesLead() + time.Duration(s.config.Inventory.Len())*leadPerSensor).UnixMilli()
 	if !s.config.Zero.IsZero() {
 		unixMs = s.config.Zero.UnixMilli()
 	}
@@ -160,6 +172,7 @@ func (s *System) start(ctx context.Context) error {
 	if err := s.await(ctx, "the field", func(ctx context.Context) bool { return s.totals(ctx) != nil }); err != nil {
 		return err
 	}
+	s.switchDevicesOn()
 	return s.serveControls()
 }
 
@@ -209,6 +222,9 @@ func (s *System) Halt() {
 	// With every server going, there is nobody to drain to. Their disks are made to survive this.
 	for _, server := range s.servers {
 		server.hold(&server.down, 1)
+	}
+	for _, p := range s.devices {
+		p.kill()
 	}
 	if s.field != nil {
 		s.field.terminate()

@@ -23,6 +23,9 @@ func (p ports) peer(n int) string  { return p.at(peerOffset + n - 1) }
 func (p ports) simulator() string  { return p.at(60) }
 func (p ports) controls() string   { return p.at(99) }
 
+// sensors is where field process n listens for devices. It is UDP, so it may share a number with another port.
+func (p ports) sensors(n int) string { return p.at(n - 1) }
+
 // checkFree fails before anything starts, rather than mistake another run's server for one of ours.
 func (p ports) checkFree(servers int) error {
 	all := slices.Concat(list(servers, p.http), list(servers, p.field), list(servers, p.peer), []string{p.simulator(), p.controls()})

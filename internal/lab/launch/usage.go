@@ -34,9 +34,14 @@ func (v *server) usage() Usage {
 	return u
 }
 
-// LabUsage reads that of the simulated field, and then of this program.
+// LabUsage reads that of the simulated field with its devices, and then of this program.
 func (s *System) LabUsage() []Usage {
-	return []Usage{usageOf(s.field.cmd.Process.Pid), usageOf(os.Getpid())}
+	field := usageOf(s.field.cmd.Process.Pid)
+	for _, p := range s.devices {
+		u := usageOf(p.cmd.Process.Pid)
+		field.CPU, field.ResidentBytes = field.CPU+u.CPU, field.ResidentBytes+u.ResidentBytes
+	}
+	return []Usage{field, usageOf(os.Getpid())}
 }
 
 func usageOf(pid int) (u Usage) {

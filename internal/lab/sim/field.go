@@ -68,6 +68,8 @@ type Field struct {
 	random *rand.Rand
 	meter  *meter
 	faults faults
+	// connected has the unit at the other end of each connection from a remote device.
+	connected map[hub.Path]*unit
 }
 
 // site is a station's surroundings: its devices, its clocks and the state of its link.
@@ -91,7 +93,7 @@ func NewField(now clock.Time, c Config) *Field {
 	c.SensorLink = cmp.Or(c.SensorLink, new(SensorLink))
 	f := &Field{
 		config: c, now: now, byName: map[string]int{}, wheel: NewWheel[event](now),
-		random: rand.New(rand.NewPCG(c.Seed, 0)),
+		random: rand.New(rand.NewPCG(c.Seed, 0)), connected: map[hub.Path]*unit{},
 	}
 	var names []string
 	for i, s := range c.Inventory.Stations {

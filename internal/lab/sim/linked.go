@@ -18,6 +18,8 @@ import (
 
 // SensorLink is how devices and their network behave. It may be changed at any time, and the zero value is a sound network.
 type SensorLink struct {
+	// Remote leaves the devices to other processes, whose datagrams come through Hear. It must be set from the start.
+	Remote    bool
 	KeepAlive time.Duration
 	// These are chances for each datagram. One that is held up takes up to Longest more.
 	Loss, Repeats, HoldUps float64
@@ -39,6 +41,8 @@ type unit struct {
 	listed  []string
 	free    bool
 	address int
+	// connection is nil unless the device is remote, and has been heard.
+	connection hub.Path
 	// Its clock read zero at origin, and runs at pace.
 	origin                clock.Time
 	pace                  float64
@@ -60,11 +64,28 @@ func (p path) Send(datagram []byte) {
 		if f := u.field; f.now < u.frozenThrough {
 			f.at(u.frozenThrough, deliver)
 		} else if u.address == p.address {
-			u.Receive(u.clock(), datagram)
-			u.run()
+			u.receive(datagram)
 		}
 	}
 	u.carry(datagram, deliver)
+}
+
+func (u *unit) receive(datagram []byte) {
+	if u.connection != nil {
+		u.connection.Send(datagram)
+		return
+	}
+	u.Receive(u.clock(), datagram)
+	u.run()
+}
+
+func (u *unit) say(datagram []byte) {
+	f, from := u.field, path{u, u.address}
+	u.carry(datagram, func() {
+		if s := &f.sites[u.station]; s.hub != nil {
+			s.hub.Receive(f.now.Add(-s.phase), from, datagram)
+		}
+	})
 }
 
 func (f *Field) at(t clock.Time, do func()) { f.wheel.Add(t, event{kind: call, do: do}) }
@@ -83,10 +104,12 @@ func (f *Field) enrolLinked(station int, sensorList []wire.Spec, kept []int) {
 			continue
 		}
 		if s.units[from.Device] == nil {
-			u := &unit{field: f, station: station, name: string(from.Device), sensors: map[string]uint16{}}
+			u := &unit{field: f, station: station, name: string(from.Device), sensors: map[string]uint16{}, wakeAt: f.now, frozenThrough: f.now}
 			s.units[from.Device] = u
-			u.start()
-			f.at(f.now, u.run)
+			if !f.config.SensorLink.Remote {
+				u.start()
+				f.at(f.now, u.run)
+			}
 		}
 		s.units[from.Device].sensors[from.Point] = uint16(i)
 	}
@@ -145,13 +168,8 @@ func (u *unit) run() {
 	}
 	spoke := false
 	for datagram := u.Next(u.clock()); datagram != nil; datagram = u.Next(u.clock()) {
-		from := path{u, u.address}
 		spoke = true
-		u.carry(datagram, func() {
-			if s := &f.sites[u.station]; s.hub != nil {
-				s.hub.Receive(f.now.Add(-s.phase), from, datagram)
-			}
-		})
+		u.say(datagram)
 	}
 	if spoke {
 		u.suffer()

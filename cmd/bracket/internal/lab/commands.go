@@ -13,5 +13,6 @@ type Commands struct {
 	Generate generateCommand `cmd:"" help:"Write a workload folder."`
 	Replay   replayCommand   `cmd:"" help:"Play a workload against one or more servers in virtual time, and print its field cost."`
 	Relays   relaysCommand   `cmd:"" hidden:"" help:"Play the distance between centres. 'bench' starts it."`
+	Devices  devicesCommand  `cmd:"" hidden:"" help:"Run a workload's sensors as devices. 'up' and 'bench' start it."`
 	Witness  witnessCommand  `cmd:"" hidden:"" help:"Note when this machine freezes. 'bench' and 'load' start it."`
 }

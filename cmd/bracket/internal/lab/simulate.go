@@ -40,6 +40,9 @@ type simulateCommand struct {
 	// With these, bench has the processes stand near each centre in turn, and dial through its relays.
 	ViaCentres []string `hidden:""`
 	ViaNear    bool     `hidden:""`
+	// With these, up and bench run the devices in other processes.
+	socketFlags
+	SensorLoss float64 `hidden:""`
 }
 
 // uplink is the servers as one of the processes reaches them.
@@ -60,6 +63,9 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(c.Sockets) > 0 {
+		debug.SetGCPercent(connectionsGCPercent)
+	}
 	debug.FreeOSMemory() // Loading leaves much garbage, and many parts may share a machine.
 	memory.PutOffCollection(memory.Reserve(uint64(configs[0].Inventory.Len()/c.Part.of) * simulatedSensorBytes))
 	fmt.Println("ready")
@@ -69,6 +75,9 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	}
 	process, err := live.New(configs, func(process int) *fieldlink.Links { return c.uplink(process).Dial(ctx, identity) }, start, c.Record)
 	if err != nil {
+		return err
+	}
+	if err := c.serveDevices(ctx, process); err != nil {
 		return err
 	}
 	if c.Listen != "" {
@@ -130,6 +139,7 @@ func (c *simulateCommand) load() ([]sim.Config, error) {
 		configs[i] = sim.Config{
 			Inventory: w.Inventory, Truth: truth, Faults: faults, Hosts: share.hosts,
 			Servers: len(c.Server), Near: c.uplink(i).NearLinks(), Seed: c.Seed<<32 + uint64(share.index),
+			SensorLink: &sim.SensorLink{Remote: len(c.Sockets) > 0, Loss: c.SensorLoss},
 		}
 	}
 	return configs, errors.Join(errTruth, errFaults)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"halden.example/bracket/internal/lab/fleet"
 	"halden.example/bracket/internal/lab/launch"
 	"halden.example/bracket/internal/lab/workload"
 )
@@ -21,6 +22,8 @@ type systemFlags struct {
 	Policy         string   `help:"How servers shape the sensors' bands. By default, the servers' own default." placeholder:"NAME"`
 	Port           int      `help:"Server n serves HTTP on this port + n - 1. The next 99 ports may be used." default:"7400"`
 	StartAt        int64    `help:"The workload's time zero. By default, when all is ready." placeholder:"UNIX_MS"`
+	SensorLink     bool     `help:"Run the sensors as devices in processes of their own, over UDP and DTLS. At most 25,000; try --scale 0.1."`
+	SensorLoss     float64  `help:"With --sensor-link, the share of its datagrams to lose, such as 0.05." placeholder:"SHARE"`
 }
 
 func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Workload, apart distanceFlags, record bool) (*launch.System, error) {
@@ -30,9 +33,16 @@ func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Wor
 		return nil, err
 	}
 	config := launch.Config{
-		Program: program, Inventory: w.Inventory, Faults: faults,
+		Program: program, Inventory: w.Inventory, Faults: faults, SensorLoss: f.SensorLoss,
 		WorkloadFlags: grid.arguments(), Centres: apart.between(f.Centres), Partitions: f.Partitions,
 		Servers: f.Servers, FieldProcesses: f.FieldProcesses, Port: f.Port, Data: f.Data, Policy: f.Policy, Record: record, Log: os.Stderr,
+	}
+	if f.SensorLink {
+		devices, err := fleet.Of(w.Inventory)
+		if err != nil {
+			return nil, fmt.Errorf("--sensor-link: %w", err)
+		}
+		config.Fleet, config.Inventory = devices, devices.Inventory
 	}
 	if f.StartAt != 0 {
 		config.Zero = time.UnixMilli(f.StartAt)

@@ -64,9 +64,12 @@ func (p *process) step(first *fieldlink.Incoming, due clock.Time) (next clock.Ti
 	return next
 }
 
-func (p *process) inject(fault workload.Fault) {
+func (p *process) inject(fault workload.Fault) { p.interrupt(func() { p.field.Inject(fault) }) }
+
+// interrupt changes the field from outside the loop, which then works out again what is due.
+func (p *process) interrupt(change func()) {
 	p.mu.Lock()
-	p.field.Inject(fault)
+	change()
 	p.mu.Unlock()
 	select {
 	case p.wake <- struct{}{}:
