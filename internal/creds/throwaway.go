@@ -1,13 +1,23 @@
 package creds
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 )
 
-// IssueThrowaway is Issue for a simulation's thousands of devices. It does not wait for the disk, so a crash may damage the folder.
-func (s *Site) IssueThrowaway(device string) error {
+// CreateThrowaway is Create for a simulation's thousands of devices. Their folders are not synced, and their certificates
+// are not recorded for a later revocation. So it makes its own authority, and can never add them to a real site.
+func CreateThrowaway(ctx context.Context, dir string, field Party, devices []string) error {
+	s, err := Create(dir, field)
+	for i := 0; err == nil && i < len(devices); i++ {
+		err = errors.Join(ctx.Err(), s.issueThrowaway(devices[i]))
+	}
+	return err
+}
+
+func (s *Site) issueThrowaway(device string) error {
 	identity, err := s.identityFor(Party{Name: device, Device: true})
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
@@ -85,10 +84,10 @@ func (f *Fleet) IssueKeys(ctx context.Context, dir string) error {
 	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
-	// A device checks only that its station's certificate names some station.
-	site, err := creds.Create(dir, creds.Party{Name: StationsKey, Stations: []string{f.Inventory.Stations[0].Name}})
-	for i := 0; err == nil && i < len(f.Devices); i++ {
-		err = errors.Join(ctx.Err(), site.IssueThrowaway(f.Devices[i].Name))
+	names := make([]string, len(f.Devices))
+	for i, d := range f.Devices {
+		names[i] = d.Name
 	}
-	return err
+	// A device checks only that its station's certificate names some station.
+	return creds.CreateThrowaway(ctx, dir, creds.Party{Name: StationsKey, Stations: []string{f.Inventory.Stations[0].Name}}, names)
 }
