@@ -14,13 +14,22 @@ and a tab's name can be read by a later page. So the token is split with a rando
 Chromium keeps a tab's name between hosts, which the test shows with three addresses. Other browsers were not tried, and are expected to clear it.
 They do not move between hosts with a token, since a wall that waits for its server is better than one stuck at a dialog.
 
-Still open: servers do not know each other's HTTP addresses, so the page guesses them.
-The chart of a standing question fetches whole records, with all their groups, to draw one. A filter by group in `/v1/replies` would let it reach further back.
+Still open: the chart of a standing question fetches whole records, with all their groups, to draw one. A filter by group in `/v1/replies` would let it reach further back.
 
 ## What a tester found
 
 The all-clear outlived a paused server by up to 11 s, since the alarms waited for their own request to time out. They are now withdrawn with the connection, or at 4 s old.
 A list of 2,000 questions with 40 groups each takes 9.4 MB, so on a slow link the page will often say that the alarms are not known.
 
-Two finds are left. A question named `load` has its history crowded out by other queries, which needs a search by exact name.
-And `/readyz` shows only that the responder claims the cluster. If the status gave each member's real HTTP address, nothing would need to be guessed.
+A question named `load` has its history crowded out by other queries, which needs a search by exact name.
+
+## The token went to a guessed address
+
+Servers did not know each other's HTTP addresses, so the page tried its own port on each peer's host. We had thought that `/readyz` made the guess safe, but it shows only that the responder claims the cluster.
+In Chromium, with the servers on three different ports, the wall went to a program of the test's own that had the guessed port and a trusted certificate.
+
+Now each server tells its HTTP address in its greeting to its peers, the status gives it as `http`, and the page uses nothing else. The test's program gets no request at all.
+A signed `/readyz` would not have been enough, since a hostile program could pass the challenge on to a real server.
+
+A server tells no address that might be someone else's. One that listens on loopback while its peer address is elsewhere would name the browser's own machine.
+One that listens on every address takes its peer address's host, unless `--peer-listen` suggests that this belongs to a router. A wall does not move to a server that tells none.

@@ -100,6 +100,11 @@ Of about 51,200 queries, 13,813 are now answered, where 14,370 were. With skew, 
 
 This also narrows what is assumed of a publisher's clock. A live message is never dated later than the broker got it, so a clock that is ahead now matters only for a message that was queued or sent again.
 
+Seeds 1000 to 2999 were then run with and without skew. One run failed, seed 1787 with skew, and it fails in the same way on the old rule.
+A Sparkplug node was born, and the broker lost both its next message and the second birth that the station had asked for. So message 1 of the new life seemed to follow the first birth.
+That is the stated assumption that a loss leaves a gap, since a data message does not say which birth it follows. We left the check as it is.
+Distrusting a node from each request until its next birth would cover this seed, but not a birth that nobody asked for, and would blind a node that ignores requests. We did not build it.
+
 ## Speed
 
 A message takes 1.1 µs from bytes to value, or 4.3 µs as JSON with a timestamp (`BenchmarkMessageToValue`). [Performance](../docs/performance.md) has whole sites.
