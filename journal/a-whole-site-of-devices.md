@@ -24,9 +24,9 @@ A device picks its true value by its own estimate of the station's clock, as it 
 We first blamed the third on the busy machine. Then we guessed that first contacts wait for sample 0, and built a change that did nothing. Replay begins at time zero, so it could never have shown that bug.
 The machine's other load varied, so the gain from the fourth change is not measured cleanly.
 
-## Results
+## Results on a busy machine
 
-These are all the runs of the finished code on the built-in grid at scale 0.1: 10,000 sensors, with 200 queries a second for 45 or 50 s. Everything shared four cores with other work.
+These are the first runs of the finished code on the built-in grid at scale 0.1: 10,000 sensors, with 200 queries a second for 45 or 50 s. Everything shared four cores with other work.
 No reply in any of them was wrong, late, stale, backwards or dropped. A cost in brackets is from a run that was not valid.
 
 | seed | sensors | valid | bad refusals | answered after the warm-up | cost a second | field over 50 ms behind |
@@ -39,10 +39,35 @@ No reply in any of them was wrong, late, stale, backwards or dropped. A cost in 
 
 Replay of another site of that size had cost 902 without loss and 3,093 with it. The field and its devices took about two cores, where simulated sensors take 0.2.
 
+## Results on a quiet machine
+
+These are all the runs on an otherwise idle machine of 32 cores (AMD EPYC), with seeds that had not been used at this size:
+
+    bracket bench --sensor-link --sensor-loss LOSS --scale 0.1 --qps 200 --duration 60s --seed SEED
+
+Each had 10,000 devices and about 12,000 queries, half of them after the warm-up. No reply was wrong, late, stale, backwards or dropped, and the field was never 50 ms behind.
+
+| seed | loss | valid | all refusals | bad refusals | answered after the warm-up | p99 | cost a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | 0 | yes | 10 | 1 | 99.98% | 140 ms | 858 |
+| 102 | 0 | yes | 3 | 1 | 99.98% | 142 ms | 839 |
+| 103 | 0 | yes | 4 | 0 | 100% | 137 ms | 874 |
+| 101 | 5% | no | 423 | 181 | 97.0% | 282 ms | (2,824) |
+| 102 | 5% | no | 444 | 185 | 97.0% | 284 ms | (2,911) |
+| 103 | 5% | no | 368 | 147 | 97.5% | 284 ms | (2,900) |
+
+The field and its devices took 2.5 to 2.7 cores, and up to 4.3 GB. Nearly all that loss adds is station cost, which rose from about 550 to about 2,500.
+On the busy machine, the first ten seconds of seed 1 had 702 refusals, which we had put down to the link. Here whole runs had at most 10, so a shortage of CPU is the likelier cause.
+
+## Could the short cuts harm a real site?
+
+- **Throwaway keys** were at first a method of any site. They are not entered in the authority's record, so a key whose folder was lost could never have been revoked. `CreateThrowaway` now makes an authority of its own, in a folder that must be new.
+- **`FixedCredentials`** is off unless a Go program sets it, and `bracket sensor` has no flag for it. The station's certificate is still checked, and the station still follows a device's revocation.
+  But the device would miss its station's revocation, which the option's comment had not said.
+
 ## Left
 
-- Run `internal/lab/bench/devices.sh` on a quiet machine with more cores. We do not know whether other work or a collection put the field behind on seed 7.
-- The first ten seconds still have refusals: 702 of about 2,000 queries on seed 1. Replay has some too.
+- We did not run more than 200 queries a second, or run seed 7 again on the quiet machine.
 - Loss causes needless refusals, as it does in replay.
 - The devices get a fixed time to connect. On a starved machine, the workload begins before they all have.
 - Each device takes an ephemeral port, hence the limit of 25,000. We have not run more than 10,000. `bracket hosts` does not run devices.

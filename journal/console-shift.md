@@ -21,7 +21,7 @@ Still open: the chart of a standing question fetches whole records, with all the
 The all-clear outlived a paused server by up to 11 s, since the alarms waited for their own request to time out. They are now withdrawn with the connection, or at 4 s old.
 A list of 2,000 questions with 40 groups each takes 9.4 MB, so on a slow link the page will often say that the alarms are not known.
 
-A question named `load` has its history crowded out by other queries, which needs a search by exact name.
+A question named `load` had its history crowded out by other queries, since `question=` also matches their text. The page now searches with `standing=`, which matches only the name.
 
 ## The token went to a guessed address
 
