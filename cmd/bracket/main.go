@@ -19,14 +19,20 @@ import (
 	"halden.example/bracket/cmd/bracket/internal/site"
 )
 
+// askingCommands are all that a query needs. Scripts start this program for each query,
+// and preparing the flags of every other command would take half of its time.
+type askingCommands struct {
+	Ask ask.Commands `embed:"" group:"Asking questions:"`
+
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this program."`
+}
+
 type commands struct {
-	Ask     ask.Commands     `embed:"" group:"Asking questions:"`
+	Asking  askingCommands   `embed:""`
 	Operate operate.Commands `embed:"" group:"Operating a cluster:"`
 	Site    site.Commands    `embed:"" group:"Running a site's machines:"`
 	Lab     lab.Commands     `embed:"" group:"Simulating and measuring:"`
 	Version versionCommand   `cmd:"" help:"Print the version of this program."`
-
-	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this program."`
 }
 
 // services are the commands that must go on whatever becomes of their log.
@@ -34,8 +40,12 @@ var services = []string{"server", "station", "sensor run", "simulate"}
 
 func main() { os.Exit(int(run(os.Args[1:]))) }
 
-func newParser(ctx context.Context) *kong.Kong {
-	return kong.Must(&commands{},
+func newParser(ctx context.Context, args ...string) *kong.Kong {
+	var grammar any = &commands{}
+	if len(args) > 0 && args[0] == "query" {
+		grammar = &askingCommands{}
+	}
+	return kong.Must(grammar,
 		kong.Name("bracket"),
 		kong.Description("Bounded answers, on time, over sensors that are costly to contact."),
 		kong.Vars{"version": version()},
@@ -45,7 +55,7 @@ func newParser(ctx context.Context) *kong.Kong {
 func run(args []string) cli.ExitStatus {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := newParser(ctx)
+	parser := newParser(ctx, args...)
 	parsed, err := parser.Parse(args)
 	if err != nil {
 		parser.Errorf("%s", err)
