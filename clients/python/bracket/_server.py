@@ -18,7 +18,6 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from . import _names, _threads
-from ._response import Response
 from ._tls import SecureConnection
 from ._trust import Trust
 from .replies import Answer, Refusal, RequestError, parse_reply
@@ -194,7 +193,6 @@ class Server:
                 if on_the_way >= 0.001:
                     headers = headers | {"Bracket-Round-Trip-Ms": str(int(1000 * on_the_way))}
                 connection.request(method, self._prefix + path, body, headers)
-                connection.response_class = Response
                 response = connection.getresponse()
                 result = response.status, response.read()
             except (OSError, http.client.HTTPException) as error:
