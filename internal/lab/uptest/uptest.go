@@ -24,7 +24,7 @@ type Sandbox struct {
 }
 
 // Start returns once a query has been answered. The sandbox stops when the test ends.
-func Start(t *testing.T, flags ...string) *Sandbox {
+func Start(t testing.TB, flags ...string) *Sandbox {
 	t.Helper()
 	s := &Sandbox{Program: filepath.Join(t.TempDir(), "bracket")}
 	build := exec.CommandContext(t.Context(), "go", "build", "-o", s.Program, "halden.example/bracket/cmd/bracket")
@@ -46,7 +46,7 @@ func Start(t *testing.T, flags ...string) *Sandbox {
 	return s
 }
 
-func (s *Sandbox) awaitAnswer(t *testing.T) {
+func (s *Sandbox) awaitAnswer(t testing.TB) {
 	t.Helper()
 	c, err := client.New(client.Config{Servers: s.URLs})
 	if err != nil {
