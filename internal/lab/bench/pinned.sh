@@ -37,5 +37,14 @@ done >"$out/usage" &
 
 status=0
 for pid in "${sending[@]}"; do wait "$pid" || status=1; done
+# Each server's mean cores from the warm-up's end until the last query, and its peak memory.
+last_ms=$(tail -n1 "$workload/queries.jsonl" | grep -oP '"at_ms": ?\K\d+')
+awk -v until=$((last_ms / 1000)) '
+	$1 <= 30 { split($0, first) }
+	$1 <= until { split($0, last); for (i = 3; i <= NF; i += 2) if ($i > peak[i]) peak[i] = $i }
+	END {
+		for (i = 2; i + 1 in peak && last[1] > first[1]; i += 2)
+			printf "server %.2f cores, at most %d MB\n", (last[i] - first[i]) / (last[1] - first[1]), peak[i + 1]
+	}' "$out/usage" | tee "$out/servers"
 tail -qn1 "$out"/sender-*.log
 exit $status
