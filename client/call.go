@@ -180,7 +180,18 @@ func (c caller) send(ctx context.Context, url, method string, body io.Reader) (*
 	return nil, errorOf(response.StatusCode, complaint)
 }
 
+// wantsTLS is how net/http answers a plain request on a port that has TLS.
+const wantsTLS = "Client sent an HTTP request to an HTTPS server"
+
+// giveAuthority is the advice for a client that has no certificate authority, and needs one.
+const giveAuthority = "give the site's ca.pem as CAFile (--ca or BRACKET_CA)"
+
+var errNeedsTLS = errors.New("this server needs HTTPS: " + giveAuthority)
+
 func errorOf(status int, body []byte) error {
+	if status == http.StatusBadRequest && bytes.HasPrefix(body, []byte(wantsTLS)) {
+		return errNeedsTLS
+	}
 	failure := &serverError{status: status}
 	if json.Unmarshal(body, &failure.cause) != nil || failure.cause.Code == "" {
 		return foreignError(status)
@@ -221,7 +232,7 @@ func saysOutcome(err error) bool {
 
 func hadNoEffect(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "dial" || isUnready(err)
+	return ok && failure.Op == "dial" || isUnready(err) || errors.Is(err, errNeedsTLS)
 }
 
 func isUnready(err error) bool {

@@ -261,6 +261,24 @@ func TestBareAddressIsPlainOnlyOnLoopback(t *testing.T) {
 	}
 }
 
+func TestMissingAuthorityIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(new(fake))
+	t.Cleanup(server.Close)
+	for _, address := range []string{server.Listener.Addr().String(), server.URL} {
+		for _, noStream := range []bool{false, true} {
+			c := connect(t, Config{Servers: []string{address}, NoStream: noStream})
+			asked := mustRefuse(t, c, 1500)
+			_, called := c.Call(t.Context(), http.MethodPost, "/v1/tokens", nil)
+			for _, err := range []error{asked, called} {
+				if err == nil || !strings.Contains(err.Error(), "BRACKET_CA") || strings.Contains(err.Error(), "proxy") {
+					t.Errorf("%s, with NoStream %t, gave %v", address, noStream, err)
+				}
+			}
+		}
+	}
+}
+
 func TestCallLeavesSickServers(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	fakes[0].kill()

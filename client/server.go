@@ -107,6 +107,9 @@ func (s *server) hasRoom() bool {
 // heldBack reports whether a stream may be waiting in a proxy for its request to end.
 func (s *server) heldBack() bool {
 	stream, ok := s.carrier.(*streamer)
+	if fault := s.fault.Load(); fault != nil && errors.Is(*fault, errNeedsTLS) {
+		return false
+	}
 	return ok && stream.connected.Load() && s.heard.Load() == 0
 }
 
@@ -131,7 +134,7 @@ func (s *server) fail(err error) {
 	case errors.Is(err, errSilent), errors.Is(err, errLost):
 		h = silent
 	case errors.Is(err, io.ErrUnexpectedEOF) && strings.HasPrefix(s.url, "http:"):
-		err = fmt.Errorf("%w (a server with credentials needs HTTPS and the site's ca.pem)", err)
+		err = fmt.Errorf("%w (a server with credentials needs HTTPS: %s)", err, giveAuthority)
 	}
 	err = fmt.Errorf("%s: %w", s.url, err)
 	s.fault.Store(&err)

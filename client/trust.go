@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -90,6 +91,9 @@ func (t *trust) dial(dial dialer, protocols []string) dialer {
 			RootCAs: t.roots, ClientSessionCache: t.sessions, VerifyConnection: guarded.admit,
 		})
 		if err := conn.HandshakeContext(ctx); err != nil {
+			if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown && t.roots == nil {
+				err = fmt.Errorf("%w: %s", err, giveAuthority)
+			}
 			_ = raw.Close()
 			// Nothing has been sent, so this is as safe to repeat elsewhere as a refused connection.
 			return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: err}
