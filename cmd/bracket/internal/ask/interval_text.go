@@ -15,7 +15,7 @@ func intervalText(low, high float64, unit string) string {
 	if low <= -math.MaxFloat64 || high >= math.MaxFloat64 {
 		return "nothing is known"
 	}
-	text := strconv.FormatFloat(low, 'f', -1, 64)
+	text := pointText(low)
 	if low != high {
 		// Four digits of the width, but none of the noise that a sum's outward rounding leaves.
 		width := max(high-low, 1e-6*math.Abs(high))
@@ -23,6 +23,16 @@ func intervalText(low, high float64, unit string) string {
 		text = decimalText(low, decimals, -1) + " to " + decimalText(high, decimals, +1)
 	}
 	return strings.TrimSpace(text + " " + cli.TerminalSafe(unit))
+}
+
+// pointText drops the noise that rounding leaves in the last digits of an exact sum, as in 609.9999999999993.
+// That moves it by at most a tenth of what the first promise allows for rounding. A whole number keeps every digit.
+func pointText(value float64) string {
+	short, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 10, 64), 64)
+	if value != math.Trunc(value) && math.Abs(short-value) <= 1e-13*math.Abs(value) {
+		value = short
+	}
+	return strconv.FormatFloat(value, 'f', -1, 64)
 }
 
 // decimalText rounds down if direction is -1, and up if it is +1.

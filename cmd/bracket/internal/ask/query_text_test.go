@@ -50,3 +50,14 @@ func TestDescribeReply(t *testing.T) {
 		}
 	}
 }
+
+func TestExactValueIsPrintedWithoutTheNoiseOfRounding(t *testing.T) {
+	for value, want := range map[float64]string{
+		609.9999999999993: "610", -406.7500000000004: "-406.75", 0: "0",
+		609.999999999: "609.999999999", 1234567.891234: "1234567.891234", 1000000000000001: "1000000000000001",
+	} {
+		if got := partText(&api.Reachable{Low: value, High: value}, ""); got != want {
+			t.Errorf("%v was printed as %s", value, got)
+		}
+	}
+}
