@@ -52,13 +52,24 @@ func (c *refusalsCommand) print(r *record.Refusals) {
 	}
 	fmt.Printf("%d refusals, from %s to %s.\n", r.Refusals, cli.DateText(r.FromMs), cli.DateText(r.UntilMs))
 	printUndercount(r.Undercounted)
-	if len(r.Stations) > 0 && r.Stations[0].Alone > 0 {
-		fmt.Printf("Repair station %q first: it alone blocked %d of them.\n", r.Stations[0].Name, r.Stations[0].Alone)
-	}
+	fmt.Print(repairAdvice(r))
 	plain := func(n record.Count) []any { return []any{n.Name, n.Refusals} }
 	blocker := func(n record.Count) []any { return []any{n.Name, n.Alone, n.Refusals} }
 	cli.PrintTable("CAUSE\tREFUSALS", cli.RowsOf(r.Causes, cli.ShownRows, plain))
 	cli.PrintTable("STATION\tBLOCKED ALONE\tBLOCKED IN ALL", cli.RowsOf(r.Stations, cli.ShownRows, blocker))
 	cli.PrintTable("SENSOR\tBLOCKED ALONE\tBLOCKED IN ALL", cli.RowsOf(r.Sensors, cli.ShownRows, blocker))
 	cli.PrintTable("CLIENT\tREFUSALS", cli.RowsOf(r.Clients, cli.ShownRows, plain))
+}
+
+// repairAdvice names a sensor if its repair would do over half the good of any station's.
+// The record cannot tell a dead station from one that has several dead sensors.
+func repairAdvice(r *record.Refusals) string {
+	if len(r.Stations) == 0 || r.Stations[0].Alone == 0 {
+		return ""
+	}
+	station := r.Stations[0]
+	if len(r.Sensors) > 0 && 2*r.Sensors[0].Alone > station.Alone {
+		return fmt.Sprintf("Repair sensor %q first: it alone blocked %d of them.\n", r.Sensors[0].Name, r.Sensors[0].Alone)
+	}
+	return fmt.Sprintf("Look at station %q first: its sensors alone blocked %d of them. 'bracket status' shows whether the station itself is down.\n", station.Name, station.Alone)
 }
