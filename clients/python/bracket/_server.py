@@ -202,6 +202,9 @@ class Server:
                 elif reused:
                     continue  # the server closed it while it was idle
                 raise
+            if result[0] == 400 and result[1].startswith(b"Client sent an HTTP request to an HTTPS server"):
+                connection.close()
+                raise ConnectionError("this server needs HTTPS: give the site's ca.pem as ca or BRACKET_CA")
             self._idle.append((connection, tls))
             return *result, (time.monotonic() - began) / (1 if reused else 1 + handshakes)
 

@@ -120,6 +120,11 @@ class HealthTest(unittest.TestCase):
         self.expect_answer()
         self.check_until(lambda: self.server.health == Health.READY)
 
+    def test_a_missing_authority_is_named_as_the_cause(self) -> None:
+        complaint = mock.Mock(status=400, read=lambda: b"Client sent an HTTP request to an HTTPS server.\n")
+        with mock.patch("http.client.HTTPConnection.getresponse", return_value=complaint):
+            self.assertIn("BRACKET_CA", repr(self.client.query("sum(load)", accuracy=0)))
+
     def test_one_lost_connection_ends_all_the_idle_ones(self) -> None:
         with socket.create_server(("127.0.0.1", 0), backlog=100) as firewall:
             for _ in range(60):
