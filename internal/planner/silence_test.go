@@ -46,11 +46,11 @@ func TestSilentSensorWithRareSignalsIsWaitedForWhileItsNextMayBeOnItsWay(t *test
 
 func TestLongDeadlineWaitsForASignalThatTakesOverFiveSeconds(t *testing.T) {
 	b := missesASignal(t, time.Second, 2)
-	b.returnsAt(7600 * ms)
+	b.returnsAt(9600 * ms)
 	b.expect(4100*ms, request("sum(load)", 10, 10_000), api.Answer)
 
 	b = missesASignal(t, time.Second, 2)
-	if took := b.expect(4100*ms, request("sum(load)", 10, 60_000), api.Refusal); took > 5*time.Second || b.replies[0].Reason != api.Unreachable {
+	if took := b.expect(4100*ms, request("sum(load)", 10, 60_000), api.Refusal); took > 7*time.Second || b.replies[0].Reason != api.Unreachable {
 		t.Errorf("with no return, it was refused as %s after %v", b.replies[0].Reason, took)
 	}
 }

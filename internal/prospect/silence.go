@@ -75,7 +75,7 @@ func (s *Setting) signalPatience() time.Duration {
 	// A sensor is of use if its signals usually come while their evidence is kept, though some take longer, and make it unreachable for a moment.
 	// Waiting for those may outlast the round's instant, so there must be time for a whole second round.
 	if s.Deadline >= 2*evidence.Memory && s.SampleGroup.Kind == wire.Periodic && !s.SampleGroup.Timed() {
-		longest = Tail(evidence.Memory)
+		longest = Overdue(evidence.Memory)
 	}
 	return min(s.Deadline, wire.SignalDue(longestPromptTrip(s.Deadline)/2)+evidence.Slack, longest)
 }
