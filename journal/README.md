@@ -116,6 +116,7 @@ Three changes outdated many entries, which are marked:
 - [Repeating questions](repeating-questions.md)
 - [Recording replies](recording-replies.md)
 - [Searching the record of replies](searching-the-record.md)
+- [Timing the interfaces](timing-the-interfaces.md)
 - [Drawing 48,000 sensors](drawing-48000-sensors.md)
 - [Combining sums](combining-sums.md)
 - [Working a shift](working-a-shift.md)
