@@ -66,3 +66,27 @@ The tunnels between the virtual machines forget an idle peer, so each machine se
 
 **On 100 machines the run was valid** (24b6152d). None of 539,257 replies broke a promise, with 5.9 ms to spare. There were 28 bad refusals, and the worst class was 99.85% good.
 The field cost 10,460 a second and carried 480 kB/s. The loss of one server had no refusal. NTP held the clocks to 1.8 ms, and one server's host took up to 35% of its time.
+
+**On 1,000 machines no run was valid.** They were five servers and two senders of eight cores, and 993 field machines of one core. NTP held the clocks to 3.2 ms. No reply was wrong, stale, backwards or dropped in any run.
+
+| run | build | faults that fell within it | late of 539,257 | bad refusals; worst class | cost; kB/s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | facb32d9 | All four. The parting lasted from 132 s to the end. | 1, sent at 2 ms | 7; 99.92% | 10,700; 470 |
+| 2 | 305afe6a | None. We abandoned it, since copying the build took until after its start. | not judged | | |
+| 3 | 305afe6a | The slow stations, and a parting of 38 s with its return. The losses of power came after the end. | 1, sent at 51 ms | 14; 99.85% | 9,545; 265 |
+| 4 | 305afe6a | All four. One field machine had been lost before it, and another was lost at about 162 s. | 27, between 23 and 29 s | 7,560; 24% | 10,706; 443 |
+
+- **Runs 1 and 3 each failed by one query in the first 60 ms of the cold start.** It had 200 ms, and heard from neither its own server nor the second that it asked.
+  Between them, the client had learned to ask the second 17 ms sooner. We hoped that this would be enough, and it was not. The servers' record of replies could have shown the cause, but the losses of power had emptied it.
+- **Run 4's late replies that we looked at were all one sender's,** whose traffic from every server stopped for about 75 ms at a time. The other sender saw nothing then. We were running commands on the senders at about that time, which may be the cause.
+  Its bad refusals follow the loss of the second machine, which the judge was not told of. We did not judge it again, since the late replies already fail it.
+- The costs of runs 3 and 4 lack the lost machines' totals, for which we gave the judge empty files.
+- In run 1 the loss of one server cost one refusal. In run 3 refusals ended within a second of the parted machines' return.
+
+**What we got wrong.** At this size a fault takes up to a minute to order, and delays those behind it. We planned three minutes for four faults, and should have planned six.
+The four runs used 760 core-hours, which left too few to start 1,000 machines again.
+
+## Are five million sensors valid with better placement?
+
+Placement no longer makes fixed groups of three, a silent replica is waited for once, and peers share writes. A third of the load on one quiet machine now has no refusal at a restart.
+Only nine real servers can show whether the rest was lack of CPU. The machines are those of the first try.
