@@ -174,11 +174,12 @@ func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
 	r := h.routeTo(down.Partition)
 	if r == nil {
 		return
-	} else if down.AskClock {
+	}
+	// A frame may echo any message, and a server that finds a stop by that counts on the station having found it too.
+	if r.compareClocks(now, r.links[link].stopsSeenBy(down.Server), down); down.AskClock {
 		r.tellTheTime(now, link, down)
 		return
 	}
-	r.compareClocks(now, r.links[link].stopsSeenBy(down.Server), down)
 	r.hear(now, link, down)
 	h.introduce(now, link)
 	for i := 0; i < len(down.Orders) && down.Generation == r.generation; i++ {

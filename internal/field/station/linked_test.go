@@ -25,3 +25,15 @@ func TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestForTheTimeProvesAStop(t *testing.T) {
+	y := newYard()
+	down := status(y.inUse)
+	down.Sent, down.Orders = y.now, []wire.Order{{Station: "s", Ack: y.stations[0].sent}}
+	y.Receive(y.now, y.inUse, down)
+	before, ask := y.Stops(), status(y.inUse)
+	ask.Sent, ask.AskClock = y.now.Add(time.Second), true
+	if y.Receive(y.now, y.inUse, ask); y.Stops() == before {
+		t.Error("the station has missed it")
+	}
+}
