@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/testtool"
@@ -28,12 +29,12 @@ func TestRecoveryAndAReadingOutOfRangeAreListedAtOnce(t *testing.T) {
 	}
 }
 
-// A count that the rate had settled must be read again.
+// A count that the rate had settled must be read again. Any frame revises its station, but this news can also come without one.
 func TestBrokenRateRevisesItsStation(t *testing.T) {
 	b := newBench(t)
 	before := b.Revisions[0]
-	b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{70}, RateBroken: true}}})
-	if b.Revisions[0] == before {
+	b.breachesOf(rated).logged.Rate = new(breach.RateOf(new(b.Inventory.At(rated))))
+	if b.judge(rated); b.Unchanged(0, []int32{rated}, before, false) {
 		t.Error("it did not")
 	}
 }

@@ -1,6 +1,7 @@
 package sensorsocket
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -17,6 +18,7 @@ import (
 
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/sensorwire"
 )
 
 func newSite(t *testing.T) (open func(party string) *creds.Identity) {
@@ -95,6 +97,10 @@ func TestStopWaitsUntilTheDeviceHasBeenTold(t *testing.T) {
 	s.read(ctx, &connection{Conn: testtool.MustGet(dtls.ServerWithOptions(path, port.LocalAddr(), site("hub").ForDevices()...))})
 	if !path.closed.Load() {
 		t.Error("the connection was still saying goodbye")
+	}
+	last := make([]byte, sensorwire.MaxBytes)
+	if n, err := device.Read(last); err != nil || !bytes.Equal(last[:n], sensorwire.Goodbye()) {
+		t.Errorf("the device got %q and the error %v, want a goodbye", last[:n], err)
 	}
 }
 
