@@ -171,9 +171,7 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 		return tickets
 	}
 	ask(healed, d.between(10*time.Millisecond, 200*time.Millisecond), d.harden)
-	if w.Weather, w.detours = Calm, nil; seed >= CentreSeeds {
-		w.Centres.RoundTrip = 0 // Like a detour, it can leave no instant at which the samples of quick sensors are all known.
-	}
+	w.Weather, w.detours = Calm, nil
 	ask(exam, time.Second/2, d.harden)
 	demands := ask(exam+examFor, 50*time.Millisecond, func(r api.Request) api.Request {
 		r.DeadlineMs, r.Explain = int(examDeadline.Milliseconds()), true
