@@ -3,15 +3,24 @@ package httpapi
 import (
 	"net/http"
 	"strconv"
+	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
 
+// A server is unready after only 40 ms without word from a majority, so that a query can go elsewhere in time.
+// A copy has no deadline, and waits up to stallWait for such a moment to pass.
+const stallWait, stallPoll = 400 * time.Millisecond, 10 * time.Millisecond
+
 // currentState is this server's copy of the registry. With allow_stale it is given even when it may be behind,
 // which is how to save it from a cluster that has lost its majority.
 func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
+	for waited := time.Duration(0); waited < stallWait && !h.ready() && clock.Sleep(r.Context(), stallPoll); {
+		waited += stallPoll
+	}
 	unready := h.unready()
 	if unready == nil && !h.Admin.AwaitLeader(r.Context()) {
 		unready = rpc.Unavailable("this server does not hear the registry's leader, or cannot keep up with it, so its copy may be behind")

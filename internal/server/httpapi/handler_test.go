@@ -302,3 +302,24 @@ func TestOnlyOurOwnPagesReachTheSandbox(t *testing.T) {
 		t.Errorf("the launcher got %s", order)
 	}
 }
+
+func TestBackupWaitsOutAMomentWithoutAMajority(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	h.Engine = &stallingEngine{stuckEngine: engine}
+	h.limitBy(nil)
+	if status := exchange(t, h, "GET /v1/backup", "", nil); status != http.StatusOK {
+		t.Errorf("got the status %d", status)
+	}
+}
+
+// stallingEngine is not answering the first few times that it is asked.
+type stallingEngine struct {
+	*stuckEngine
+	looks atomic.Int64
+}
+
+func (e *stallingEngine) Status() *node.Status {
+	status := *e.stuckEngine.Status()
+	status.Answering = e.looks.Add(1) > 5
+	return &status
+}
