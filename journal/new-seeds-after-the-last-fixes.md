@@ -62,6 +62,14 @@ Now only a server that has caught up begins a list. The case then held in 12 tri
 
 We first wrote the test as a scenario of the field's simulation, and it passed 20 seeds on the old code. The test that fails is on the replicas alone, where the new server can be made a voter before it hears any beat.
 
+## A barrier passed with an old inventory
+
+To check that change, we took 3,000 walks of the model of replication, where `make test` takes 300. Walk 2267 failed among three servers whose list never changes.
+
+A server puts off its own vote for a new inventory by up to 400 ms while a peer has yet to build it, but it uses the inventory once the others are a majority.
+A restarted server so joined with the new inventory and no vote for it, although its earlier start's vote had been needed. A third server then passed a barrier with the old one.
+A server now votes at once for any version that is agreed. We have not seen this outside the model, where a restart and a copy take no time.
+
 ## Standing decisions during quick changes of members
 
 Nothing is asked from a change until a majority has been briefed, and the scripted changes leave a result about 2.3 s to live. A trace showed three needless waits.

@@ -58,8 +58,10 @@ func (r *Replica) awaitsBuild(now clock.Time, version uint64) bool {
 func (r *Replica) InForce(version uint64) { r.led, r.inForce = true, version }
 
 func (r *Replica) agreeOnInventory(now clock.Time) {
+	// A version that is agreed waits for nobody. A server that joins with it stands in for its earlier start, which may have been needed for that.
+	r.want(r.Agreed())
 	if r.led {
-		r.want(max(r.inForce, r.Agreed()))
+		r.want(r.inForce)
 		return
 	}
 	wanted := r.wanted

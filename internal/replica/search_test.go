@@ -169,3 +169,10 @@ func (p *path) shortened(b bounds, cause error) (moves []move) {
 	}
 	return moves
 }
+
+// In this walk a restarted server uses an inventory that its earlier start had wanted, and so must want it too before it counts.
+func TestServerWantsTheInventoryThatItJoinsWith(t *testing.T) {
+	if way, err := walk(wideBounds[0], 2267); err != nil {
+		t.Errorf("%v after %v", err, way.shortened(wideBounds[0], err))
+	}
+}
