@@ -133,6 +133,8 @@ Three changes outdated many entries, which are marked:
 
 ## Checking and measuring
 
+- [What new seeds found after the last fixes](new-seeds-after-the-last-fixes.md)
+- [A check of tests that had been loosened or replaced](a-check-of-loosened-tests.md)
 - [What closing the kinds of wrong answer cost](what-closing-the-kinds-cost.md)
 - [What the mending cost](what-the-mending-cost.md)
 - [Checking the release without an answering leader](checking-the-leaderless-release.md)
