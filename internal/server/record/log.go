@@ -52,6 +52,9 @@ type Log struct {
 	// spare is the last block's memory, for the next but one.
 	spare []Record
 
+	// unsynced is the path of the last segment, if it has grown since it was synced.
+	unsynced atomic.Pointer[string]
+
 	// searching lets one lengthy search run at a time.
 	searching chan struct{}
 }
@@ -114,6 +117,8 @@ type Accountant interface {
 // Run writes the records now and then, and once more when ctx ends.
 func (l *Log) Run(ctx context.Context, accountant Accountant) {
 	warnOf(l.noteUnfinished())
+	finishSyncing := l.keepSyncing()
+	var err error
 	for due, last := nextClose(), false; l.maxBytes > 0 && !last; {
 		count, complete := math.MaxInt, accountant.Early
 		select {
@@ -128,11 +133,11 @@ func (l *Log) Run(ctx context.Context, accountant Accountant) {
 			clock.Sleep(ctx, hearing)
 			due = nextClose()
 		}
-		err := l.write(count, complete)
-		if err == nil && last {
-			err = removeFile(l.unfinishedPath())
-		}
+		err = l.write(count, complete)
 		warnOf(err)
+	}
+	if synced := finishSyncing(); synced && err == nil && l.maxBytes > 0 {
+		warnOf(removeFile(l.unfinishedPath()))
 	}
 }
 
@@ -202,6 +207,7 @@ func (l *Log) store(records []Record) (unwritten span, _ error) {
 		l.lost.Add(int64(counted.total.Costs.All.Replies))
 		return covered, err
 	}
+	l.unsynced.Store(new(l.last().path(blocksSuffix)))
 	l.index.add(records, covered) // Encoding leaves the fields of a kind in place.
 	if l.open.merge(&counted); l.last().bytes >= l.segmentBytes {
 		err = l.closeSegment()

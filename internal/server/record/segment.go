@@ -108,7 +108,11 @@ func (s *segment) writeSummary(total *Tally, x *index) error {
 		return err
 	}
 	s.summaryBytes = int64(out.Len())
-	return renameio.WriteFile(s.path(summarySuffix), out.Bytes(), 0o600)
+	var syncErr error
+	if s.bytes > 0 { // A summary that outlived some of its blocks would hide their loss.
+		syncErr = syncFile(s.path(blocksSuffix))
+	}
+	return errors.Join(syncErr, renameio.WriteFile(s.path(summarySuffix), out.Bytes(), 0o600))
 }
 
 // summarizeAgain takes a lost end to lie between the last record before it and the file's last change.
