@@ -24,7 +24,12 @@ sleep() {
 
 func TestTutorial(t *testing.T) {
 	out := follow(t, untilTheFeederShowsIt+strings.Join(blocksOf(t, "tutorial.md"), ""))
-	for _, next := range []string{"answer: 650 kW", "\nno: ", "\nyes: ", "REFUSED (unreachable): ", "school", "\nno: ", "verdict unknown", "answer: 650 kW"} {
+	wantInOrder(t, out, "answer: 650 kW", "\nno: ", "\nyes: ", "REFUSED (unreachable): ", "school", "\nno: ", "verdict unknown", "answer: 650 kW")
+}
+
+func wantInOrder(t *testing.T, out string, wanted ...string) {
+	t.Helper()
+	for _, next := range wanted {
 		wantOutput(t, out, next)
 		_, out, _ = strings.Cut(out, next)
 	}
@@ -43,8 +48,13 @@ bracket() {
 
 func TestPracticeSiteGainsAMeterAndReplacesAServer(t *testing.T) {
 	testtool.Program(t, "python3")
-	blocks := slices.Concat(guideBlocks(t)[1:], blocksOf(t, "tasks/add-a-meter.md"), blocksOf(t, "tasks/replace-a-server.md"))
+	blocks := slices.Concat(guideBlocks(t)[1:], blocksOf(t, "tasks/add-a-meter.md"), blocksOf(t, "tasks/replace-a-server.md"),
+		blocksOf(t, "tasks/back-up-and-restore.md"))
 	before, after, _ := strings.Cut(follow(t, untilItWorks+strings.Join(blocks, "")), "Server 2 is a member, at 127.0.0.4")
 	wantOutput(t, before, "231.5 kW", "answer: 75.25 kW", "answer: 406.75 kW")
-	wantOutput(t, after, "answer: 406.75 kW")
+	wantInOrder(t, after, "answer: 406.75 kW", "NOT RESTORED", "stay as they are: overload.", "brought back: overload.", "(feeder) > 400",
+		"Inventory version 1: 3 added", "brought back: overload.", "control-room bracket_")
+	if strings.Contains(after, "> 4000") {
+		t.Errorf("the bad change was not undone:\n%s", after)
+	}
 }

@@ -18,6 +18,33 @@ import (
 const NoTrustInTokens = "is gone, because it could revive a revoked token; nothing was changed. " +
 	"Restore without it, and give each client the new secret that the restore returns"
 
+// LeftAlone names the standing questions, or the tokens, that a restore did not turn back.
+type LeftAlone struct {
+	Different   []string `json:"different,omitempty"`
+	NotInBackup []string `json:"not_in_backup,omitempty"`
+}
+
+func leftAlone[T any](present, saved []T, name func(T) string, same func(a, b T) bool) (left LeftAlone) {
+	byName := make(map[string]T, len(saved))
+	for _, old := range saved {
+		byName[name(old)] = old
+	}
+	for _, now := range present {
+		if old, found := byName[name(now)]; !found {
+			left.NotInBackup = append(left.NotInBackup, name(now))
+		} else if !same(old, now) {
+			left.Different = append(left.Different, name(now))
+		}
+	}
+	return left
+}
+
+// sameRights ignores the secrets, since no restore brings one back.
+func sameRights(a, b registry.Token) bool {
+	a.Hash = b.Hash
+	return a == b
+}
+
 // Backup returns the file that holds a state of this cluster.
 func (a *Admin) Backup(state *registry.State) (*registry.BackupFile, error) {
 	if state.InventoryVersion == 0 {
@@ -69,7 +96,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, err
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
-		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells(), state.Site), "Add missing tokens and questions anew")
+		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells(), state.Site), "Keep the inventory and add any missing tokens and questions anew")
 	})
 }
 
@@ -80,6 +107,8 @@ func (r *replacement) restoreTokens(state *registry.State, saved []registry.Toke
 	for _, token := range tokens {
 		present[token.Name] = true
 	}
+	staying := slices.DeleteFunc(slices.Clone(tokens), func(t registry.Token) bool { return slices.Contains(change.Revoked, t.Fingerprint()) })
+	r.TokensLeftAlone = leftAlone(staying, saved, func(t registry.Token) string { return t.Name }, sameRights)
 	r.NewSecrets = map[string]string{}
 	for _, token := range saved {
 		switch {

@@ -102,6 +102,7 @@ func (a *Admin) removeQuestion(ctx context.Context, call *rpc.Call) (any, error)
 
 // restoreQuestions brings back those that the cluster lacks. It changes and removes none, since each may guard something.
 func (r *replacement) restoreQuestions(state *registry.State, saved []api.Standing, change *registry.Change) error {
+	r.QuestionsLeftAlone = leftAlone(state.Questions, saved, func(q api.Standing) string { return q.Name }, api.Standing.Equal)
 	for _, q := range saved {
 		if _, found := state.Question(q.Name); !found {
 			change.PutQuestions, r.QuestionsRestored = append(change.PutQuestions, q), append(r.QuestionsRestored, q.Name)

@@ -30,6 +30,9 @@ type Applied struct {
 	NewSecrets map[string]string `json:"new_secrets,omitempty"`
 	// QuestionsRestored names the backup's standing questions that the cluster did not have.
 	QuestionsRestored []string `json:"questions_restored,omitempty"`
+	// QuestionsLeftAlone and TokensLeftAlone say how the cluster still differs from the backup.
+	QuestionsLeftAlone LeftAlone `json:"questions_left_alone,omitzero"`
+	TokensLeftAlone    LeftAlone `json:"tokens_left_alone,omitzero"`
 }
 
 // replacement is one request to change the inventory, and its result.

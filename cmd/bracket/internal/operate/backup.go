@@ -69,13 +69,26 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	return c.send(ctx, http.MethodPut, "/v1/backup", url.Values{})
 }
 
+// printNames prints nothing if there are none.
+func printNames(what string, names []string, advice string) {
+	if len(names) > 0 {
+		fmt.Printf("%s: %s.%s\n", what, strings.Join(names, ", "), advice)
+	}
+}
+
 func printRestored(a *admin.Applied) error {
-	if len(a.QuestionsRestored) > 0 {
-		fmt.Printf("Standing questions brought back: %s.\n", strings.Join(a.QuestionsRestored, ", "))
+	broughtBack := "Standing questions brought back"
+	if a.DryRun {
+		broughtBack = "Standing questions that would be brought back"
 	}
-	if len(a.TokensLeftOut) > 0 {
-		fmt.Printf("Tokens left out, since they expired or were revoked after the backup: %s.\n", strings.Join(a.TokensLeftOut, ", "))
-	}
+	printNames(broughtBack, a.QuestionsRestored, "")
+	printNames("NOT RESTORED: these standing questions differ from the backup's, and stay as they are", a.QuestionsLeftAlone.Different,
+		"\nTo get the backup's version of one, run `bracket question remove NAME` and restore again.")
+	printNames("Standing questions that stay, although the backup lacks them", a.QuestionsLeftAlone.NotInBackup, "")
+	printNames("NOT RESTORED: these tokens differ from the backup's, and stay as they are", a.TokensLeftAlone.Different,
+		"\nTo change one, revoke it and add it again.")
+	printNames("Tokens that stay, although the backup lacks them", a.TokensLeftAlone.NotInBackup, "")
+	printNames("Tokens left out, since they expired or were revoked after the backup", a.TokensLeftOut, "")
 	if len(a.TokensRestored) == 0 {
 		return nil
 	}

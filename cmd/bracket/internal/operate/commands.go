@@ -12,5 +12,5 @@ type Commands struct {
 	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
 	Level     levelCommand     `cmd:"" help:"Show how far an upgrade has got, or finish it by raising the site's level."`
 	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions and the tokens to a file."`
-	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back its standing questions and tokens. The tokens get new secrets."`
+	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back the standing questions and tokens that the site lacks. Those tokens get new secrets. Questions and tokens that the site has are left as they are."`
 }
