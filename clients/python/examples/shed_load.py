@@ -9,6 +9,8 @@ import sys
 
 from bracket import Client, Refusal
 
+if len(sys.argv) != 3:
+    sys.exit(__doc__)
 feeder, limit = sys.argv[1], float(sys.argv[2])
 overloaded = f"sum(load{{feeder={json.dumps(feeder, ensure_ascii=False)}}}) > {limit}"
 blocks = ["water heaters", "car chargers", "street lights"]
