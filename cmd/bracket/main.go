@@ -58,7 +58,7 @@ func run(args []string) cli.ExitStatus {
 	parser := newParser(ctx, args...)
 	parsed, err := parser.Parse(args)
 	if err != nil {
-		parser.Errorf("%s", err)
+		parser.Errorf("%s\nAdd --help to see the commands and flags.", err)
 		return cli.Misused
 	}
 	if slices.Contains(services, parsed.Command()) {

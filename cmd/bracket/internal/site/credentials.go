@@ -76,7 +76,7 @@ func (c *credentialsIssue) Run() error {
 const copyReminder = "The site's folders are up to date. Copy each to its machine, starting with any that has a new key.\n" +
 	"If it was a server's key, also give every client the new ca.pem.\n" +
 	"If it was a device's key, its station refuses the old one only once that field process has its copy.\n" +
-	"Every server refuses the old credentials once one has its copy. Restart only a field process that is to host more stations."
+	"Once any one server has its updated folder, all servers refuse the old key. Restart a field process only if you gave it more stations."
 
 type partyArguments struct {
 	siteArgument
