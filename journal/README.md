@@ -344,6 +344,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
 - [A stale backup was taken beside a healthy majority](bug-new-stale-backup-beside-a-majority.md)
 - [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
+- [A restore did not say what it left alone](bug-new-restore-left-edits-unsaid.md)
+- [The record of replies left its syncs to the kernel](bug-new-record-waited-for-the-kernel.md)
 - [The record of replies hid three gaps](bug-new-the-record-hid-three-gaps.md)
 - [One point under two names counted twice after its address changed](bug-new-twin-after-a-move.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
