@@ -59,6 +59,7 @@ Three changes outdated many entries, which are marked:
 - [Waiting again](waiting-again.md)
 - [Prices that hear of probes](prices-that-hear-of-probes.md)
 - [How good the bands are](how-good-the-bands-are.md)
+- [Field cost against its targets](field-cost-against-its-targets.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md). Its limits on making up for blockers are [removed](bug-44-refusals-beside-faults.md#tracing-the-rest).
 - [Pricing promises](pricing-promises.md)
 - [Shaping promises](shaping-promises.md). Replaced: **policy**.
@@ -234,6 +235,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
+- [Bursts of bad refusals made faulty runs invalid](bug-new-bursts-of-bad-refusals.md)
 - [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)
 - [An edit of one sensor refused queries about the rest of its station](bug-45-an-edit-refuses-its-neighbours.md)
 - [The loss of a server was allowed to refuse a query](bug-45-refusals-at-a-servers-loss.md)
