@@ -34,15 +34,25 @@ type rate struct {
 	doubted, broken, changed bool
 }
 
-// read is a value that was true no earlier than a sample.
+// read is a value that was true no earlier than a sample of some length.
 type read struct {
 	value  float64
 	sample int64
+	length time.Duration
 	asked  clock.Time
 	// age is how much earlier still a periodic sample may have been measured.
 	age time.Duration
 	// The truth was at most so far below the value, and above it. Earlier reads can make that less than a deadband.
 	below, above float64
+}
+
+// sampleIn numbers the read in samples of a length. That is not its own if an edit has since changed how its sensor is read.
+func (r read) sampleIn(length time.Duration) int64 {
+	if length == r.length {
+		return r.sample
+	}
+	// A periodic sample's step allows for its age, and for a device that shows a value a period late. A live one's does not.
+	return clock.StartOf(r.sample-1, r.length).Add(-r.age).Sample(length)
 }
 
 func newRate(spec wire.Spec) rate {
@@ -113,7 +123,8 @@ func (s *station) checkRate(m *member, next read, through int64, sampling clock.
 		// A driver that starts afresh does not keep its first sample within a step of the last, so all the time between them counts.
 		r.trail.readBy, through = s.name, max(through, sampling.Add(max(last.age, next.age)).Sample(m.period)+1)
 	}
-	samples := through - min(next.sample, last.sample)
+	next.length = m.period
+	samples := through - min(next.sample, last.sampleIn(m.period))
 	reach := r.step*float64(min(samples, 1)) + r.laterStep*float64(max(samples-1, 0))
 	if over := r.moveTo(next, reach); over > 0 && (r.live || samples > 0) {
 		s.jump(r, over, last.asked, sampling)

@@ -164,3 +164,27 @@ func TestJumpIsKeptAcrossRestartsAndEditsUntilItsRateIsEdited(t *testing.T) {
 		}
 	}
 }
+
+func TestRateIsJudgedByTimeWhenASensorIsReadInAnotherWay(t *testing.T) {
+	meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
+	for _, kinds := range [][2]wire.Kind{{wire.Live, wire.Periodic}, {wire.Periodic, wire.Live}} {
+		// The reads are 10 s apart, and the first may show a value that is a period old.
+		for rise, jumped := range map[float64]bool{11: false, 30: true} {
+			for _, start := range []int64{-3600, 0, 3600} {
+				h := NewHost(Config{Stations: []string{"a"}, Servers: 1, Driver: newYard()})
+				for i, kind := range kinds {
+					at, value := clock.StartOf(start+10*int64(i), time.Second), rise*float64(i)
+					meter.Kind = kind
+					if h.stations[0].enrol(&wire.SensorList{Sensors: []wire.Spec{meter}}, at, true); kind == wire.Live {
+						h.Read(at, 0, &wire.Report{Sample: at.Add(-meter.Period).Sample(wire.LiveSample), Values: []float64{value}}, 0)
+					} else {
+						h.Reading(at, 0, 0, at.Sample(meter.Period), at, 0, value)
+					}
+				}
+				if r := h.stations[0].members[0].rate; r.doubted != jumped {
+					t.Errorf("with kinds %v from %d s, a rise of %v left %+v", kinds, start, rise, r)
+				}
+			}
+		}
+	}
+}

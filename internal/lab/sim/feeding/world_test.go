@@ -41,6 +41,10 @@ type quantity struct {
 	rated, onDemand   bool
 	listed            bool
 	station           int
+	// These are what edits have added to its row. All rows have the first one's unit.
+	overTop, extraCost int
+	spareRate          float64
+	label, unit        string
 	// lowest is its lower limit. It leaps by half of top at jumpedAt, unless that is zero.
 	lowest      int
 	jumpedAt    clock.Time
@@ -180,26 +184,29 @@ func (w *world) reconnect() {
 
 func (w *world) nextGrid() *node.Grid {
 	var csv strings.Builder
-	csv.WriteString("station,min,id,quantity,max,period_ms,max_rate,read,source\n")
+	csv.WriteString("station,min,cost,feeder,unit,id,quantity,max,period_ms,max_rate,read,source\n")
 	for _, q := range w.quantities {
 		rate, read, heartbeat := "", "on_demand", ""
 		if q.rated {
-			rate = fmt.Sprint(q.rate)
+			rate = fmt.Sprint(q.rate + q.spareRate)
 		}
 		if !q.onDemand {
 			read, heartbeat = "", fmt.Sprint("&heartbeat_ms=", q.heartbeat.Milliseconds())
 		}
+		if q.heartbeat == 3*q.period && w.broker == nil {
+			heartbeat = "" // That is the default, with which an edit of the read column can leave the source as it is.
+		}
 		if q.listed {
-			fmt.Fprintf(&csv, "%s,%d,", stations[q.station], q.lowest)
+			fmt.Fprintf(&csv, "%s,%d,%d,%s,%s,", stations[q.station], q.lowest, 1+q.extraCost, q.label, w.quantities[0].unit)
 		}
 		switch {
 		case !q.listed:
 		case w.device != nil:
-			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,,sensor://d/%[1]s?heartbeat_ms=1&signals=%[5]s\n", q.id, top, q.period.Milliseconds(), rate, w.device.signals)
+			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,,sensor://d/%[1]s?heartbeat_ms=1&signals=%[5]s\n", q.id, top+q.overTop, q.period.Milliseconds(), rate, w.device.signals)
 		case w.broker != nil:
-			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,,%sdeadband=%v%s\n", q.id, top, q.period.Milliseconds(), rate, w.broker.sources[q], q.deadband, heartbeat)
+			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,,%sdeadband=%v%s\n", q.id, top+q.overTop, q.period.Milliseconds(), rate, w.broker.sources[q], q.deadband, heartbeat)
 		default:
-			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
+			fmt.Fprintf(&csv, "%s,level,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top+q.overTop, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
 		}
 	}
 	w.version++
