@@ -355,3 +355,4 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A reply used a sensor that its inventory version had out of service](bug-new-version-from-before-a-return.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
 - [An overtaken report after a return to service](bug-overtaken-report-after-a-return.md)
+- [An edit changed the length of a remembered sample](bug-edit-changed-a-samples-length.md)
