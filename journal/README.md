@@ -136,6 +136,7 @@ Three changes outdated many entries, which are marked:
 
 - [What new seeds found after the last fixes](new-seeds-after-the-last-fixes.md)
 - [A check of tests that had been loosened or replaced](a-check-of-loosened-tests.md)
+- [Upgrading from real releases](upgrading-from-real-releases.md)
 - [What closing the kinds of wrong answer cost](what-closing-the-kinds-cost.md)
 - [What the mending cost](what-the-mending-cost.md)
 - [Checking the release without an answering leader](checking-the-leaderless-release.md)
