@@ -144,7 +144,7 @@ func (r *race) overdueAt() time.Duration {
 	// A server in another centre is asked as soon as the interim refusal is overdue. If this centre is lost, that one is both far and busy.
 	case r.pool.servers[another].far:
 		return r.overdue() + max(afterInterim, min(r.pool.servers[another].trips.roundTrip(), r.allowed/5))
-	// A near one may be as busy as the first, so it gets as long for its refusal as the first has been overdue. Lengthy replies have no interim.
+	// A near one may be as busy as the first, so it gets as long for its refusal as the first has been overdue. A lengthy reply may have no interim.
 	case r.pool.interims && !r.request.Explain && !r.request.List:
 		return r.overdue() + afterInterim/2
 	}

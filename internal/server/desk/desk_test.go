@@ -178,3 +178,30 @@ func TestInterimRefusalLeavesSoonerWhenCoresAreShort(t *testing.T) {
 		}
 	}
 }
+
+func TestExplainedQueryHasAnInterimRefusalUnlessItIsHuge(t *testing.T) {
+	const never = 0
+	for _, c := range []struct {
+		sensors   int
+		lag, want time.Duration
+	}{{200, 0, 134 * ms}, {300, 0, 134 * ms}, {300, 5 * ms, 134 * ms}, {1200, 0, 130 * ms}, {3000, 0, never}} {
+		host, _ := soundHost()
+		csv := []byte("id,station,quantity,min,max\n")
+		for i := range c.sensors {
+			csv = fmt.Appendf(csv, "s%d,st%d,load,0,10\n", i, i/50)
+		}
+		catalog := query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(string(csv)))))
+		d, now, sentAfter, explained := New(host, share.NewLimiter(1, 1<<16)), clock.Time(1), time.Duration(never), 0
+		q := &Query{Request: api.Request{DeadlineMs: 200, Explain: true}, Sent: 1, Received: 1, Settled: func() {}}
+		q.Interim = func(r *api.Reply) { sentAfter, explained = now.Sub(1).Round(ms), len(r.Explain) }
+		d.Admit(1, q, LineCost, 1)
+		d.Begin(1, q, testtool.MustGet(catalog.Resolve("sum(load)", false)))
+		d.Fallback(q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.Overloaded, Version: 1, Explain: make([]api.Explanation, c.sensors)})
+		for host.lag = c.lag; d.Unsettled() > 0; d.Look(now) {
+			now = host.wakeAt
+		}
+		if sentAfter != c.want || c.want != never && explained != c.sensors {
+			t.Errorf("with %d sensors and a lag of %v, it left after %v and explained %d", c.sensors, c.lag, sentAfter, explained)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 }
 
 func (q *Query) wantsInterim(now clock.Time, lag time.Duration) bool {
-	return q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag)) && q.times.Work <= timetable.LongestBriefReply
+	return q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag)) && q.times.Work <= timetable.LongestInterim
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that or its interim refusal forward.

@@ -17,8 +17,11 @@ const (
 	perValue = 1500 * time.Nanosecond
 )
 
-// LongestBriefReply is the most Work of a reply that is not lengthy. Only such a one has an interim refusal before it.
+// LongestBriefReply is the most Work of a reply that is not lengthy.
 const LongestBriefReply = time.Millisecond
+
+// LongestInterim is the most Work of a reply that has an interim refusal before it. A longer one would hold up those of other queries.
+const LongestInterim = 5 * time.Millisecond
 
 // Timetable counts from a query's arrival at a server.
 type Timetable struct {
@@ -75,8 +78,9 @@ func (t Timetable) Sooner(lag time.Duration) time.Duration {
 }
 
 // Interim is when to send an interim refusal. A server that is short of CPU sends it sooner, since each of its waits can be several times the usual lag.
+// It does not for a lengthy one, which is too dear to send while an answer is still likely.
 func (t Timetable) Interim(starved bool) time.Duration {
-	if starved {
+	if starved && t.Work <= LongestBriefReply {
 		return t.GiveUpStarved - min(t.Deadline/4, 100*time.Millisecond)
 	}
 	return t.GiveUpStarved
