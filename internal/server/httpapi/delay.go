@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"bytes"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/tagged"
 )
 
 // A deadline runs on the client's clock, and part of it passes where no handler sees it. This file measures that part,
@@ -56,6 +58,14 @@ func (t *transit) delay(sentUs int64, now clock.Time) time.Duration {
 	}
 	t.least = min(t.least, difference)
 	return difference - min(t.least, t.leastBefore)
+}
+
+// noteNewest comes before a chunk's lines are dated. After an idle spell, only the last of them shows how long the first has waited.
+func (t *transit) noteNewest(c chunk) {
+	lines := bytes.TrimRight(c.lines, "\r\n")
+	if newest, err := tagged.Parse(lines[bytes.LastIndexByte(lines, '\n')+1:]); err == nil {
+		t.delay(newest.Number, c.read)
+	}
 }
 
 // lag estimates how long a goroutine waits for a core, from how late a timer fires.

@@ -77,3 +77,16 @@ func TestLagFollowsStarvationAndNotOneHiccup(t *testing.T) {
 		t.Errorf("starvation made it only %v", l.estimate())
 	}
 }
+
+func TestFirstLinesOfAStreamAreDatedByTheNewestThatCameWithThem(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	inVirtualTime(t, func(t *testing.T) {
+		// The health check was sent 60 ms after the query.
+		const lines = `1 1000 {"query":"sum(load)","accuracy":1,"deadline_ms":200}` + "\n2 61000 \n"
+		began := time.Now()
+		reply := serve(h.connections.accept(t.Context(), nil), h, http.MethodPost, "/v1/stream", lines)
+		if took := time.Since(began); (took-115*ms).Abs() > ms || !strings.Contains(reply, "overloaded") {
+			t.Errorf("got %s after %v", reply, took)
+		}
+	})
+}

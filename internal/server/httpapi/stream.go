@@ -122,6 +122,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 	who, denied := s.authorize(r, registry.Reader)
 	queued := clock.Now().Sub(c.waitingSince)
 	s.conn.needed(c.read)
+	s.delays.noteNewest(c)
 	for text := range bytes.Lines(c.lines) {
 		if text = bytes.TrimRight(text, "\r\n"); len(text) == 0 {
 			continue
