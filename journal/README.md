@@ -231,6 +231,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A dead meter was never counted as unreachable](bug-41-silent-sensors-not-counted.md)
 - [A sensor counted as unreachable, and yet was exact](bug-41-unreachable-but-exact.md)
 - [Late replies in a cold start with many field processes](bug-42-cold-starts.md)
+- [One `no_server` in a cold start](no-server-in-a-cold-start.md)
 - [Behind a distant proxy, first and rare slow replies were lost](bug-42-first-replies-behind-a-proxy.md)
 - [A flood's own replies are late](bug-42-floods.md)
 - [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
