@@ -30,7 +30,8 @@ The rule covers lists and groups of the same weight. Longer replies still have n
 We resolved both selectors on a new catalog of the built-in grid, with no time left and a caller that was a minute in debt. Neither paused, and both were found.
 
 It is real for large selectors: `count(temperature > 95)` and `sum(load)` were both turned away in that trial. We left that as it is, and the manual describes it.
-A refusal must count its sensors, or both checkers convict it. Counting them is the very search that the server has no room for.
+Bounds need the very search that the server has no room for. It could refuse without bounds, which tells a caller no more than `no_server` does, but would stop the Go client from taking the whole server for unready.
+We did not build that. The status is released behaviour, and `CheckPausing` checks a request's other fields only after its search. Those checks must move first, or a mistaken request would be recorded as a refusal.
 
 **The first lines after an idle spell hide their delay.** This was real, though nothing shows that it struck here. A stream forgets the offset between the two clocks after a second, and the oldest line of the next read then set the new one.
 A query that was read together with a line sent 60 ms later was refused 235 ms after it was sent. The newest line of a read is now noted first, which makes that 175 ms, and costs one more parsed line for each read.
