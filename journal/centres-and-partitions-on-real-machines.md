@@ -90,3 +90,23 @@ The four runs used 760 core-hours, which left too few to start 1,000 machines ag
 
 Placement no longer makes fixed groups of three, a silent replica is waited for once, and peers share writes. A third of the load on one quiet machine now has no refusal at a restart.
 Only nine real servers can show whether the rest was lack of CPU. The machines are those of the first try.
+
+Each size had one run of 80 s at 30,000 queries a second, in the default partitions, with a server's loss of power for 5 s. None of the 2,397,258 replies of any run was wrong.
+
+| sensors | build | result | late | answered | worst class | cost; kB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000,000 | 0030ebe9 | not valid | 907, of which 867 in the first 9 s | 98.48% | 95.35% | 157,376; 7,954 |
+| 2,000,000 | 0030ebe9 | not valid | 2, both in the first 3 s | 99.978% | 99.91% | 81,396; 3,951 |
+| 1,000,000 | 06c46f66 | **valid** | 0 | 99.989% | 99.95% | 52,107; 2,419 |
+
+Two things stop five million. The cold start overloads the servers for nine seconds, and a few queries then hear from none.
+After it the servers are 60 to 80% busy, and refuse up to 3,800 queries in bursts of a second or two, before the fault as well as after it. We did not trace the bursts. Collections of garbage are a guess.
+The loss of power cost 3,400 extra refusals. With no queries at all, each server was about 25% busy, tunnels included.
+
+Ten million was not tried, since five failed. Nor was the largest valid site of three servers found, so the gain from three to nine is not known.
+
+The last run also tried [the record's new syncs](bug-new-record-waited-for-the-kernel.md). Its server kept 2.2 MB of replies through the loss of power, where those of the earlier build had kept none.
+
+## Does the mended cold start hold on 256 machines?
+
+The hours that are left cannot start 1,000 again. Up to 256 machines, faults can be ordered within a second or two, and three runs fit. The workload and the faults are those of the run on 100.
