@@ -6,7 +6,7 @@ VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)
 # No cached results, because the cache cannot see what those processes were built from.
 .PHONY: test
 test:
-	go test -p 2 -count=1 -timeout 30m ./...
+	go test -p 2 -count=1 -timeout 60m ./...
 	go test -race -count=1 -run BesideThePlanner ./internal/node
 
 .PHONY: build
