@@ -36,6 +36,18 @@ func mustRefuse(t *testing.T, c *Client, deadlineMs int) *RefusalError {
 	return refused
 }
 
+func TestDeadlineOutOfRangeIsAMistakeAndReachesNoServer(t *testing.T) {
+	c, fakes := cluster(t, 1)
+	for _, deadlineMs := range []int{api.MinDeadlineMs - 1, api.MaxDeadlineMs + 1} {
+		request := aQuestion
+		request.DeadlineMs = deadlineMs
+		_, err := c.Query(t.Context(), request)
+		if !isMistake(err) || !strings.Contains(err.Error(), "deadline must be") || fakes[0].queries.Load() > 0 {
+			t.Errorf("%d ms gave %v, and the server has had %d queries", deadlineMs, err, fakes[0].queries.Load())
+		}
+	}
+}
+
 func TestSlowRepliesAreNotHedgedAndAQuestionKeepsItsServer(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, f := range fakes {

@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -84,6 +85,31 @@ func TestRemovedServerServesNoTokenOfItsRegistry(t *testing.T) {
 	if exchange(t, h, "POST /v1/query", goodQuery, &reply, "Authorization", "Bearer first"); reply.Reason != api.NoQuorum || !reply.Unbounded() {
 		t.Errorf("the first administrator got %+v", reply)
 	}
+}
+
+// frozenEngine has had its last tick.
+type frozenEngine struct {
+	Engine
+	last node.Status
+}
+
+func (e *frozenEngine) Status() *node.Status { return &e.last }
+
+func TestEngineThatStandsStillIsNotReady(t *testing.T) {
+	running, engine := newHandler(t, nil)
+	config, frozen := running.Config, &frozenEngine{Engine: engine, last: *engine.Status()}
+	config.Engine = frozen
+	h := New(config)
+	inVirtualTime(t, func(t *testing.T) {
+		frozen.last.At = clock.Now()
+		for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+			w := patientRecorder{httptest.NewRecorder()}
+			if h.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost/readyz", nil)); w.Code != want {
+				t.Errorf("%v after the last tick: status %d, want %d", clock.Now().Sub(frozen.last.At), w.Code, want)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
 
 // By its own clock the server has never been away, so it takes its inventory for confirmed.

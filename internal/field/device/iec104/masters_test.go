@@ -397,6 +397,35 @@ func TestNumberFromAGatewayThatGaveOneTwiceEndsNoDebt(t *testing.T) {
 	})
 }
 
+func TestNumberThatComesTwiceWhileTheStationListensEndsNoDebt(t *testing.T) {
+	withGateway(t, false, func(t *testing.T, g *rtuGateway) {
+		var held []*asdu.ASDU
+		requests := 0
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			requests++
+			frames := replyTo(request, request.Originator, float(1, float32(requests)))
+			if requests == 4 || requests == 5 {
+				frames, held = nil, append(held, frames...)
+			} else if requests > 5 { // Those two come under the sixth's number, and it stays one behind.
+				frames, held = held, frames
+			}
+			for _, a := range frames {
+				a.Originator = request.Originator
+			}
+			return frames
+		}
+		s := numberFrom(10, g.open(t, line.Options{}, "/1/1"))
+		for i := range 12 {
+			time.Sleep(time.Second)
+			synctest.Wait()
+			before := requests
+			if r := s.Read()[0]; r.Value <= float64(before) || r.Err != nil && i == 11 {
+				t.Errorf("after request %d, a read gave that of %v, %v", before, r.Value, r.Err)
+			}
+		}
+	})
+}
+
 func TestGatewayThatStampsTheLatestNumberGivesNoOldValue(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 2))
