@@ -44,7 +44,7 @@ and it is once for each RTU, not for each point (`TestOnlyTheFirstPointOfAnRTUWa
 
 **Found by** the attempt to break these fixes. A gateway that queues, and keeps one variable for the originator address, gives another master's older data our number. A quarter of the replies were wrong.
 
-**Partly fixed.** Two terminations in a row under our number show that habit. Such a gateway gets no more numbers, and its interrogations are counted (`TestGatewayThatGivesTwoRepliesOurNumberGetsNoMore`).
+**Partly fixed.** Two terminations in a row under our number show that habit. Such a gateway gets no more numbers, and its interrogations are counted (`TestNumberFromAGatewayThatGaveOneTwiceEndsNoDebt`).
 Wrong replies in a process's first 90 s fell from 25 of 93 to 6 of 69. Beside so busy a master it is then refused most of the time, as a gateway with no numbers is.
 
 **The first overlap, fixed.** That has the bytes of an RTU that restarts. So a termination with our number no longer ends an interrogation that was confirmed ahead of ours, and the next is awaited.
