@@ -27,12 +27,15 @@ type device struct {
 	byAlias map[uint64]*metric
 	// absent is nil from its birth until it, or its node, is lost.
 	absent error
+	latest latest
+	// digest is that of its last birth.
+	digest sparkplug.Digest
+	// inDoubt says that its birth was no news of it. A copy would have taken a true message's number, so the node's next news in sequence ends the doubt.
+	inDoubt bool
 }
 
 type metric struct {
 	address string
-	// last outlasts deaths and births.
-	last telling
 	// The rest counts only if it is known. Data can change it only if it is declared too, as bornAs.
 	known, declared bool
 	bornAs          uint64
@@ -41,13 +44,6 @@ type metric struct {
 	// The value is stamped so, and came in the message that its node counted as givenBy.
 	stamp   time.Time
 	givenBy uint64
-}
-
-// telling is the latest good value of a metric that had its own timestamp, and the alias that its birth gave it.
-type telling struct {
-	stamp  time.Time
-	number float64
-	alias  uint64
 }
 
 func (d *device) add(name, address string) {
@@ -65,39 +61,24 @@ func (d *device) remove(name string) {
 func (d *device) lose(now clock.Time, cause error) {
 	for i := 0; i < len(d.metrics) && d.absent == nil; i++ {
 		held := d.metrics[i]
-		*held = metric{address: held.address, last: held.last}
+		*held = metric{address: held.address}
 		d.node.config.Put(now, held.address, withdrawal(now, cause))
 	}
 	d.absent = cause
 }
 
-// isOfEarlierLife reports whether a birth contradicts what is stamped later. An early timestamp alone may be that of a value's last change.
-func (d *device) isOfEarlierLife(p sparkplug.Payload) bool {
-	for told := range p.Metrics {
-		if held := d.byName[string(told.Name)]; held != nil && isWellBefore(d.node.timeOf(told.Stamp), held.last.stamp) {
-			if number, err := told.Number(told.Type); err == nil && (number != held.last.number || told.Alias != held.last.alias) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // takeBirth dates values by the message, since a metric's own timestamp may be that of its last change.
-func (d *device) takeBirth(m *message, p sparkplug.Payload, made time.Time) error {
+func (d *device) takeBirth(m *message, p sparkplug.Payload, made time.Time) {
 	d.absent, d.byAlias = nil, map[uint64]*metric{}
-	if d.isOfEarlierLife(p) {
-		return errBackwards
-	}
 	for _, held := range d.metrics {
-		*held = metric{address: held.address, last: held.last, known: true, bad: errNotInBirth}
+		*held = metric{address: held.address, known: true, bad: errNotInBirth}
 	}
 	var ambiguous []*metric
 	for told := range p.Metrics {
 		if held := d.byName[string(told.Name)]; held != nil && held.declared {
 			ambiguous = append(ambiguous, held)
 		} else if held != nil {
-			held.declared, held.bornAs, held.last.alias = true, told.Type, told.Alias
+			held.declared, held.bornAs = true, told.Type
 			if d.set(m, held, &told, made); told.HasAlias {
 				d.byAlias[told.Alias] = held
 			}
@@ -112,9 +93,20 @@ func (d *device) takeBirth(m *message, p sparkplug.Payload, made time.Time) erro
 		held.declared, held.bad = false, errAmbiguous
 	}
 	for _, held := range d.metrics {
-		d.node.put(m, held, made)
+		d.put(m, held, made)
 	}
-	return nil
+}
+
+// put holds back a value that may be a copy, since it would inherit the date of the one that it replaces.
+func (d *device) put(m *message, held *metric, stamp time.Time) {
+	switch n := d.node; {
+	case d.inDoubt || n.births.inDoubt:
+		n.config.Put(m.now, held.address, withdrawal(m.now, cmp.Or(held.bad, errMayBeCopy)))
+	case isWellBefore(stamp, n.measuredBefore):
+		n.config.Put(m.now, held.address, withdrawal(m.now, cmp.Or(held.bad, errBackwards)))
+	default:
+		n.config.Put(m.now, held.address, m.value(held.number, held.bad, stamp))
+	}
 }
 
 func (d *device) set(m *message, held *metric, told *sparkplug.Metric, made time.Time) {
@@ -126,9 +118,6 @@ func (d *device) set(m *message, held *metric, told *sparkplug.Metric, made time
 	held.stamp = stamp
 	if held.number, held.bad = told.Number(held.bornAs); told.Historical {
 		held.bad = errHistorical
-	}
-	if held.bad == nil && told.Stamp != 0 {
-		held.last.stamp, held.last.number = later(held.last.stamp, stamp), held.number
 	}
 }
 
@@ -152,7 +141,7 @@ func (d *device) takeData(m *message, p sparkplug.Payload, made time.Time) error
 			return errBackwards
 		default:
 			d.set(m, held, &told, made)
-			d.node.put(m, held, earlier(held.stamp, made))
+			d.put(m, held, earlier(held.stamp, made))
 		}
 	}
 	return nil

@@ -19,6 +19,7 @@
 // # What an edge node may do
 //
 //   - It is born at any time, with other metrics, types or aliases than before. So is a device behind it.
+//   - It gives the metrics of a birth timestamps of any age. If it stamps them, any of its births may come again.
 //   - It dies, and its will comes at once, late, after its next birth, or never.
 //   - It ignores a request for a birth, skips or repeats a number of its sequence, or sends what it queued while it was cut off.
 //   - If it stamps its metrics, it stamps each payload as that is made, as it is sent, or not at all.

@@ -246,7 +246,7 @@ func nodeCases() map[string]struct {
 		"a queue with no stamp":  {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3)))), "10 of 3s"},
 		"a death in a queue":     {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3))), publication("spBv1.0/g/DDEATH/n/d", whole(3, 1))), "10 of 3s"},
 		"a birth sent late":      {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, 60)), int16Metric("up", 2, 1, ago(3, 4))), "10 of 4s"},
-		"a birth sent again":     {then(fromNode("NDATA", 0, int16Metric("", 1, 20, ago(3, 1))), fromNode("NBIRTH", 0, int16Metric("m", 1, 10, ago(3, 5)))), "backwards"},
+		"a birth sent again":     {then(fromNode("NDATA", 0, int16Metric("", 1, 20, ago(3, 1))), fromNode("NBIRTH", 0, int16Metric("m", 1, 10, ago(3, 5)))), "a copy"},
 		"a metric that is ahead": {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, -3600)))), "ahead"},
 		"one that is born ahead": {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, -3600))), "ahead"},
 		"another that is ahead":  {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 2, 20, ago(3, -3600)))), "10 of 5s"},
@@ -416,30 +416,5 @@ func BenchmarkMessageToValue(b *testing.B) {
 				y.tell(Received, data)
 			}
 		})
-	}
-}
-
-// The node's next message follows the repeated birth in sequence, and would vouch for its values and use its aliases.
-func TestBirthOfAnEarlierLifeBringsNothingBack(t *testing.T) {
-	metric := func(name string, alias, value uint64, ago int64) []byte {
-		return int16Metric(name, alias, value, whole(3, uint64(noon.UnixMilli()-1000*ago)))
-	}
-	for name, c := range map[string]struct {
-		second []byte
-		want   string
-	}{
-		"an old value":     {metric("m", 1, 10, 5), "backwards"},
-		"an old alias":     {metric("m", 2, 20, 5), "backwards"},
-		"its last change":  {metric("m", 1, 20, 5), "20 of 0s"},
-		"a new life's own": {metric("m", 3, 30, 1), "30 of 0s"},
-	} {
-		y := newYard(metricSource + "m")
-		y.tell(Received, slices.Concat(fromNode("NBIRTH", 0, metric("m", 1, 20, 2)), fromNode("NBIRTH", 0, c.second), fromNode("NDATA", 1, metric("", 2, 99, 0))))
-		if got := y.shown(metricSource + "m"); !strings.Contains(got, c.want) {
-			t.Errorf("a birth with %s gave %s, want %s", name, got, c.want)
-		}
-		if y.tell(Received, fromNode("NBIRTH", 0, metric("m", 1, 40, 0))); y.shown(metricSource+"m") != "40 of 0s" {
-			t.Errorf("after a birth with %s, the next gave %s", name, y.shown(metricSource+"m"))
-		}
 	}
 }

@@ -60,6 +60,8 @@ type node struct {
 	broken   error
 	nextSeq  uint8
 	messages uint64
+	latest   latest
+	births   births
 	// life is the bdSeq of its birth, or NaN. stamp is the latest of any message.
 	life  float64
 	stamp time.Time
@@ -107,6 +109,11 @@ func (n *node) why(from source.Published) error {
 }
 
 func (n *node) interrupt(now clock.Time, cause error) {
+	n.births.loseTrack()
+	n.lose(now, cause)
+}
+
+func (n *node) lose(now clock.Time, cause error) {
 	n.broken, n.needsBirth = cause, true
 	for _, d := range n.devices {
 		d.lose(now, cause)
@@ -146,7 +153,7 @@ func (n *node) take(m *message) {
 		if !errors.Is(err, n.broken) {
 			n.config.Unused(m.topic, err)
 		}
-		n.interrupt(m.now, err)
+		n.lose(m.now, err)
 		// A dead node cannot be asked. If it lives after all, its next message shows that.
 		n.needsBirth = kind != "NDEATH"
 	}
@@ -155,6 +162,7 @@ func (n *node) take(m *message) {
 // follow is given nil for a device that no sensor reads.
 func (n *node) follow(m *message, kind string, d *device) error {
 	if m.tooLarge {
+		n.births.loseTrack()
 		return errTooLarge
 	}
 	p, err := sparkplug.Read(m.payload, MaxMessageBytes)
@@ -164,9 +172,11 @@ func (n *node) follow(m *message, kind string, d *device) error {
 		}
 		return errDead
 	} else if err != nil {
+		n.births.loseTrack()
 		return err
 	}
-	if err := n.advance(m, p, kind == "NBIRTH"); err != nil {
+	doubt := n.judgeBirths(m, p, kind, d)
+	if err := cmp.Or(n.advance(m, p, kind == "NBIRTH"), doubt); err != nil {
 		return err
 	}
 	made := n.date(m, p, kind)
@@ -175,7 +185,7 @@ func (n *node) follow(m *message, kind string, d *device) error {
 	case kind == "DDEATH":
 		d.lose(m.now, errDeviceDead)
 	case kind == "NBIRTH" || kind == "DBIRTH":
-		err = d.takeBirth(m, p, made)
+		d.takeBirth(m, p, made)
 	default:
 		err = d.takeData(m, p, made)
 	}
@@ -183,6 +193,25 @@ func (n *node) follow(m *message, kind string, d *device) error {
 		n.renew(m, made)
 	}
 	return err
+}
+
+// judgeBirths puts a birth that is no news in doubt, and lets news end that.
+func (n *node) judgeBirths(m *message, p sparkplug.Payload, kind string, d *device) error {
+	isNews := n.latest.advance(m, p, kind, n.timeOf)
+	for _, waiting := range n.devices {
+		if isNews && (waiting.inDoubt || n.births.inDoubt) {
+			waiting.inDoubt, n.renewed = false, -clock.Never
+		}
+	}
+	if d != nil && d.name != "" {
+		if isItsNews := d.latest.advance(m, p, kind, n.timeOf); kind == "DBIRTH" {
+			before := d.digest
+			if d.inDoubt, d.digest = !isItsNews, p.Digest(); d.inDoubt && d.digest != before {
+				n.births.deviceDiffers()
+			}
+		}
+	}
+	return n.births.take(p, kind, isNews)
 }
 
 // advance checks that a message is the next.
@@ -196,7 +225,7 @@ func (n *node) advance(m *message, p sparkplug.Payload, isBirth bool) error {
 	case !p.HasSeq || p.Seq > math.MaxUint8:
 		return errGap
 	case isBirth:
-		n.interrupt(m.now, errDeviceUnborn)
+		n.lose(m.now, errDeviceUnborn)
 		n.broken, n.needsBirth, n.life, n.renewed = nil, false, lifeOf(p), -clock.Never
 		n.measured, n.measuredBefore = time.Unix(0, 0), later(n.measured, n.measuredBefore)
 	case n.broken != nil:
@@ -241,15 +270,6 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-// put holds back a value from before the node's last life ended. Its birth may be an old one that has come again, and it would inherit a later date.
-func (n *node) put(m *message, held *metric, stamp time.Time) {
-	if isWellBefore(stamp, n.measuredBefore) {
-		n.config.Put(m.now, held.address, withdrawal(m.now, cmp.Or(held.bad, errBackwards)))
-	} else {
-		n.config.Put(m.now, held.address, m.value(held.number, held.bad, stamp))
-	}
-}
-
 // isWellBefore allows for a node whose threads stamp messages before they number them.
 func isWellBefore(stamp, other time.Time) bool {
 	return !stamp.IsZero() && other.Sub(stamp) > feed.Prompt
@@ -276,7 +296,7 @@ func (n *node) renew(m *message, stamp time.Time) {
 	for _, d := range n.devices {
 		for _, held := range d.metrics {
 			if held.known && held.givenBy != n.messages {
-				n.put(m, held, stamp)
+				d.put(m, held, stamp)
 			}
 		}
 	}

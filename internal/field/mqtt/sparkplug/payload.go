@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"compress/gzip"
 	"compress/zlib"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -92,6 +94,21 @@ func (p Payload) Metrics(yield func(Metric) bool) {
 		m, _ := readMetric(content)
 		return yield(m)
 	})
+}
+
+// Digest is equal for payloads with the same metrics, apart from the values of those that have no timestamp.
+type Digest [sha256.Size]byte
+
+// Digest reads all the metrics.
+func (p Payload) Digest() Digest {
+	sum := sha256.New()
+	for m := range p.Metrics {
+		if m.Stamp == 0 {
+			m.bits = 0
+		}
+		_, _ = fmt.Fprint(sum, m)
+	}
+	return Digest(sum.Sum(nil))
 }
 
 // eachField reports whether data is a whole message, all of whose fields visit has accepted.

@@ -31,6 +31,27 @@ func TestPublishedSensorsStayTrueWhenClocksDisagree(t *testing.T) {
 	})
 }
 
+func TestCopiesOfBirthsBringNothingBack(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newPublishedWorld(seed)
+		for at := 3 * time.Second; at < 28*time.Second; at += w.between(time.Second, 6*time.Second) {
+			w.after(at, oneOf(w, w.broker.nodes...).beBornTwiceAndCopied)
+		}
+		return w
+	})
+}
+
+func TestNodesWhoseBirthsHaveOldStampsAreRead(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newPublishedWorld(seed)
+		for _, n := range w.broker.nodes {
+			n.oldStamps = oneOf(w, 1, len(n.metrics), len(n.metrics)+1)
+			w.after(w.between(3*time.Second, 28*time.Second), n.beBornTwiceAndCopied)
+		}
+		return w
+	})
+}
+
 func newPublishedWorld(seed uint64) *world {
 	w := newWorld(seed)
 	w.addBroker()

@@ -85,6 +85,10 @@ type edgeNode struct {
 	stamping     stamping
 	life, seq    uint64
 	sent         []publication
+	// A birth gives this many metrics a timestamp from long ago. Its bdSeq counts last.
+	oldStamps int
+	// If there are copies, the next birth has no good value, and they follow it at once.
+	copies []publication
 
 	next, offlineUntil, deviceLostUntil clock.Time
 	birthDue, deviceBirthDue            bool
@@ -128,6 +132,21 @@ func (n *edgeNode) strike() {
 	}
 }
 
+// beBornTwiceAndCopied times the copies of the first births so that the second life's next message follows them in sequence.
+func (n *edgeNode) beBornTwiceAndCopied() {
+	n.tracef("node %s is born twice, and its first birth then comes again", n.name)
+	from := len(n.sent)
+	n.birthDue = true
+	n.after(n.between(20*ms, time.Second), func() {
+		n.birthDue, n.copies = true, nil
+		for _, m := range n.sent[from:] {
+			if m.topic == n.topic("NBIRTH") || m.topic == n.topic("DBIRTH") {
+				n.copies = append(n.copies, publication{topic: m.topic, payload: m.payload})
+			}
+		}
+	})
+}
+
 func (n *edgeNode) turn() {
 	switch {
 	case n.during(n.offlineUntil):
@@ -154,18 +173,43 @@ func (n *edgeNode) turn() {
 }
 
 func (n *edgeNode) beBorn(kind string, metrics []byte) {
+	if len(n.copies) > 0 && !n.healed {
+		n.beBornWithNoValues(kind, metrics)
+		n.queued, n.copies = append(n.queued, n.copies...), nil
+		return
+	}
 	n.aliases = n.Perm(len(n.metrics))
 	for i, q := range n.metrics {
 		n.reported[q] = n.number(q, n.now)
-		metrics = append(metrics, nested(2, nested(1, []byte(q.id)), whole(2, uint64(n.aliases[i])), whole(3, n.stamp()), whole(4, 10), double(n.reported[q]))...)
+		metrics = append(metrics, nested(2, nested(1, []byte(q.id)), whole(2, uint64(n.aliases[i])), whole(3, n.stampInBirth(i)), whole(4, 10), double(n.reported[q]))...)
 	}
 	n.emit(kind, metrics, n.metrics)
+}
+
+// beBornWithNoValues gives each metric as null or leaves it out, until another birth.
+func (n *edgeNode) beBornWithNoValues(kind string, metrics []byte) {
+	const null = 7
+	for i, alias := range n.aliases {
+		if n.IntN(2) == 0 {
+			metrics = append(metrics, nested(2, nested(1, []byte(n.metrics[i].id)), whole(2, uint64(alias)), whole(3, n.stampInBirth(i)), whole(4, 10), whole(null, 1))...)
+		}
+	}
+	clear(n.reported)
+	n.emit(kind, metrics, nil)
+	n.after(time.Second, func() { n.birthDue = true })
+}
+
+func (n *edgeNode) stampInBirth(metric int) uint64 {
+	if metric < n.oldStamps {
+		return uint64(n.wall(0).Add(-time.Minute).UnixMilli())
+	}
+	return n.stamp()
 }
 
 func (n *edgeNode) report(metrics []byte) {
 	var changed []*quantity
 	for i, q := range n.metrics {
-		if !n.deviceBirthDue && math.Abs(q.at(n.now)-n.reported[q]) > q.deadband {
+		if last, good := n.reported[q]; good && math.Abs(q.at(n.now)-last) > q.deadband {
 			n.reported[q], changed = n.number(q, n.now), append(changed, q)
 			metrics = append(nested(2, whole(2, uint64(n.aliases[i])), whole(3, n.stamp()), double(n.reported[q])), metrics...)
 		}
@@ -195,7 +239,7 @@ func (n *edgeNode) emit(kind string, metrics []byte, news []*quantity) {
 func (n *edgeNode) stamp() uint64 { return uint64(n.wall(n.now).Add(n.skew).UnixMilli()) }
 
 func (n *edgeNode) lifeMetric() []byte {
-	return nested(2, nested(1, []byte("bdSeq")), whole(3, n.stamp()), whole(4, 8), whole(11, n.life))
+	return nested(2, nested(1, []byte("bdSeq")), whole(3, n.stampInBirth(len(n.metrics))), whole(4, 8), whole(11, n.life))
 }
 
 func whole(field protowire.Number, v uint64) []byte {
