@@ -34,7 +34,7 @@ A unit test showed that it was read by the old aliases too, so one metric could 
 
 - **Refuse every birth with old timestamps.** A birth may give each metric's last change, so a quiet device would never be read again.
 - **Refuse a birth that is older than the last birth.** That misses a repeat of the last one after 256 messages.
-- **Refuse a birth that gives a metric an earlier timestamp, and also another value or alias.** This was chosen. The station then asks for a new birth.
+- **Refuse a birth that gives a metric an earlier timestamp, and also another value or alias.** This was chosen. The station then asks for a new birth. It proved wrong in both directions, and [was replaced](a-birth-or-its-copy.md).
 
 A station that has seen no earlier life has nothing to compare with. Seed 21004233 loses the true birth, gets a repeat of one from before it subscribed, and then message 1. That is a loss which leaves no gap, and the manual states that assumption.
 
