@@ -86,6 +86,7 @@ Three changes outdated many entries, which are marked:
 
 - [Feeding values in](feeding-values-in.md)
 - [MQTT and Sparkplug B](mqtt-and-sparkplug.md)
+- [Telling a Sparkplug birth from a copy](a-birth-or-its-copy.md)
 - [The sensor link](the-sensor-link.md)
 - [A whole site of devices](a-whole-site-of-devices.md)
 - [Bytes on the field link](bytes-on-the-field-link.md)
