@@ -47,4 +47,4 @@ A query that waits for the field costs more than these, since it checks its serv
 ## Large replies
 
 Their time goes on JSON, at 2 to 4 µs for each explained sensor in both libraries. The command takes about twice as long, since it writes the reply out again. We changed nothing there.
-`BenchmarkInterfaces` now takes all these figures, and [the manual](../docs/performance.md) has those of a quiet machine.
+`BenchmarkInterfaces` now takes all these figures, and [the manual](../docs/performance.md#the-clients-and-the-command) has those of a quiet machine.
