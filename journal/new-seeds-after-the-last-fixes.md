@@ -84,3 +84,26 @@ We tuned on those seeds, so the last runs below are the ones to judge by. Seeds 
 
 Two causes remain. In seed 21001829 two servers ask at once, and each result gets two votes of four. And in seed 801741 a run was cut by 2 s, just as a cut link gave up its old posts during a briefing.
 Such a post may be new if its sender's clock stood still, so the cut is the safe reading. That seed passes only because its timing has moved.
+
+## The last runs
+
+| commit | search | first seed | seeds | failed |
+| --- | --- | --- | --- | --- |
+| a61f06aa | partitioned sites, in 14 families | 24,000,000 | 2,100 | 0 |
+| a61f06aa | the other families of the field's simulation | 24,000,000 | 3,990 | 1 |
+| 164083b7 | all families of the field's simulation | 25,000,000 | 5,241 | 2 |
+| a61f06aa | the eight feeding searches | 24,000,000 | 5,000 each | 16 |
+| the scheduler of 4706a64f | the nine searches of standing decisions | 24,000,000 | 5,000 each | 0 |
+| the replica of 7d6e4ac1 | the four walks of the model of replication | 0 | 10,000 each | 0 |
+
+The field's simulation judged 2.7 million replies in those runs, and none was wrong. Its three failures are true refusals by a healed site between distant centres.
+They fail only because [that search now keeps its distance](a-check-of-loosened-tests.md), and each passes without it. We left them failing.
+
+- In seed 130024000023, an on-demand sensor had last read outside its limits. The read came one sample after the query's instant, and the query was refused with 1.7 s left. We did not find why the rate did not bound the sample before.
+- Seeds 30025000022 and 30025000068 refuse sums within 0.01 on a site of one partition. They look like the known issue of exact queries between centres, and were not traced.
+
+The feeding searches failed in three ways.
+
+- In 14 seeds a sound rate was broken 26 ms after the process restarted, as described above. Seed 24000753 of `KeepTheirOrder` is one.
+- In seed 24003438 a read on demand was lost after one that had taken nearly 4 s, and had not been made again when the answer was demanded. That is the known issue of refusals after a slow read.
+- In seed 24003409 the first Sparkplug birth that a new site heard was a repeat of an old one. Its value was sampled with its true age, although data messages had shown that it was replaced. It passes at 164083b7, after further work on births. We did not check whether that is the cause.
