@@ -146,7 +146,7 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 			if c.From > current+1 {
 				c.From, c.Through = current, current // This clock has stood still. The reply shows the servers that.
 			}
-			if c.Through = max(c.Through, current); c.Through == current && m.queued && m.awaitsRead(sampling) {
+			if c.Through = max(c.Through, current); c.Through == current && m.queued && m.standsUntilRead(sampling) {
 				// The last sample is still the latest, and the reply's frame will say so.
 				c.From, c.Through = min(c.From, m.lastRead), m.lastRead
 				m.probedFrom, m.probedThrough = c.From, c.Through

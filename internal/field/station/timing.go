@@ -143,6 +143,12 @@ func (m *member) awaitsRead(sampling clock.Time) bool {
 	return m.reads > 0 && !m.linked && m.lastRead == sampling.Sample(m.period)-1
 }
 
+// standsUntilRead reports whether the last period's sample may speak for this one, until the device is asked again.
+// A fed one may not, since its heartbeat can end before a late turn. Only that turn's sample shows whether it still stood.
+func (m *member) standsUntilRead(sampling clock.Time) bool {
+	return m.heartbeat == 0 && m.awaitsRead(sampling)
+}
+
 // noteTurns must come before anything is said of a station's real devices.
 func (h *Host) noteTurns(index int, sampling clock.Time) {
 	s := &h.stations[index]
@@ -170,7 +176,7 @@ func (s *station) tellTimings(frame *wire.Frame) {
 func (s *station) tellUnread(frame *wire.Frame, sampling clock.Time) {
 	for i := 0; i < len(s.members) && s.local; i++ {
 		m := &s.members[i]
-		if until := wire.WholeMillisecond(min(m.idleUntil, sampling)); m.seq > 0 && m.awaitsRead(sampling) && until > clock.StartOf(m.lastRead+1, m.period) {
+		if until := wire.WholeMillisecond(min(m.idleUntil, sampling)); m.seq > 0 && m.standsUntilRead(sampling) && until > clock.StartOf(m.lastRead+1, m.period) {
 			frame.Unread = append(frame.Unread, wire.Unread{Sensor: uint16(i), Until: until})
 		}
 	}

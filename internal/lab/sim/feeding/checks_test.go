@@ -77,8 +77,9 @@ func (w *world) checkSampled(a *asking, q *quantity, x api.Explanation) {
 		if s.bad {
 			continue
 		}
-		// The last sample of a value lasts out its period, and a paused station may not have begun the next.
-		stood := a.sent.Sub(s.measured) <= q.heartbeat+2*q.period+feed.Prompt && (i+1 == len(q.samples) || q.samples[i+1].taken >= a.sent)
+		// The last sample of a value lasts out its own period. Only its heartbeat can carry it further, as while its station is paused.
+		age, inPeriod := a.sent.Sub(s.measured)-feed.Prompt, w.machine.reading(a.sent).Sample(q.period) <= w.machine.reading(s.taken).Sample(q.period)
+		stood := (age <= q.heartbeat || inPeriod && age <= q.heartbeat+q.period) && (i+1 == len(q.samples) || q.samples[i+1].taken >= a.sent)
 		proven = proven || stood && holds(x, q.at(s.measured))
 	}
 	if !proven {
