@@ -38,6 +38,7 @@ func (v *View) TakenAt(sample int64) clock.Time {
 }
 
 // MeasuredFrom is the earliest that anything behind a sensor's interval can have been measured, or Never if nothing is.
+// It is -Never for a polled sample that began before its station's first frame, so it bounds such a one and does not date it.
 func (v *View) MeasuredFrom(sensor int32) clock.Time {
 	_, _, sample := v.Dated(sensor)
 	if sample == NoSample {

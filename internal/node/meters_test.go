@@ -68,14 +68,15 @@ type event struct {
 	do func()
 }
 
-// newMeters spreads the meters over that many lines.
-func newMeters(t *testing.T, lines int, trip time.Duration) *meters {
+// newMeters spreads the meters over that many lines. Nothing may ask about the other rows.
+func newMeters(t *testing.T, lines int, trip time.Duration, otherRows ...string) *meters {
 	csv := "id,station,quantity,min,max,max_rate,read,meter,source\n"
 	for i := range meterCount * pointsEach {
 		meter := i / pointsEach
 		csv += fmt.Sprintf("p%03d,yard,level,0,100,%v,on_demand,%d,modbus://gateway%d/holding/%d?type=float32&unit=%d\n",
 			i, rate, meter, meter%lines, i%pointsEach*2, meter+1)
 	}
+	csv += strings.Join(otherRows, "\n")
 	m := &meters{
 		t: t, random: rand.New(rand.NewPCG(1, 1)), catalog: query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(csv)))),
 		replies: map[uint64]*api.Reply{}, trip: trip, dead: map[int]bool{}, busy: map[int]bool{}, freeAt: map[source.Line]clock.Time{},

@@ -74,6 +74,18 @@ func TestOneRequestIsOneContactAndServesAllItsPoints(t *testing.T) {
 	}
 }
 
+// The read is dated to before the station's first frame.
+func TestFedNeighbourDoesNotChangeTheAgeOfARead(t *testing.T) {
+	age := func(otherRows ...string) int64 {
+		m := newMeters(t, meterCount, 20*ms, otherRows...)
+		m.age = 2500 * ms
+		return m.ask(`avg(level{meter="0"})`, 1, time.Second).SampleAgeMs
+	}
+	if alone, beside := age(), age("z,yard,warmth,0,100,1,on_demand,z,feed://z"); alone == 0 || beside != alone {
+		t.Errorf("it is %d ms old alone, and %d ms beside a fed sensor", alone, beside)
+	}
+}
+
 func TestAccuracyFinerThanAPeriodAllowsIsRefusedAndCostsNoMoreThanPolling(t *testing.T) {
 	m := newMeters(t, meterCount, 20*ms)
 	if reply := m.ask(average, 0, time.Second); reply.Reason != api.TooSlow || reply.High-reply.Low > 2*rate*1.1 {

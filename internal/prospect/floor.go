@@ -34,14 +34,20 @@ func (s *Setting) belowFloor(sensor int32) bool {
 func (s *Setting) OldestMeasurement(sensors []int32) clock.Time {
 	oldest := clock.Never
 	for _, sensor := range sensors {
-		if at := s.View.MeasuredFrom(sensor); !s.Floored || at >= s.Floor {
-			oldest = min(oldest, at)
-		}
-	}
-	if s.SampleGroup.Kind == wire.Live && oldest != clock.Never {
-		return oldest.Add(s.SampleGroup.Period) // That a device may show a value late is no part of a read's age.
+		oldest = min(oldest, s.ageCountsFrom(sensor))
 	}
 	return oldest
+}
+
+func (s *Setting) ageCountsFrom(sensor int32) clock.Time {
+	switch _, _, sample := s.Dated(sensor); {
+	case sample == evidence.NoSample || !s.Store.Sensors[sensor].Fed():
+		return s.View.TakenAt(sample)
+	case s.SampleGroup.Kind == wire.Live:
+		return s.View.MeasuredFrom(sensor).Add(s.SampleGroup.Period) // That a device may show a value late is no part of a read's age.
+	default:
+		return s.View.MeasuredFrom(sensor)
+	}
 }
 
 // PastOldSample is the round's own instant, unless only a later one can give the sensor a measurement above the floor.
