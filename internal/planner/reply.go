@@ -90,7 +90,7 @@ func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 		p.void(w)
 		return
 	}
-	reply, instant = w.tightest(reply, instant)
+	reply, instant = w.tightest(p.tickedAt, reply, instant)
 	reply.Probed, reply.Cost = w.probed, w.cost
 	w.done = true
 	p.pending--

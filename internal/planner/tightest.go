@@ -15,6 +15,8 @@ import (
 type earlier struct {
 	reply   *api.Reply
 	instant clock.Time
+	// Its sample age is as of agedAt.
+	agedAt clock.Time
 }
 
 // keepTightest is for a round that is about to move. One that moves before it has gathered anything has nothing to lose.
@@ -25,17 +27,19 @@ func (p *Planner) keepTightest(now clock.Time, r *round) {
 	replier := replier{Planner: p, now: now, round: r}
 	for _, w := range r.waiters {
 		if w.earlier.reply == nil || tally.Looseness(replier.bounds(w, true)) < tally.Looseness(w.earlier.reply) {
-			w.earlier.reply, w.earlier.instant = w.tightest(replier.reply(w, true), r.instant.At)
+			reply, instant := w.tightest(p.tickedAt, replier.reply(w, true), r.instant.At)
+			w.earlier = earlier{reply, instant, p.tickedAt}
 		}
 	}
 }
 
 // tightest chooses between a reply and the waiter's earlier one.
-func (w *waiter) tightest(reply *api.Reply, instant clock.Time) (*api.Reply, clock.Time) {
+func (w *waiter) tightest(now clock.Time, reply *api.Reply, instant clock.Time) (*api.Reply, clock.Time) {
 	if kept := w.earlier.reply; tally.Prefer(kept, reply) {
 		if kept.Status == api.Refusal && reply.Reason == api.NoQuorum {
 			kept.Reason = api.NoQuorum // The caller should still try another server.
 		}
+		tally.Age(kept, now.Sub(w.earlier.agedAt))
 		return kept, w.earlier.instant
 	}
 	return reply, instant

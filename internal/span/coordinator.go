@@ -128,7 +128,7 @@ func (c *Coordinator) openLane(now clock.Time, l *lane) {
 		case q.Catalog != c.site.Catalog:
 			c.Ask(q)
 		case !c.site.InTouch || now >= q.ReplyBy.Add(q.Overtime) || !admitted && q.ReplyBy.Sub(now) < q.deadline()/2:
-			c.giveUp(q)
+			c.giveUp(now, q)
 		// Only a barrier shows how much of a query's age this clock may have missed.
 		case !admitted || c.site.Confirmed.At == -clock.Never || q.age() > 0 && !confirmed:
 			return false
@@ -185,11 +185,11 @@ func (c *Coordinator) close(r *round) {
 }
 
 // giveUp is for a query that can have no further round.
-func (c *Coordinator) giveUp(q *Query) {
+func (c *Coordinator) giveUp(now clock.Time, q *Query) {
 	if q.earlier == nil {
 		c.server.Reply(q, nil, clock.Never)
 	} else {
-		q.send(c.site, c.server, c.repeat(q), q.earlierAt)
+		q.send(c.site, c.server, c.repeat(now, q), q.earlierAt)
 	}
 }
 
@@ -250,7 +250,7 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 	}
 	r.bill()
 	for i := 0; i < len(r.waiters) && r.passed; i++ {
-		r.waiters[i].keep(c.tightest(now, r, r.waiters[i]))
+		c.keepTightest(now, r, r.waiters[i])
 	}
 	moved = c.open(now, r.lane, r.waiters, next, r.dating)
 	r.passNarrowest(moved)
@@ -267,7 +267,7 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 		switch {
 		case !r.passed && spare:
 		case !r.passed || !r.joined:
-			c.giveUp(q)
+			c.giveUp(now, q)
 			return true
 		case over || final || r.meets(q):
 			reply, instant := c.tightest(now, r, q)

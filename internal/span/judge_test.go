@@ -145,6 +145,16 @@ func (s *site) valueAt(id string, at clock.Time) float64 {
 	return series.At(series.SampleAt(time.Duration(at), period))
 }
 
+// leastAge is that of the newest sample at an instant, less a reply's time on the way.
+func (s *site) leastAge(q *query.Question, instant, now clock.Time) time.Duration {
+	var newest time.Duration
+	for _, id := range slices.Concat(membersOf(q)...) {
+		series := s.truth[id]
+		newest = max(newest, series.Phase+period*time.Duration(series.SampleAt(time.Duration(instant), period)))
+	}
+	return time.Duration(now) - newest - time.Duration(3+s.longestDelay)*tick
+}
+
 func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) string {
 	groups, explained := r.Groups, r.Explain
 	if !q.Grouped {
@@ -155,6 +165,9 @@ func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) 
 	}
 	if c.SampledAfter == "now" && r.Status == api.Answer && r.SampleAgeMs > c.repliedAt.Sub(c.sent).Milliseconds()+1 {
 		return "it rests on old samples"
+	}
+	if short := s.leastAge(q, at, c.repliedAt).Milliseconds() - r.SampleAgeMs; r == c.reply && r.SampleAgeMs > 0 && short > 0 {
+		return fmt.Sprint("its samples are older than it says, by ", short, " ms")
 	}
 	for i, ids := range membersOf(q) {
 		var values, lows, highs []float64

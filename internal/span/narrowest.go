@@ -32,7 +32,7 @@ func (c *Coordinator) gatherNarrowest(now clock.Time, r *round, waiters []*Query
 		r.bill()
 		for _, q := range r.waiters {
 			q.earlier = nil
-			q.keep(c.tightest(now, r, q))
+			c.keepTightest(now, r, q)
 		}
 	}
 	if r.askForBlockers(now); r.gathered() {

@@ -66,6 +66,8 @@ type progress struct {
 	earlierAt clock.Time
 	probed    int
 	cost      float64
+	// The sample age of earlier is as of keptAt.
+	keptAt clock.Time
 	// failedAt is the replica that the relay has given up on, if there is one. A coordinator would otherwise wait for it all over again.
 	failedAt address
 	// noted says that it has counted towards the standing demand.
@@ -109,8 +111,8 @@ func (q *Query) age() time.Duration { return time.Duration(q.Request.AgeMs) * ti
 func (q *Query) detailed() bool { return q.Request.Explain || q.Request.List }
 
 // keep takes a refusal about an instant that the query is leaving. The site's barrier has passed that.
-func (q *Query) keep(refusal *api.Reply, instant clock.Time) {
-	q.earlier, q.earlierAt, q.probed, q.cost = refusal, instant, refusal.Probed, refusal.Cost
+func (q *Query) keep(now clock.Time, refusal *api.Reply, instant clock.Time) {
+	q.earlier, q.earlierAt, q.keptAt, q.probed, q.cost = refusal, instant, now, refusal.Probed, refusal.Cost
 }
 
 // passed reports whether the site's barrier has passed a time, and asks for one if not.

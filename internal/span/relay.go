@@ -6,6 +6,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/tally"
 )
 
 // Relay passes each query that lies within one partition to a replica, which plans it as a lone server would.
@@ -26,10 +27,10 @@ type relayed struct {
 	*Query
 	partition, number uint64
 	sentAt            clock.Time
-	// news is nil unless it is held. Its instant was no later than newsAt.
-	news   *deal.Reply
-	newsAt clock.Time
-	done   bool
+	// news is nil unless it is held. It came at cameAt, and its instant was no later than newsAt.
+	news           *deal.Reply
+	newsAt, cameAt clock.Time
+	done           bool
 }
 
 func (q *relayed) answered() bool { return q.done || q.news != nil && q.news.Final }
@@ -124,7 +125,7 @@ func (r *Relay) takeReply(now clock.Time, from int, q *relayed, m *deal.Reply) {
 		return
 	}
 	wasHeld := q.news != nil
-	if q.news, q.newsAt, q.noted = m, m.Instant, true; from != r.self {
+	if q.news, q.newsAt, q.cameAt, q.noted = m, m.Instant, now, true; from != r.self {
 		q.newsAt = min(now, clock.NoLater(now, m.Instant.Sub(m.Sent)))
 	}
 	if !r.release(now, q) && !wasHeld {
@@ -144,10 +145,10 @@ func (r *Relay) release(now clock.Time, q *relayed) bool {
 		r.handOn(q)
 	case q.news.Final:
 		r.finish(q)
-		q.send(r.site, r.server, q.forSite(), q.newsAt)
+		q.send(r.site, r.server, q.forSite(now), q.newsAt)
 	default:
-		r.server.Fallback(q.Query, q.forSite(), q.newsAt)
-		q.keep(q.news.Reply, q.newsAt)
+		r.server.Fallback(q.Query, q.forSite(now), q.newsAt)
+		q.keep(now, q.news.Reply, q.newsAt)
 		q.news = nil
 	}
 	return true
@@ -160,9 +161,10 @@ func (q *relayed) isWhole() bool {
 }
 
 // forSite adds to the replica's reply what only the whole site knows. Other partitions may have sensors that match, and are all skipped.
-func (q *relayed) forSite() *api.Reply {
+func (q *relayed) forSite(now clock.Time) *api.Reply {
 	reply := q.news.Reply
 	reply.Skipped = q.Question.SkippedIDs()
+	tally.Age(reply, now.Sub(q.cameAt))
 	return reply
 }
 

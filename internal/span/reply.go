@@ -42,16 +42,22 @@ func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, 
 		c.finish(r, q, reply)
 		return reply, r.instant
 	}
-	kept := c.repeat(q)
+	kept := c.repeat(now, q)
 	if kept.Probed, kept.Cost = r.spent(q); kept.Reason == api.Overloaded { // It was a replica's fallback, which blames nothing.
 		kept.Reason, kept.Blockers, kept.BlockedStations = reply.Reason, reply.Blockers, reply.BlockedStations
 	}
 	return kept, q.earlierAt
 }
 
+func (c *Coordinator) keepTightest(now clock.Time, r *round, q *Query) {
+	refusal, instant := c.tightest(now, r, q)
+	q.keep(now, refusal, instant)
+}
+
 // repeat copies a query's earlier refusal, since the server may have that as a fallback.
-func (c *Coordinator) repeat(q *Query) *api.Reply {
+func (c *Coordinator) repeat(now clock.Time, q *Query) *api.Reply {
 	reply := new(*q.earlier)
+	tally.Age(reply, now.Sub(q.keptAt))
 	if c.Witness != nil {
 		c.Witness(reply, q.earlier, nil)
 	}

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"time"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
 )
@@ -76,6 +78,13 @@ func (g Goal) Refuse(reply *api.Reply, b *Blame) {
 // Prefer reports whether a reply about an earlier instant, which may be nil, should be sent in place of the latest.
 func Prefer(earlier, latest *api.Reply) bool {
 	return earlier != nil && latest.Status != api.Answer && (earlier.Status == api.Answer || Looseness(earlier) < Looseness(latest))
+}
+
+// Age adds the time for which a reply has been kept to the age of its samples. Whoever keeps one must do so as it passes it on.
+func Age(reply *api.Reply, keptFor time.Duration) {
+	if reply.SampleAgeMs > 0 {
+		reply.SampleAgeMs += max(0, keptFor.Milliseconds())
+	}
 }
 
 // CutShort makes a reply the refusal of a server that has had no time to finish. It is one even if its query has just been met.

@@ -19,6 +19,7 @@ import (
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/tally"
 )
 
 // Host is the server around a desk. None of its methods may wait, and only Ask may call the desk.
@@ -204,11 +205,11 @@ func (d *Desk) Reply(ticket uint64, reply *api.Reply) {
 }
 
 // Fallback takes the refusal to send if the engine's reply does not come in time.
-func (d *Desk) Fallback(ticket uint64, refusal *api.Reply) {
+func (d *Desk) Fallback(now clock.Time, ticket uint64, refusal *api.Reply) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if q := d.unsettled[ticket]; q != nil {
-		q.fallback = refusal
+		q.fallback, q.fallbackAt = refusal, now
 	}
 }
 
@@ -236,6 +237,7 @@ func (d *Desk) refusalSoFar(now clock.Time, q *Query) *api.Reply {
 		return grounds.Refusal(q.question)
 	}
 	refusal := *q.fallback
+	tally.Age(&refusal, now.Sub(q.fallbackAt))
 	if !grounds.Ready {
 		refusal.Reason = api.NoQuorum
 	}

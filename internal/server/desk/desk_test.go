@@ -126,7 +126,7 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 					d.Reply(ticket, &api.Reply{Status: api.Refusal, Reason: api.Overloaded})
 				case 2:
 					begun[ticket] = true
-					d.Fallback(ticket, &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1})
+					d.Fallback(now, ticket, &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1})
 				}
 			}
 			if !stuck {
@@ -163,6 +163,21 @@ func TestShedQueryLeavesAsSoonAsItsBarrierHasPassed(t *testing.T) {
 	}
 }
 
+func TestFallbackAgesUntilItIsSent(t *testing.T) {
+	for ageMs, want := range map[int64]int64{0: 0, 300: 1000} {
+		host, question := soundHost()
+		d := New(host, share.NewLimiter(1, 64))
+		q := &Query{Request: api.Request{DeadlineMs: 1000}, Sent: 1, Received: 1, Settled: func() {}}
+		d.Admit(1, q, LineCost, 1)
+		d.Begin(1, q, question)
+		d.Fallback(clock.Time(100*ms), q.Ticket(), &api.Reply{Status: api.Refusal, Version: 1, SampleAgeMs: ageMs})
+		d.Abandon(q)
+		if got := d.Outcome(clock.Time(800*ms), q).SampleAgeMs; got != want {
+			t.Errorf("an age of %d ms was %d ms after 700 more, want %d", ageMs, got, want)
+		}
+	}
+}
+
 func TestInterimRefusalLeavesSoonerWhenCoresAreShort(t *testing.T) {
 	for lag, want := range map[time.Duration]time.Duration{ms: 135 * ms, 5 * ms: 85 * ms} {
 		host, question := soundHost()
@@ -196,7 +211,7 @@ func TestExplainedQueryHasAnInterimRefusalUnlessItIsHuge(t *testing.T) {
 		q.Interim = func(r *api.Reply) { sentAfter, explained = now.Sub(1).Round(ms), len(r.Explain) }
 		d.Admit(1, q, LineCost, 1)
 		d.Begin(1, q, testtool.MustGet(catalog.Resolve("sum(load)", false)))
-		d.Fallback(q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.Overloaded, Version: 1, Explain: make([]api.Explanation, c.sensors)})
+		d.Fallback(1, q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.Overloaded, Version: 1, Explain: make([]api.Explanation, c.sensors)})
 		for host.lag = c.lag; d.Unsettled() > 0; d.Look(now) {
 			now = host.wakeAt
 		}

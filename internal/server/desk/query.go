@@ -55,6 +55,7 @@ type Query struct {
 	hadTurn  bool
 	// fallback is the engine's latest refusal, for if its reply does not come in time.
 	reply, fallback *api.Reply
+	fallbackAt      clock.Time
 }
 
 // Caller is who is charged.

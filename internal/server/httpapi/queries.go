@@ -32,7 +32,9 @@ func newQueries(c *Config, m *metrics) *Queries {
 func (qs *Queries) Reply(ticket uint64, reply *api.Reply) { qs.desk.Reply(ticket, reply) }
 
 // Fallback takes the refusal to send if the engine's reply does not come in time. It never waits.
-func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) { qs.desk.Fallback(ticket, refusal) }
+func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) {
+	qs.desk.Fallback(clock.Now(), ticket, refusal)
+}
 
 // Pending is the number of queries that wait for their replies.
 func (qs *Queries) Pending() int { return qs.desk.Unsettled() }

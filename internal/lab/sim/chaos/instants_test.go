@@ -56,8 +56,13 @@ func TestRoundThatMovesKeepsItsTightestBounds(t *testing.T) {
 	// Among so many stations every instant is near some boundary, so no exact sum can be had.
 	s := sceneOf(t, 1, loneMeters(150, time.Second, func(i, second int) float64 { return float64(40 + (i+second)%2) })...)
 	for s.wait(3); s.Now() < 20*time.Second; s.wait(0.13) {
-		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500, Hurry: true}); reply.High-reply.Low > 10 {
+		reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500, Hurry: true})
+		if reply.High-reply.Low > 10 {
 			t.Errorf("at %v: got [%v, %v]", s.Now(), reply.Low, reply.High)
+		}
+		// So too, some sample is nearly a period old at every instant.
+		if sinceInstant := s.Now().Milliseconds() - reply.InstantMs%60_000; reply.SampleAgeMs < sinceInstant+950 {
+			t.Errorf("at %v: its samples are said to be %d ms old, %d ms after its instant", s.Now(), reply.SampleAgeMs, sinceInstant)
 		}
 	}
 }

@@ -171,7 +171,7 @@ func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) {
 
 func (l nodeOutputs) Fallback(ticket uint64, r *api.Reply) {
 	l.fallbacks[ticket] = r
-	l.desk.Fallback(ticket, r)
+	l.desk.Fallback(l.now(), ticket, r)
 }
 
 func (l nodeOutputs) ToPeer(to int, m *node.Message) {
