@@ -74,6 +74,19 @@ func TestOneRequestIsOneContactAndServesAllItsPoints(t *testing.T) {
 	}
 }
 
+func TestFirstReadCountsForTheQueryThatCausedIt(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	for _, want := range []struct {
+		probed int
+		why    api.Why
+	}{{1, api.WhyProbed}, {0, api.WhyTightEnough}} {
+		reply := m.ask(`avg(level{meter="0"})`, 1, time.Second)
+		if x := reply.Explain[3]; m.reads != 1 || reply.Probed != want.probed || reply.Cost != float64(want.probed) || x.Why != want.why || x.Probed != (want.probed > 0) {
+			t.Errorf("%d reads gave %d probed, a cost of %v and %+v, want %+v", m.reads, reply.Probed, reply.Cost, x, want)
+		}
+	}
+}
+
 // The read is dated to before the station's first frame.
 func TestFedNeighbourDoesNotChangeTheAgeOfARead(t *testing.T) {
 	age := func(otherRows ...string) int64 {

@@ -67,6 +67,9 @@ type waiter struct {
 	// withheld, unless it is nil, says for each group whether it must have no verdict.
 	withheld []bool
 
+	// readFirst is the reads on demand that were sent for it before it had a round.
+	readFirst []int32
+
 	probed          int
 	cost            float64
 	rounds          int

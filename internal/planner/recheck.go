@@ -62,11 +62,19 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 		if state.OutOfService || !stale || !settled && l.Term(sensor, have) != atLimits {
 			continue
 		}
-		pr.recheck(now, sensor, recheckEvery)
+		pr.readFor(now, w, sensor)
 		awaited := now.Sub(last.SentAt) < evidence.Overdue && last.InFlight || !last.Sent || now.Sub(last.SentAt) > recheckEvery
 		unread = unread || awaited && (settled || atLimits.Width() == 0)
 	}
 	return unread
+}
+
+// readFor counts a read as the query's own, since its round will find it under way and ask for no other.
+func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) {
+	before := pr.sent
+	if pr.recheck(now, sensor, recheckEvery); pr.sent > before {
+		w.probed, w.cost, w.readFirst = w.probed+1, w.cost+pr.store.CostOf(sensor), append(w.readFirst, pr.store.Layout.ProbedAs(sensor))
+	}
 }
 
 // Recheck reads a silent on-demand sensor that nobody may be asking about.

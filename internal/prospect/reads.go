@@ -21,11 +21,16 @@ func (s *Setting) readStatus(sensor int32, have interval.Interval) Status {
 		}
 		return o
 	}
-	fresh := last.SentAt >= s.Instant.At || !s.Rereads && s.readLately(sensor, have)
-	if last.Sent && !last.InFlight && fresh || !s.mayFit(state) {
+	if s.JustRead(sensor, have) || !s.mayFit(state) {
 		return blocked(Hopeless, api.WhyTooSlow)
 	}
 	return Status{Prospect: Idle, Changes: s.SilentAt}
+}
+
+// JustRead reports whether such a sensor's last read has come, and is new enough for the round.
+func (s *Setting) JustRead(sensor int32, have interval.Interval) bool {
+	last := &s.Store.Probes[sensor]
+	return last.Sent && !last.InFlight && (last.SentAt >= s.Instant.At || !s.Rereads && s.readLately(sensor, have))
 }
 
 // readLately reports whether a second read would gain so little that it is made only if an answer depends on it.
