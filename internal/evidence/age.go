@@ -30,24 +30,11 @@ func (v *View) TakenAt(sample int64) clock.Time {
 	if sample == NoSample {
 		return clock.Never
 	}
-	return v.Began.Add(v.sampleGroup.askedAfter() - v.Doubt - v.store.Between(v.sampleGroup, sample, v.Last))
-}
-
-// askedAfter is about how long after its sample a live sensor was asked.
-func (b *SampleGroup) askedAfter() time.Duration {
-	if b.Kind != wire.Live {
-		return 0
+	at := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
+	if v.sampleGroup.Kind == wire.Live {
+		return at.Add(v.sampleGroup.Period/2 - v.sampleGroup.SlowestLag)
 	}
-	return b.Period/2 - b.SlowestLag
-}
-
-// Between is the time from a sample to the current one, with any for which their station's clock stood still.
-func (s *Store) Between(b *SampleGroup, sample, current int64) time.Duration {
-	between := time.Duration(current-sample) * b.SampleLength
-	if leads, taken := &s.Stations[b.Station].leads, clock.StartOf(sample, b.SampleLength).Add(b.askedAfter()); between > 0 && taken < leads.stoppedBy {
-		between += leads.stoodSince(taken)
-	}
-	return between
+	return at
 }
 
 // MeasuredFrom is the earliest that anything behind a sensor's interval can have been measured, or Never if nothing is.

@@ -87,22 +87,6 @@ func TestFirstReadCountsForTheQueryThatCausedIt(t *testing.T) {
 	}
 }
 
-func TestAgeOfAReadIncludesAStopOfItsStationsClock(t *testing.T) {
-	m := newMeters(t, meterCount, 20*ms)
-	m.ask(`avg(level{meter="0"})`, 1, time.Second)
-	read := m.now
-	m.fieldStopped = true
-	m.pass(900 * ms)
-	m.fieldStopped = false
-	for range 4 {
-		m.pass(4 * time.Second)
-		age := time.Duration(m.ask(`avg(level{meter="0"})`, 10, time.Second).SampleAgeMs) * ms
-		if m.reads != 1 || (age-m.now.Sub(read)).Abs() > 200*ms {
-			t.Errorf("%v after the first of %d reads, the age is %v", m.now.Sub(read), m.reads, age)
-		}
-	}
-}
-
 // The read is dated to before the station's first frame.
 func TestFedNeighbourDoesNotChangeTheAgeOfARead(t *testing.T) {
 	age := func(otherRows ...string) int64 {
