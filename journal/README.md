@@ -199,6 +199,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Python read a grouped decision as "no", and the example called the wrong feeder safe](bug-21-verdict-by-groups.md)
 - [Bug 22: `version` fell after disks were lost](bug-22-version-falls.md)
 - [One stopped clock makes an old sample look new: one rule, and a search for the kind](one-stopped-clock.md)
+- [A pause stretched a heartbeat, and ages were misreported](bug-ages-and-a-stretched-heartbeat.md)
 - [A pause of a field machine broke a sound rate](a-pause-breaks-a-rate.md)
 - [An edit threw away a read of its neighbours](an-edit-drops-a-read.md)
 - [A station's clock that stood still briefly gave replies that were true at no instant](bug-23-clocks-that-stand-still.md)
