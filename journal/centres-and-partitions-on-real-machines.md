@@ -110,3 +110,20 @@ The last run also tried [the record's new syncs](bug-new-record-waited-for-the-k
 ## Does the mended cold start hold on 256 machines?
 
 The hours that are left cannot start 1,000 again. Up to 256 machines, faults can be ordered within a second or two, and three runs fit. The workload and the faults are those of the run on 100.
+
+Both late queries on 1,000 machines had asked for an `explain` that was [too long to get an interim refusal](no-server-in-a-cold-start.md). These runs were of 13474bc6, which mends that.
+They had five servers and two senders of eight cores, and 249 field machines with 996 processes. Nothing kept the tunnels warm.
+
+**All three were valid,** with no reply of 539,257 wrong or late. NTP held the clocks to 2.1 ms.
+
+| run | least to spare | bad refusals; worst class | answered | extra refusals at one server's loss | blackout | cost; kB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 6.4 ms | 8; 99.91% | 89.6% | 2 | 2.3 s | 10,817; 491 |
+| 2 | 6.6 ms | 35; 99.64% | 88.4% | 0 | 4.6 s | 11,096; 499 |
+| 3 | 5.8 ms | 4; 99.97% | 88.6% | 0 | 4.5 s | 10,973; 494 |
+
+This does not prove the mending, since the unmended build was valid on 100 machines.
+
+## Is the loss of a centre still valid?
+
+Peers now share writes, and the client's last try has changed, since the five runs at the top. The manual needs figures of today's code, so we repeat one run for each kind of caller on the same 20 machines.
