@@ -127,3 +127,14 @@ This does not prove the mending, since the unmended build was valid on 100 machi
 ## Is the loss of a centre still valid?
 
 Peers now share writes, and the client's last try has changed, since the five runs at the top. The manual needs figures of today's code, so we repeat one run for each kind of caller on the same 20 machines.
+
+The runs were of 0fba706b, with 90 s of `day` at seed 8842 and servers of eight cores. The judge allowed 5 ms between clocks, where NTP could prove only 7. No reply was wrong.
+
+| caller | senders' cores | result | extra refusals | worst class | cost; kB/s |
+| --- | --- | --- | --- | --- | --- |
+| library | 4 | **valid,** with 7.4 ms to spare | 20 | 99.80% | 7,914; 548 |
+| plain | 4 | not valid: 7,600 late, in the first 6 s and at the centre's return | 999 | 92.6% | 10,469; 627 |
+| plain | 8 | **valid,** with 2.8 ms to spare | 146 | 99.21% | 11,123; 629 |
+
+In the second run the senders fell up to 2.3 s behind, probably on TLS handshakes. The earlier valid plain run had had eight cores, so we repeated it with those.
+That earlier run had only 18 extra refusals. Most of today's 146 came in the second after the centre's return. One run of each cannot tell chance from a regression.
