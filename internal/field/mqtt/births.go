@@ -11,25 +11,43 @@ import (
 var errMayBeCopy = errors.New("its birth has no new timestamp, so it may be a copy of an old one")
 
 // latest is the latest date of any message of a node or a device. It outlasts deaths and births.
-type latest struct{ time.Time }
+type latest struct {
+	time.Time
+	// ahead covers the stamps of its births that were in the future. They may be so no longer when a copy comes.
+	ahead span
+}
+
+// span is empty if it is zero.
+type span struct{ first, last time.Time }
+
+func (s span) has(t time.Time) bool { return !t.Before(s.first) && !t.After(s.last) }
 
 // advance reports whether a message is news: dated later than all before it, as no copy of them can be.
 func (l *latest) advance(m *message, p sparkplug.Payload, kind string, timeOf func(uint64) time.Time) bool {
-	before, stamped := l.Time, false
+	if l.After(l.ahead.last) {
+		l.ahead = span{}
+	}
+	// Data is not held to the span, so that it can still prove a birth after a wild stamp.
+	isBirth := kind == "NBIRTH" || kind == "DBIRTH"
+	before, stamped, unseen := *l, false, !isBirth
 	note := func(stamp time.Time) {
+		unseen = unseen || stamp.After(before.Time) && !before.ahead.has(stamp)
 		if stamped = stamped || !stamp.IsZero(); !m.isAhead(stamp) {
 			l.Time = later(l.Time, stamp)
+		} else if isBirth {
+			l.ahead = span{earlier(l.ahead.first, stamp), later(l.ahead.last, stamp)}
 		}
 	}
 	for told := range p.Metrics {
 		note(timeOf(told.Stamp))
 	}
 	// A copy may get a new timestamp on its payload as it is sent, and a death has no other.
-	if stamped || kind == "DDEATH" {
-		return l.After(before)
+	if !stamped && kind != "DDEATH" {
+		if note(timeOf(p.Stamp)); !stamped {
+			return true // What tells no time is trusted to come once.
+		}
 	}
-	note(timeOf(p.Stamp))
-	return l.After(before) || !stamped // What tells no time is trusted to come once.
+	return unseen && l.After(before.Time)
 }
 
 // births tells a node's new birth from a copy of an old one, by one rule: only news shows that a life has begun.
@@ -79,6 +97,9 @@ func (b *births) takeBirth(digest sparkplug.Digest, isNews bool) {
 	}
 	b.old, b.inDoubt, b.digest = !isNews, !isNews, digest
 }
+
+// takeDeath ends the life that an equal birth could have stood for.
+func (b *births) takeDeath() { b.digest = sparkplug.Digest{} }
 
 // deviceDiffers is told of a device's birth that is no news, and unlike its last. It then matters which of the node's equal births is true.
 func (b *births) deviceDiffers() {

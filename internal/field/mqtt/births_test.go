@@ -81,3 +81,43 @@ func TestOldBirthOfADeviceWaitsForNewsInSequence(t *testing.T) {
 		}
 	}
 }
+
+func TestEqualBirthIsDoubtedAfterADeathOrAnotherValue(t *testing.T) {
+	unstamped := func(value uint64) []byte { return uptime("NBIRTH", 0, 8, int16Metric("m", 1, value)) }
+	for name, messages := range map[string][][]byte{
+		"a death":            {birthOf(1, 10, 1), publication("spBv1.0/g/NDEATH/n"), birthOf(1, 10, 1)},
+		"an unstamped value": {unstamped(10), unstamped(90), unstamped(10), uptime("NDATA", 1, 0)},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, slices.Concat(messages...))
+		if got := y.shown(metricSource + "m"); !strings.Contains(got, "a copy") {
+			t.Errorf("a copy after %s gave %s", name, got)
+		}
+	}
+}
+
+func TestStampThatWasAheadDoesNotMakeACopyNews(t *testing.T) {
+	birth := func(value uint64, ago, ahead int64) []byte {
+		return uptime("NBIRTH", 0, -ahead, int16Metric("m", 1, value, stampedAgo(ago)))
+	}
+	const wild = 1e9
+	first := birth(10, 2, 3)
+	for name, c := range map[string]struct {
+		before, after [][]byte
+		want          string
+	}{
+		"a copy":                     {[][]byte{first, birth(90, 1, 4)}, [][]byte{first, uptime("NDATA", 1, -5)}, "a copy"},
+		"a copy after a wild stamp":  {[][]byte{first, birth(90, 1, wild)}, [][]byte{first, uptime("NDATA", 1, -5)}, "a copy"},
+		"a clock that stays fast":    {[][]byte{first, birth(90, 1, 8)}, [][]byte{birth(40, -5, 12)}, "40 of"},
+		"a wild stamp that stays":    {[][]byte{birth(90, 1, wild)}, [][]byte{birth(40, -5, wild)}, "40 of"},
+		"a birth between two stamps": {[][]byte{first, birth(90, 1, wild)}, [][]byte{birthOf(1, 40, -3), uptime("NDATA", 1, -4), birthOf(1, 40, -4), uptime("NDATA", 1, -5)}, "40 of"},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, slices.Concat(c.before...))
+		y.sinceNoon = 5 * time.Second
+		y.tell(Received, slices.Concat(c.after...))
+		if got := y.shown(metricSource + "m"); !strings.Contains(got, c.want) {
+			t.Errorf("%s gave %s, want %s", name, got, c.want)
+		}
+	}
+}

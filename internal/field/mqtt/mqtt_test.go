@@ -26,10 +26,11 @@ const metricSource = "sparkplug://b/g/n?deadband=0&heartbeat_ms=9000&metric="
 
 var noon = time.Unix(1_800_000_000, 0)
 
-// yard is a Client whose broker answers at once. Its wall clock always reads noon.
+// yard is a Client whose broker answers at once. Its wall clock stands at noon, unless a test sets sinceNoon.
 type yard struct {
 	*Client
 	now        clock.Time
+	sinceNoon  time.Duration
 	connection uint64
 	opened     bool
 	sent       []packets.ControlPacket
@@ -69,7 +70,7 @@ func (y *yard) enrol(station int, sources ...string) {
 }
 
 func (y *yard) tell(kind EventKind, data []byte) {
-	y.Take(y.now, &Event{Kind: kind, Connection: y.connection, At: y.now, Wall: noon, Data: data})
+	y.Take(y.now, &Event{Kind: kind, Connection: y.connection, At: y.now, Wall: noon.Add(y.sinceNoon), Data: data})
 }
 
 func (y *yard) pass(d time.Duration) {

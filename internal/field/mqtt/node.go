@@ -170,6 +170,7 @@ func (n *node) follow(m *message, kind string, d *device) error {
 		if life := lifeOf(p); life < n.life || life > n.life {
 			return nil // It is the will of an earlier connection.
 		}
+		n.births.takeDeath()
 		return errDead
 	} else if err != nil {
 		n.births.loseTrack()

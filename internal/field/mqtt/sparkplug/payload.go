@@ -96,16 +96,13 @@ func (p Payload) Metrics(yield func(Metric) bool) {
 	})
 }
 
-// Digest is equal for payloads with the same metrics, apart from the values of those that have no timestamp.
+// Digest is equal for payloads with the same metrics.
 type Digest [sha256.Size]byte
 
 // Digest reads all the metrics.
 func (p Payload) Digest() Digest {
 	sum := sha256.New()
 	for m := range p.Metrics {
-		if m.Stamp == 0 {
-			m.bits = 0
-		}
 		_, _ = fmt.Fprint(sum, m)
 	}
 	return Digest(sum.Sum(nil))
