@@ -52,3 +52,24 @@ A node that ignored our request and had no change to report would send the same 
 
 Seeds 1000 to 1999 of all four tests gave 14 failures: that one, nine with copies, and four with old timestamps. We traced each. In every one the broker lost a birth, and the numbers that arrived had no gap.
 In eight of them a copy filled the place of the lost birth. Comparing values could catch some of those, but only by refusing honest births again.
+
+## Three copies that still passed
+
+A tester found three more. Each now has a unit test that fails on the earlier code.
+
+Two came from letting equal births stand for each other. That outlasted the node's death, so a copy revived a dead node. It also ignored values with no timestamp, so births of 10 and 90 were equal.
+A death now clears the digest, and the digest covers every value. We kept the shortcut itself, since two stations that both ask still need it.
+
+The third showed that "no copy can be news" was false. We left a timestamp in the future out of a node's latest date, so that one wild stamp could not blind it. When a copy came, that stamp was no longer ahead, and was the latest.
+
+| option | why, or why not |
+| --- | --- |
+| Count future stamps in the latest date. | After one wild stamp, nothing is ever news. |
+| Remember each future stamp. | There is no bound on their number. |
+| Remember the span from the first to the last, and let no stamp in it make news. | One stamp a little ahead and one wild stamp blind the node for good. |
+| The same, for births only. | Chosen, and the only one built. At worst a true birth is no news, and data proves it like any other. |
+
+Two things remain, and both are known issues with a case:
+
+- A copy of a *data* message that was stamped ahead can still become news. It misplaces the sequence, so that a copy of a birth can then be proven.
+- A gateway whose births are no news, and which has 255 devices or more, uses up every number before its first news. None of its later births can be proven. Not counting devices' births would end that, but would believe some copies.
