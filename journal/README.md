@@ -138,6 +138,7 @@ Three changes outdated many entries, which are marked:
 - [What new seeds found after the last fixes](new-seeds-after-the-last-fixes.md)
 - [A check of tests that had been loosened or replaced](a-check-of-loosened-tests.md)
 - [Upgrading from real releases](upgrading-from-real-releases.md)
+- [The eighth release, measured](the-eighth-release-measured.md)
 - [What closing the kinds of wrong answer cost](what-closing-the-kinds-cost.md)
 - [What the mending cost](what-the-mending-cost.md)
 - [Checking the release without an answering leader](checking-the-leaderless-release.md)
@@ -163,6 +164,7 @@ Three changes outdated many entries, which are marked:
 - [A million sensors](a-million-sensors.md). Replaced: **leader**.
 - [The first whole version](first-whole-version.md). Replaced: **leader**, **link**, **policy**.
 - [Past runs, with one answering leader](past-runs.md). Replaced: **leader**, **link**, **policy**.
+- [Figures from the work on the eighth release](figures-during-the-eighth-release.md)
 - [Figures from before the mending](figures-before-the-mending.md)
 
 ## Bugs
