@@ -120,6 +120,7 @@ The three runs of a million sensors are from 652b4a56, a few commits earlier, at
 ## Replays
 
 All 126 replays of the nine sites were valid. With faults, 124 were, and the two others were baselines on `railway`.
+Those without faults ran on 615abf6c, a few commits earlier. The default's nine were repeated on a61f06aa, and again on e60ffb1a after the later fixes, with the same field costs. No other figure was taken again after those fixes.
 The saving against streaming looks larger than before, at 17 times the contacts where it was 10. **That is not a gain of the product's,** since the sites are different. Against the best published method, field cost is 1.4 times Bracket's on both sets.
 
 ## A station's bytes have risen
