@@ -135,6 +135,7 @@ Three changes outdated many entries, which are marked:
 
 ## Checking and measuring
 
+- [Where the eighth release stands](where-the-eighth-release-stands.md)
 - [What new seeds found after the last fixes](new-seeds-after-the-last-fixes.md)
 - [A check of tests that had been loosened or replaced](a-check-of-loosened-tests.md)
 - [Upgrading from real releases](upgrading-from-real-releases.md)

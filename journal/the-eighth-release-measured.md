@@ -133,7 +133,8 @@ The saving against streaming looks larger than before, at 17 times the contacts 
 | new | 1,589, 1,624, 1,568 | 11, 19, 70 |
 
 That is 65% more. Its other seven cases rose by 3% at most. The probes suggest that the station now spends some of its time on bands, where it used to keep to rows.
-We found this too late to trace it. A bisection with `-bench 'StationBytes/^1000$/^dozen$'` takes 90 s for each step.
+A bisection with `-bench 'StationBytes/^1000$/^dozen$'` gave 960 just before 56a3b58c, which brought in [the ledger of owed replies](one-ledger-of-owed-replies.md), and 1,509 with it.
+That commit reads a changed value twice, so samples may come later. We did not test that guess.
 
 ## The engine's targets
 
