@@ -41,6 +41,6 @@ The independent checker excuses one thing that promise 5 does not. While a readi
 
 ## What we would do differently
 
-- We ran deep searches of new seeds only at the end. They at once found four wrong answers that the default seeds, and several testers, had missed.
+- We should have run deep searches after each change. The last ones found four wrong answers that the default seeds, and several independent checks, had missed.
 - Two rules in a row for Sparkplug births were broken within minutes by someone who had not written them. The protocol gives little with which to tell a copy from news, and both leaned on the node's clock.
 - A real loss of power showed that the record of replies was never synced. Killing processes could not have shown that.
