@@ -25,7 +25,7 @@ var (
 		"internal/evidence", "internal/cover", "internal/tally", "internal/deal", "internal/span", "internal/prospect", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
 		"internal/node", "internal/host", "internal/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/mqtt", "internal/field/hub", "internal/sensorwire", "internal/field/station", "internal/field/device/ledger",
 	}
-	vocabulary = []string{"api", "internal/clock", "internal/wire", "internal/inventory"}
+	vocabulary = []string{"api", "internal/clock", "internal/contain", "internal/wire", "internal/inventory"}
 	outside    = []string{"net", "os", "syscall", "log", "crypto/rand"}
 )
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/contain"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -79,7 +80,7 @@ func (c *Catalog) Remembered(text string, skipOutOfService bool) *Question {
 	return nil
 }
 
-// Resolve parses a query and finds its sensors. Errors are *api.Error.
+// Resolve parses a query and finds its sensors. Mistakes are *api.Error.
 func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error) {
 	return c.resolve(text, skipOutOfService, neverPause)
 }
@@ -105,7 +106,8 @@ var ErrLengthy = errors.New("the selector would take a while")
 
 func neverPause(time.Duration) error { return nil }
 
-func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Question, error) {
+func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (_ *Question, err error) {
+	defer contain.Panic("resolving the query", &err)
 	if len(text) > maxTextBytes {
 		return nil, mistake(CodeMalformed, "malformed query: it is %d bytes long; the most is %d", len(text), maxTextBytes)
 	}

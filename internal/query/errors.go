@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -28,6 +29,15 @@ const (
 	CodeBadList         = "bad_list"
 	CodeBadSampledAfter = "bad_sampled_after"
 )
+
+// RestsOnInventory reports whether another inventory might have made a mistaken query a good one.
+func RestsOnInventory(err error) bool {
+	mistake, ok := errors.AsType[*api.Error](err)
+	// These are listed, and not the others, so that a new code is doubted until someone adds it here.
+	return ok && !slices.Contains([]string{
+		CodeMalformed, CodeSelectorTooSlow, CodeBadAccuracy, CodeBadClient, CodeBadDeadline, CodeBadList, CodeBadSampledAfter,
+	}, mistake.Code)
+}
 
 func mistake(code, format string, args ...any) error {
 	return &api.Error{Code: code, Message: fmt.Sprintf(format, args...)}

@@ -51,7 +51,8 @@ type exactLimit struct {
 // comparedWith returns the comparison that gives every float the verdict that the exact limit gives its decimal.
 func comparedWith(o Operator, limit *big.Rat) Comparison {
 	c := Comparison{Operator: o}
-	c.Limit, _ = limit.Float64()
+	nearest, _ := limit.Float64()
+	c.Limit = min(max(nearest, -math.MaxFloat64), math.MaxFloat64) // Scaling can take a limit past every float.
 	if side := decimalOf(c.Limit).Cmp(limit); side != 0 {
 		c.Operator, c.exact = o&^1, &exactLimit{o, limit}
 		if (side > 0) == (o < Below) {

@@ -59,6 +59,9 @@ func TestMistakesAboutNumbersNameTheirCause(t *testing.T) {
 			if got, ok := errors.AsType[*api.Error](err); !ok || got.Code != c.code || !strings.Contains(got.Message, c.says) {
 				t.Errorf("%s: got %#v, want %s with %q", c.text, err, c.code, c.says)
 			}
+			if RestsOnInventory(err) == (c.code == CodeMalformed) {
+				t.Errorf("%s: whether another inventory might cure %s is misjudged", c.text, c.code)
+			}
 		}
 	}
 }

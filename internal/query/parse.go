@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"halden.example/bracket/internal/contain"
 )
 
 const (
@@ -81,7 +83,8 @@ type parser struct {
 
 // parse reads: [-] operand { + or - operand } [comparison] [by (labels)].
 // A by clause after the last operand is for them all. Otherwise each must have the same.
-func parse(text string) (*statement, error) {
+func parse(text string) (_ *statement, err error) {
+	defer contain.Panic("parsing the query", &err)
 	if !utf8.ValidString(text) {
 		return nil, mistake(CodeMalformed, "malformed query: it is not UTF-8")
 	}

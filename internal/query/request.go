@@ -9,7 +9,7 @@ import (
 
 var sampledAfter = regexp.MustCompile(`^(now|[0-9a-z]{1,13}-[0-9a-z]{1,13}-[0-9a-z]{1,20})$`)
 
-// Check resolves a request's query and vets its other fields. Errors are *api.Error.
+// Check resolves a request's query and vets its other fields. Mistakes are *api.Error.
 func (c *Catalog) Check(r *api.Request) (*Question, error) { return c.CheckPausing(r, neverPause) }
 
 // CheckPausing is Check for a caller that has a deadline to keep, or others to share its time with.

@@ -1,9 +1,9 @@
 package query
 
 import (
-	"time"
 	"unicode/utf8"
 
+	"halden.example/bracket/internal/contain"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -11,7 +11,8 @@ import (
 type Scope struct{ matchers []matcher }
 
 // ParseScope refuses a scope with no condition, which would take every sensor.
-func ParseScope(text string) (Scope, error) {
+func ParseScope(text string) (_ Scope, err error) {
+	defer contain.Panic("parsing the selector", &err)
 	if len(text) > maxTextBytes || !utf8.ValidString(text) {
 		return Scope{}, mistake(CodeMalformed, "a selector must be UTF-8, of at most %d bytes", maxTextBytes)
 	}
@@ -29,8 +30,9 @@ func ParseScope(text string) (Scope, error) {
 type SiteScope struct{ filters []filter }
 
 // In looks the names up. As in a query, a label or value that no sensor has is a mistake.
-func (s Scope) In(site *inventory.Site) (bound SiteScope, _ error) {
-	work := &meter{pause: func(time.Duration) error { return nil }}
+func (s Scope) In(site *inventory.Site) (bound SiteScope, err error) {
+	defer contain.Panic("resolving the selector", &err)
+	work := &meter{pause: neverPause}
 	for _, m := range s.matchers {
 		column, err := findLabel(site, m.label)
 		if err != nil {
@@ -47,6 +49,7 @@ func (s Scope) In(site *inventory.Site) (bound SiteScope, _ error) {
 
 // Keep filters sensors of one partition in place.
 func (s SiteScope) Keep(partition uint64, sensors []int32) (_ []int32, err error) {
+	defer contain.Panic("matching the selector", &err)
 	for i := 0; i < len(s.filters) && err == nil; i++ {
 		f := s.filters[i].in(partition)
 		sensors, err = f.keep(sensors)

@@ -6,11 +6,13 @@ import (
 	"maps"
 	"slices"
 
+	"halden.example/bracket/internal/contain"
 	"halden.example/bracket/internal/inventory"
 )
 
 // Assign is ReadPatch for a patch that gives the same cells, by their headings, to each of some sensors that the site has.
-func Assign(site *inventory.Site, ids []string, cells map[string]string) (*inventory.Patch, *inventory.Site, error) {
+func Assign(site *inventory.Site, ids []string, cells map[string]string) (_ *inventory.Patch, _ *inventory.Site, err error) {
+	defer contain.Panic("setting the cells", &err)
 	if len(cells) == 0 {
 		return nil, nil, errors.New("there is no column to set")
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"halden.example/bracket/internal/contain"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -17,7 +18,8 @@ func Read(r io.Reader) (*inventory.Inventory, error) { return read(r, nil) }
 // ReadNext is Read for a file that is to replace v, whose cells help to tell what the file means.
 func ReadNext(v *inventory.Site, r io.Reader) (*inventory.Inventory, error) { return read(r, v) }
 
-func read(r io.Reader, stored *inventory.Site) (*inventory.Inventory, error) {
+func read(r io.Reader, stored *inventory.Site) (_ *inventory.Inventory, err error) {
+	defer contain.Panic("reading the inventory", &err)
 	t, err := openTable(r, requiredFields()...)
 	if err != nil {
 		return nil, err
@@ -71,7 +73,8 @@ func noReview(*inventory.Builder, *inventory.Sensor, []string) error { return ni
 
 // ReadSaved takes what Write gave, in this release or an earlier one. It was once in force, so it opens unchanged
 // even if a new file like it would be refused.
-func ReadSaved(r io.Reader) (*inventory.Inventory, error) {
+func ReadSaved(r io.Reader) (_ *inventory.Inventory, err error) {
+	defer contain.Panic("reading the saved inventory", &err)
 	t, err := openTable(r, requiredFields()...)
 	if err != nil {
 		return nil, err

@@ -9,11 +9,13 @@ import (
 
 	"github.com/agnivade/levenshtein"
 
+	"halden.example/bracket/internal/contain"
 	"halden.example/bracket/internal/inventory"
 )
 
 // ReadPatch takes CSV as Read does, but needs no column other than id. It also returns v as patched.
-func ReadPatch(v *inventory.Site, r io.Reader) (*inventory.Patch, *inventory.Site, error) {
+func ReadPatch(v *inventory.Site, r io.Reader) (_ *inventory.Patch, _ *inventory.Site, err error) {
+	defer contain.Panic("reading the patch", &err)
 	t, err := openTable(r, inventory.FieldNamed(inventory.FieldID))
 	if err != nil {
 		return nil, nil, err

@@ -2,10 +2,8 @@ package httpapi
 
 import (
 	"errors"
-	"slices"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/desk"
@@ -29,7 +27,7 @@ func (qs *Queries) check(q *activeQuery, giveUp, confirmBy clock.Time) (*query.Q
 		if errors.Is(err, resolver.ErrBusy) {
 			return nil, rpc.Unavailable(err.Error())
 		}
-		if !restsOnInventory(err) {
+		if !query.RestsOnInventory(err) {
 			return question, err
 		}
 		leaseBy := clock.Now().Add(confirmWait)
@@ -48,12 +46,4 @@ func (qs *Queries) check(q *activeQuery, giveUp, confirmBy clock.Time) (*query.Q
 			return nil, errUnconfirmed
 		}
 	}
-}
-
-// restsOnInventory reports whether another inventory might have made the query a good one.
-func restsOnInventory(err error) bool {
-	mistake, ok := errors.AsType[*api.Error](err)
-	return ok && slices.Contains([]string{
-		query.CodeUnknownQuantity, query.CodeUnknownLabel, query.CodeNoMatch, query.CodeMixedUnits, query.CodeTooManyGroups,
-	}, mistake.Code)
 }

@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 
+	"halden.example/bracket/internal/contain"
 	"halden.example/bracket/internal/server/rpc"
 )
 
@@ -11,3 +13,13 @@ var (
 	errNoInventory = rpc.Unavailable("this server has not received the inventory yet")
 	errUnconfirmed = rpc.Unavailable("the query does not fit this server's inventory, which it cannot confirm to be the latest")
 )
+
+// reportPanic must be deferred directly. net/http ends the response, but would log the cause only among its failed handshakes.
+func reportPanic() {
+	if cause := recover(); cause != nil {
+		if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+			_ = contain.Report("serving the request", cause)
+		}
+		panic(http.ErrAbortHandler)
+	}
+}

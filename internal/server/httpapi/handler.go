@@ -141,6 +141,7 @@ func New(c Config) *Handler {
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer reportPanic()
 	c := connectionOf(r)
 	c.took(r)
 	if isOwn(r.URL.Path) {

@@ -13,11 +13,13 @@ import (
 	"golang.org/x/text/transform"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/contain"
 )
 
 // DecodeJSON accepts exactly one object, with no field that into lacks.
-func DecodeJSON(body []byte, into any) error {
-	body, err := asUTF8(body)
+func DecodeJSON(body []byte, into any) (err error) {
+	defer contain.Panic("decoding the request", &err)
+	body, err = asUTF8(body)
 	if err != nil {
 		return err
 	}
