@@ -2,12 +2,14 @@
 package python
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/lab/testtool"
@@ -16,15 +18,18 @@ import (
 
 func python(t *testing.T, environment []string, args ...string) (string, error) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), testtool.Program(t, "python3"), args...)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, testtool.Program(t, "python3"), args...)
 	command.Env = append(command.Environ(), append(environment, "PYTHONPATH=.", "PYTHONDONTWRITEBYTECODE=1")...)
+	command.WaitDelay = time.Minute // A forked child may hold the output open.
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
 
 func TestAgainstFakeServers(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "site")
-	site, err := creds.Create(dir, creds.Party{Name: "stolen", Server: true, Hosts: []string{"127.0.0.1"}})
+	site, err := creds.Create(dir, creds.Party{Name: "stolen", Server: true, Hosts: []string{"127.0.0.1", "localhost"}})
 	testtool.Must(t, err)
 	testtool.Must(t, errors.Join(os.CopyFS(filepath.Join(dir, "before"), os.DirFS(site.Folder("stolen"))), site.Replace("stolen")))
 	if output, err := python(t, []string{"REVOKED_SITE=" + dir}, "-m", "unittest"); err != nil {

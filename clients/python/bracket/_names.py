@@ -7,10 +7,12 @@ import socket
 import threading
 import time
 
-from . import _threads
+from . import _forks, _sockets, _threads
 
 # A connection waits this long for a new answer, if an older one will do.
 PATIENCE = 0.01
+# A fork waits this long for a lookup. A slower one is waiting for a name server, and holds no lock meanwhile.
+FORK_WAITS = 0.25
 
 
 class Name:
@@ -22,14 +24,30 @@ class Name:
     def __init__(self, host: str, verified: bool) -> None:
         """verified says that a certificate would show an old address to be wrong."""
         self._host, self._verified = host, verified
-        self._lock = threading.Lock()
-        self._done = threading.Event()
-        self._done.set()
+        self.start_afresh()
         self._addresses: list[str] = []
+        # Where connections go first, as a place in the addresses.
+        self._favourite = 0
         self._kept_until = 0.0
         self._error: Exception | None = None
         with contextlib.suppress(ValueError):
             self._addresses, self._kept_until = [str(ipaddress.ip_address(host))], math.inf
+
+    def start_afresh(self) -> None:
+        """Forgets a lookup that stayed with the parent process, and keeps the addresses."""
+        self._lock = threading.Lock()
+        self._done = threading.Event()
+        self._done.set()
+
+    def connect(self, addresses: list[str], port: int, timeout: float) -> socket.socket:
+        first = self._favourite % len(addresses)
+        link, address = _sockets.connect(addresses[first:] + addresses[:first], port, timeout)
+        self._favourite = addresses.index(address)
+        return link
+
+    def move_on(self) -> None:
+        """Favours the next address, which may be another server's."""
+        self._favourite += 1
 
     def addresses(self, timeout: float) -> list[str]:
         with self._lock:
@@ -50,8 +68,9 @@ class Name:
         began, found, failure = time.monotonic(), [], None
         try:
             numeric = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV  # which keeps an IPv6 zone
-            places = socket.getaddrinfo(self._host, 0, type=socket.SOCK_STREAM)
-            found = [socket.getnameinfo(place[4], numeric)[0] for place in places]
+            with _forks.held_off(FORK_WAITS):
+                places = socket.getaddrinfo(self._host, 0, type=socket.SOCK_STREAM)
+                found = [socket.getnameinfo(place[4], numeric)[0] for place in places]
         except (OSError, ValueError) as error:
             failure = error
         with self._lock:
@@ -60,11 +79,3 @@ class Name:
                 self._addresses, self._kept_until = found, now + 2 * min(now - began, 30)
             self._error = failure
             self._done.set()
-
-
-def connect(addresses: list[str], port: int, timeout: float) -> socket.socket:
-    """Tries each address in turn, as the standard library does for a name."""
-    for address in addresses[:-1]:
-        with contextlib.suppress(OSError):
-            return socket.create_connection((address, port), timeout)
-    return socket.create_connection((addresses[-1], port), timeout)

@@ -1,13 +1,14 @@
 """One query's tour of the servers."""
 
+import contextlib
 import queue
 import time
 from collections.abc import Sequence
 from typing import Any
 
 from . import _threads
-from ._server import Health, Server
-from .replies import Answer, Refusal, RequestError
+from ._server import Health, Server, StaleConnectionError
+from .replies import Answer, Group, Refusal, RequestError
 
 # A slow reply says nothing about its server, since healthy replies wait for sensors.
 # So a server that has had the query for this long is sent a health check.
@@ -33,8 +34,8 @@ class Race:
         self._request = request
         self._allowed = deadline
         self._deadline = time.monotonic() + deadline
-        self._outcomes: queue.SimpleQueue[tuple[Server, Answer | Refusal | RequestError | None]]
-        self._outcomes = queue.SimpleQueue()
+        # A SimpleQueue can wait for ever if a signal's handler runs past its timeout.
+        self._outcomes: queue.Queue[tuple[Server, Answer | Refusal | RequestError | None]] = queue.Queue()
         self._running: set[Server] = set()
         self._failed: set[Server] = set()
         self._overloaded: set[Server] = set()
@@ -72,7 +73,7 @@ class Race:
         if self._spare is not None:
             self._refusals.append(self._spare)
         if self._refusals:
-            return min(self._refusals, key=lambda refusal: refusal.bound.high - refusal.bound.low)
+            return min(reversed(self._refusals), key=_looseness)
         return Refusal(reason="no_server", cause="; ".join(f"{s.address}: {s.fault}" for s in self._servers))
 
     def _advance(self) -> None:
@@ -130,6 +131,12 @@ class Race:
         return min(max(self._allowed * 0.08, 0.004), 0.02)
 
     def _ask(self, server: Server) -> Answer | Refusal | RequestError | None:
+        while self._left() > 0:
+            with contextlib.suppress(StaleConnectionError):
+                return self._send(server)
+        return None
+
+    def _send(self, server: Server) -> Answer | Refusal | RequestError | None:
         # The deadline stays as it was, since a short one makes stations vouch more often.
         request = self._request | {"deadline_ms": round(1000 * self._allowed)}
         left = max(0, self._left())
@@ -152,9 +159,17 @@ class Race:
         if not isinstance(outcome, Refusal) or outcome.reason not in ("no_quorum", "overloaded"):
             return outcome
         if outcome.reason == "overloaded":
-            # One that comes late is from the evidence, and leaves another server too little time.
-            if self._left() < self._allowed / 2 and not self._refusals and not self._running:
+            # One that comes late from the evidence leaves another server too little time.
+            # One without a version was never begun.
+            late = outcome.version and self._left() < self._allowed / 2
+            if late and not self._refusals and not self._running:
                 return outcome
             self._overloaded.add(server)
         self._refusals.append(outcome)
         return None
+
+
+def _looseness(refusal: Refusal) -> float:
+    """The width of all its groups together. Its own bounds only span theirs."""
+    parts = [group if isinstance(group, Group) else group.bound for group in refusal.groups.values()]
+    return sum(part.high - part.low for part in parts or [refusal.bound])

@@ -1,23 +1,22 @@
 """One server: its connections and its health."""
 
-import contextlib
 import hashlib
 import http.client
 import ipaddress
 import json
 import math
+import selectors
 import socket
 import ssl
-import sys
 import threading
 import time
-from collections import deque
 from collections.abc import Callable
 from enum import IntEnum
 from typing import Any
 from urllib.parse import urlsplit
 
-from . import _names, _threads
+from . import _names, _sockets, _threads
+from ._kept import Kept
 from ._tls import SecureConnection
 from ._trust import Trust
 from .replies import Answer, Refusal, RequestError, parse_reply
@@ -29,6 +28,14 @@ CHECK_TIMEOUT = 0.5
 LONGEST_CHECK = 4.0
 # A round trip that is older than this may be of a slow spell, so the least that was ever seen is told.
 ROUND_TRIP_LASTS = 10.0
+# A health check takes no connection that has been idle for longer, since a firewall may have forgotten it.
+CHECK_IDLE = 1.0
+# A server that is not ready gets new connections this often. A balancer may then lead to another.
+RECONNECT_EVERY = 1.0
+
+
+class StaleConnectionError(Exception):
+    """A kept connection has failed, which says nothing about its server."""
 
 
 class Health(IntEnum):
@@ -55,14 +62,16 @@ class Server:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = "Bearer " + token.strip()
+        self._name = _names.Name(self._host, verified=not plain)
+        self._kept = Kept(None)
         self.start_afresh()
 
     def start_afresh(self) -> None:
-        """Forgets all but whom to trust. On its parent's connections, a child would read others' replies."""
+        """Forgets the health that a parent process found, and the locks that its threads held."""
         self.health = Health.READY
         self.fault = "no reply in time"
-        self._idle: deque[tuple[http.client.HTTPConnection, ssl.SSLContext | None]] = deque()
-        self._name = _names.Name(self._host, verified=self._trust is not None)
+        self._name.start_afresh()
+        self._unready_since = math.inf
         self._checking = threading.Lock()
         self._check_began = math.inf
         self._check_time = 0.0
@@ -78,12 +87,10 @@ class Server:
         return hashlib.sha256((self._url + query).encode(errors="replace")).digest()
 
     def close(self) -> None:
-        with contextlib.suppress(IndexError):
-            while True:
-                self._idle.pop()[0].close()
+        self._kept.close()
 
     def query(self, request: dict[str, Any], timeout: float) -> Answer | Refusal | RequestError | None:
-        """Returns None if the server failed."""
+        """Returns None if the server failed. After StaleConnectionError, ask again with the time left."""
         try:
             began = time.monotonic()
             status, body, _ = self._exchange("POST", "/v1/query", json.dumps(request).encode(), timeout)
@@ -93,6 +100,7 @@ class Server:
             self._least_trip = min(self._least_trip, took)
             data = json.loads(body, object_hook=_let_others_run)
             if status >= 500:
+                self._seek_another()
                 raise ConnectionError(data["error"])
             if status != 200:
                 return RequestError(data["code"], data["error"])
@@ -111,6 +119,7 @@ class Server:
             return None
         if isinstance(reply, Refusal) and reply.reason == "no_quorum":
             self.health = Health.UNREADY
+            self._seek_another()
         elif self._unchecked:
             self.health = Health.READY
         return reply
@@ -135,6 +144,8 @@ class Server:
             timeout = self._check_timeout + 2 * self._patience()
             status, _, trip = self._exchange("GET", "/readyz", None, timeout)
             self._checked(status, time.monotonic() - began, trip)
+        except StaleConnectionError:
+            pass  # the next check opens a new one
         except TimeoutError:
             self._check_timeout = min(2 * self._check_timeout, LONGEST_CHECK)
             self.fault, self.health = "no reply to a health check", Health.SILENT
@@ -156,6 +167,14 @@ class Server:
             self.health = Health.READY
         else:
             self.health = Health.UNREADY
+            self._seek_another()
+
+    def _seek_another(self) -> None:
+        self._unready_since = min(self._unready_since, time.monotonic())
+        if time.monotonic() - self._unready_since >= RECONNECT_EVERY:
+            self._unready_since = math.inf
+            self._name.move_on()
+            self.close()
 
     def may_be_tunnelled(self) -> bool:
         """A tunnel takes a connection at once, so only TLS or a health check shows what lies beyond it."""
@@ -176,72 +195,72 @@ class Server:
     ) -> tuple[int, bytes, float]:
         """Also returns the time for each of the round trips that it took."""
         tls = self._trust.context() if self._trust else None
-        handshakes = 2 if tls else 1
-        while True:
-            connection = self._connection(tls, timeout)
-            reused, headers = connection.sock is not None, self._headers
-            on_the_way, began = self.round_trip(), time.monotonic()
-            try:
-                if not reused:
-                    self._aim(connection, timeout)
-                    looking, began = time.monotonic() - began, time.monotonic()  # it is no round trip
-                    connection.connect()
-                    opening = max(time.monotonic() - began, on_the_way)  # a tunnel hides its own handshake
-                    on_the_way = looking + opening + (on_the_way or opening / handshakes)
-                    if _resend_soon(connection.sock):
-                        headers = headers | {"Bracket-Prompt-Acks": "1"}
-                if on_the_way >= 0.001:
-                    headers = headers | {"Bracket-Round-Trip-Ms": str(int(1000 * on_the_way))}
-                connection.request(method, self._prefix + path, body, headers)
-                response = connection.getresponse()
-                result = response.status, response.read()
-            except (OSError, http.client.HTTPException) as error:
-                connection.close()
-                if isinstance(error, TimeoutError):
-                    self.close()  # whatever lost this connection has lost the idle ones too
-                elif reused:
-                    continue  # the server closed it while it was idle
-                raise
-            if result[0] == 400 and result[1].startswith(b"Client sent an HTTP request to an HTTPS server"):
-                connection.close()
-                raise ConnectionError("this server needs HTTPS: give the site's ca.pem as ca or BRACKET_CA")
-            self._idle.append((connection, tls))
-            return *result, (time.monotonic() - began) / (1 if reused else 1 + handshakes)
+        kept = self._kept_for(tls)
+        connection = kept.take(math.inf if body else CHECK_IDLE) or self._unopened(tls, timeout)
+        reused, headers, handshakes = connection.sock is not None, dict(self._headers), 2 if tls else 1
+        on_the_way, began = self.round_trip(), time.monotonic()
+        try:
+            if not reused:
+                self._aim(connection, timeout)
+                looking, began = time.monotonic() - began, time.monotonic()  # it is no round trip
+                connection.connect()
+                opening = max(time.monotonic() - began, on_the_way)  # a tunnel hides its own handshake
+                on_the_way = looking + opening + (on_the_way or opening / handshakes)
+                if _sockets.resend_soon(connection.sock):
+                    headers["Bracket-Prompt-Acks"] = "1"
+            elif body:
+                headers["Expect"] = "100-continue"
+            if on_the_way >= 0.001:
+                headers["Bracket-Round-Trip-Ms"] = str(int(1000 * on_the_way))
+            connection.sock.settimeout(timeout)
+            connection.request(method, self._prefix + path, body, headers)
+            if "Expect" in headers:
+                self._await_receipt(connection.sock, timeout)
+            response = connection.getresponse()
+            result = response.status, response.read()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            if reused or isinstance(error, TimeoutError):
+                kept.close()  # whatever lost this connection has lost the others too
+            if reused and not isinstance(error, TimeoutError):
+                raise StaleConnectionError from error
+            raise
+        if result[0] == 400 and result[1].startswith(b"Client sent an HTTP request to an HTTPS server"):
+            connection.close()
+            raise ConnectionError("this server needs HTTPS: give the site's ca.pem as ca or BRACKET_CA")
+        kept.put(connection)
+        return *result, (time.monotonic() - began) / (1 if reused else 1 + handshakes)
+
+    def _kept_for(self, tls: ssl.SSLContext | None) -> Kept:
+        if not (kept := self._kept).serves(tls):
+            kept.close()
+            self._kept = kept = Kept(tls)
+        return kept
+
+    def _await_receipt(self, link: socket.socket, timeout: float) -> None:
+        """Waits for the "100 Continue" that tells a slow reply from a connection that a firewall forgot."""
+        sent, overtaken = time.monotonic(), False
+        while not _sockets.ready(link, selectors.EVENT_READ, min(self._patience(), timeout)):
+            if overtaken:
+                raise ConnectionError("the server replies only on other connections")
+            if time.monotonic() - sent >= timeout:
+                raise TimeoutError("timed out")
+            overtaken = self._checked_at > sent
 
     def _aim(self, connection: http.client.HTTPConnection, timeout: float) -> None:
         """Keeps a connection from looking its host up itself. It still needs the name, for TLS."""
-        addresses, port = self._name.addresses(timeout), connection.port
-        connection._create_connection = lambda *_: _names.connect(addresses, port, timeout)  # type: ignore[attr-defined]
+        name, addresses, port = self._name, self._name.addresses(timeout), connection.port
+        connection._create_connection = lambda *_: name.connect(addresses, port, timeout)  # type: ignore[attr-defined]
 
-    def _connection(self, tls: ssl.SSLContext | None, timeout: float) -> http.client.HTTPConnection:
-        try:
-            connection, made_with = self._idle.pop()
-            while made_with is not tls:  # its certificate may have been revoked since
-                connection.close()
-                connection, made_with = self._idle.pop()
-        except IndexError:
-            if tls:
-                return SecureConnection(self._host, self._port, timeout, tls)
-            return http.client.HTTPConnection(self._host, self._port, timeout=timeout)
-        connection.timeout = timeout
-        if connection.sock:
-            connection.sock.settimeout(timeout)
-        return connection
+    def _unopened(self, tls: ssl.SSLContext | None, timeout: float) -> http.client.HTTPConnection:
+        if tls:
+            return SecureConnection(self._host, self._port, timeout, tls)
+        return http.client.HTTPConnection(self._host, self._port, timeout=timeout)
 
 
 def _let_others_run(data: dict[str, Any]) -> dict[str, Any]:
     """The parser otherwise holds the interpreter throughout, and no thread can return by its deadline."""
     return data
-
-
-def _resend_soon(link: socket.socket) -> bool:
-    """Has TCP resend, and acknowledge, within 8 ms if it can. Its own 200 ms is a whole deadline."""
-    tcp_rto_min_us = 45
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError):  # Linux before 6.15 refuses
-            link.setsockopt(socket.IPPROTO_TCP, tcp_rto_min_us, 8000)
-            return True
-    return False
 
 
 def _is_loopback(host: str) -> bool:

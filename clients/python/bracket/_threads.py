@@ -4,7 +4,6 @@ OpenSSL cleans up after a thread under a lock of its own, once Python has let go
 No fork can wait for that.
 """
 
-import os
 import queue
 import threading
 from collections import deque
@@ -12,18 +11,20 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import TypeVar
 
+from . import _forks
+
 T = TypeVar("T")
 _Inbox = queue.SimpleQueue[Callable[[], None]]
-_process = os.getpid()
+_process = _forks.process()
 _idle: deque[_Inbox] = deque()
 
 
 def start(job: Callable[[], None]) -> None:
     """Runs a job at once, on a new thread only if all are busy."""
     global _process
-    if _process != os.getpid():
+    if _process != _forks.process():
         _idle.clear()  # they stayed with the parent
-        _process = os.getpid()
+        _process = _forks.process()
     try:
         inbox = _idle.pop()
     except IndexError:

@@ -1,50 +1,13 @@
-"""TLS that a fork cannot catch halfway.
-
-OpenSSL has locks of its own. One that another thread holds at a fork is never released in the child.
-"""
+"""TLS that a fork cannot catch halfway."""
 
 import encodings.idna  # noqa: F401  A thread that imported it during a fork would leave that locked too.
 import http.client
-import os
 import selectors
 import ssl
-import threading
-import time
 from collections.abc import Callable
 from typing import Any
 
-_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
-
-
-class _Gate:
-    """Any number of threads may be inside. A fork waits until none is."""
-
-    def __init__(self) -> None:
-        self.reset()
-
-    def reset(self) -> None:
-        self._entry = threading.RLock()
-        self._inside: set[int] = set()
-
-    def __enter__(self) -> None:
-        with self._entry:
-            self._inside.add(threading.get_ident())
-
-    def __exit__(self, *_: object) -> None:
-        self._inside.discard(threading.get_ident())
-
-    def shut(self) -> None:
-        self._entry.acquire()
-        while self._inside - {threading.get_ident()}:
-            time.sleep(0.0002)
-
-    def open(self) -> None:
-        self._entry.release()
-
-
-openssl = _Gate()
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=openssl.shut, after_in_parent=openssl.open, after_in_child=openssl.reset)
+from . import _forks, _sockets
 
 
 class _Socket(ssl.SSLSocket):
@@ -65,7 +28,7 @@ class _Socket(ssl.SSLSocket):
         try:
             while True:
                 try:
-                    with openssl:
+                    with _forks.held_off():
                         return call(*args)
                 except ssl.SSLWantReadError:
                     self._wait(selectors.EVENT_READ, timeout)
@@ -75,14 +38,12 @@ class _Socket(ssl.SSLSocket):
             self.settimeout(timeout)
 
     def _wait(self, event: int, timeout: float | None) -> None:
-        with _Selector() as selector:
-            selector.register(self, event)
-            if not selector.select(timeout):
-                raise TimeoutError("timed out")
+        if not _sockets.ready(self, event, timeout):
+            raise TimeoutError("timed out")
 
 
 def new_context(ca: str | None) -> ssl.SSLContext:
-    with openssl:
+    with _forks.held_off():
         context = ssl.create_default_context(cafile=ca)
     context.sslsocket_class = _Socket
     return context
@@ -97,7 +58,7 @@ class SecureConnection(http.client.HTTPConnection):
 
     def connect(self) -> None:
         super().connect()
-        with openssl:
+        with _forks.held_off():
             self.sock = self._tls.wrap_socket(
                 self.sock, server_hostname=self.host, do_handshake_on_connect=False
             )

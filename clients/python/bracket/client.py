@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from . import _threads
+from . import _forks, _threads
 from ._race import Race
 from ._server import Server
 from ._trust import Trust
@@ -52,7 +52,7 @@ class Client:
         trust = functools.cache(lambda: _threads.call(lambda: Trust(ca)))
         self._servers = [Server(address, token, bool(ca), trust) for address in addresses]
         self._name = name or os.environ.get("BRACKET_CLIENT")
-        self._process = os.getpid()
+        self._process = _forks.process()
 
     def query(
         self,
@@ -91,10 +91,10 @@ class Client:
             json.dumps(request)
         except TypeError as error:  # later, it would pass for a failure of each server
             raise RequestError("wrong_type", f"{error}: give a float or a str") from None
-        if self._process != os.getpid():
+        if self._process != _forks.process():
             for server in self._servers:
                 server.start_afresh()
-            self._process = os.getpid()
+            self._process = _forks.process()
         servers = sorted(self._servers, key=lambda server: server.rank_for(str(query)), reverse=True)
         servers.sort(key=lambda server: server.address not in self._near)
         far = [server for server in servers if self._near and server.address not in self._near]
@@ -122,7 +122,7 @@ class Client:
             time.sleep(max(0, asked + every_ms / 1000 - _now()))
 
     def close(self) -> None:
-        """Closes the idle connections."""
+        """Closes the connections. A later query opens new ones."""
         for server in self._servers:
             server.close()
 

@@ -18,6 +18,10 @@ class RequestError(Exception):
         super().__init__(message)
         self.code = code
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pool of processes hangs on an error that it cannot unpickle."""
+        return type(self), (self.code, str(self)), self.__dict__
+
 
 class Interval(NamedTuple):
     """Holds the true value."""
@@ -107,7 +111,7 @@ class _Reply:
     version: int = 0
     inventory_version: int = 0
     cost: float = 0
-    id: str | None = None
+    id: str = "now"  # if no server named the reply, so that `sampled_after` still asks for later samples
     instant_ms: int | None = None
     sample_age_ms: int = 0
     certain: list[str] = field(default_factory=list)

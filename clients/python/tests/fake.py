@@ -22,6 +22,10 @@ class Fake(ThreadingHTTPServer):
         self.check_delay = 0.0
         self.check_status = 200
         self.requests: list[dict[str, Any]] = []
+        # The client's ports. A firewall has forgotten some, and others lead to a server that is cut off.
+        self.ports: set[int] = set()
+        self.forgotten: set[int] = set()
+        self.cut_off: set[int] = set()
         self.running = threading.Event()
         self.running.set()
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
@@ -42,6 +46,13 @@ class Handler(BaseHTTPRequestHandler):
     server: Fake
     protocol_version = "HTTP/1.1"
 
+    def parse_request(self) -> bool:
+        self.server.ports.add(self.client_address[1])
+        if self.client_address[1] in self.server.forgotten:
+            self.rfile.read()
+            return False
+        return super().parse_request()
+
     def do_GET(self) -> None:
         time.sleep(self.server.check_delay)
         self.respond(503 if self.server.reply.get("reason") == "no_quorum" else self.server.check_status)
@@ -56,8 +67,12 @@ class Handler(BaseHTTPRequestHandler):
 
     def respond(self, status: int) -> None:
         self.server.running.wait()
+        reply = self.server.reply
+        if self.client_address[1] in self.server.cut_off:
+            status = 503 if self.command == "GET" else 200
+            reply = {"status": "refusal", "reason": "no_quorum", "low": 0, "high": 9}
         self.send_response(status)
-        body = json.dumps(self.server.reply).encode()
+        body = json.dumps(reply).encode()
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)

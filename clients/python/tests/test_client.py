@@ -25,6 +25,7 @@ from bracket import (
     RequestError,
 )
 
+from .child import in_child
 from .fake import Fake
 
 # A busy test machine must not look like silence in the tests that count requests.
@@ -237,13 +238,7 @@ class ClientTest(unittest.TestCase):
         self.client = Client(self.fakes[0].address)
         self.addCleanup(self.client.close)
         self.answer()
-        if not (child := os.fork()):
-            try:
-                self.answer()
-                self.client.close()
-            finally:
-                os._exit(0)
-        os.waitpid(child, 0)
+        self.assertTrue(in_child(lambda: self.answer().version == 0))
         self.answer()
         before, forked, _ = (request["port"] for request in self.fakes[0].requests)
         self.assertNotEqual(before, forked)

@@ -9,11 +9,12 @@ from collections.abc import Callable
 from typing import Any
 from unittest import mock
 
-from bracket import Answer, Client, Refusal
+from bracket import Answer, Client, Refusal, _forks
 from bracket._race import Race
 from bracket._server import Health
-from bracket._tls import SecureConnection, new_context, openssl
+from bracket._tls import SecureConnection, new_context
 
+from .child import in_child
 from .fake import Fake
 
 
@@ -130,7 +131,7 @@ class HealthTest(unittest.TestCase):
             for _ in range(60):
                 lost = http.client.HTTPConnection(*firewall.getsockname())
                 lost.connect()
-                self.server._idle.append((lost, None))
+                self.server._kept.put(lost)
             self.server.health = Health.SILENT
             self.check_until(lambda: self.server.health == Health.READY)
 
@@ -144,10 +145,14 @@ class HealthTest(unittest.TestCase):
         inside, left = threading.Event(), threading.Event()
 
         def work() -> None:
-            with openssl:
+            with _forks.held_off():
                 inside.set()
                 time.sleep(0.2)
                 left.set()
+
+        def uses_openssl() -> bool:
+            with _forks.held_off():
+                return left.is_set()
 
         def shake_hands(port: int) -> None:
             connection = SecureConnection("127.0.0.1", port, 3600, new_context(None))
@@ -161,10 +166,7 @@ class HealthTest(unittest.TestCase):
                 link.recv(1)
                 threading.Thread(target=work).start()
                 inside.wait()
-                if not (child := os.fork()):
-                    with openssl:
-                        os._exit(0 if left.is_set() else 1)
-                self.assertEqual(os.waitpid(child, 0)[1], 0)
+                self.assertTrue(in_child(uses_openssl))
 
     def test_no_thread_that_has_used_openssl_ends(self) -> None:
         site = os.environ["REVOKED_SITE"]
@@ -173,17 +175,17 @@ class HealthTest(unittest.TestCase):
         secure.delay = 0.03  # brings on health checks
         users: set[threading.Thread] = set()
         replies = []
-        enter = type(openssl).__enter__
+        enter = _forks.held_off
 
-        def note(gate: Any) -> None:
+        def note() -> Any:
             users.add(threading.current_thread())
-            enter(gate)
+            return enter()
 
         def job() -> None:
             with Client(secure.address, ca=f"{site}/admin/ca.pem") as client:
                 replies.append(client.query("sum(load)", accuracy=0, deadline_ms=10_000))
 
-        with mock.patch.object(type(openssl), "__enter__", note):
+        with mock.patch.object(_forks, "held_off", note):
             for _ in range(20):
                 (caller := threading.Thread(target=job)).start()
                 caller.join()

@@ -1,0 +1,64 @@
+"""Firewalls, balancers and names with several addresses."""
+
+import contextlib
+import socket
+import time
+import unittest
+from typing import Any
+from unittest import mock
+
+from bracket import Answer, Client
+
+from .fake import Fake, Handler
+
+
+class ConnectionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.fake = Fake(0)
+        self.client = Client(self.fake.address)
+        self.addCleanup(self.client.close)
+        self.addCleanup(self.fake.kill)
+
+    def expect_answer(self) -> None:
+        self.assertIsInstance(self.client.query("sum(load)", accuracy=0, deadline_ms=10_000), Answer)
+
+    def test_a_query_leaves_connections_that_a_firewall_has_forgotten(self) -> None:
+        for self.fake.delay in 0, 0.1:  # a slow reply brings on a second connection, for health checks
+            self.expect_answer()
+            self.fake.forgotten = set(self.fake.ports)
+            self.expect_answer()
+
+    def test_a_query_leaves_a_balancers_server_that_is_cut_off(self) -> None:
+        self.expect_answer()
+        self.fake.cut_off = set(self.fake.ports)
+        self.expect_answer()
+
+    @mock.patch("bracket._server.Server.check", mock.Mock())
+    def test_a_query_that_is_sent_again_tells_the_time_that_has_gone(self) -> None:
+        self.expect_answer()
+        respond = Handler.respond
+
+        def hang_up_once(handler: Handler, status: int) -> None:
+            if len(self.fake.requests) == 2:
+                time.sleep(0.2)
+                handler.close_connection = True
+            else:
+                respond(handler, status)
+
+        with mock.patch.object(Handler, "respond", hang_up_once):
+            self.expect_answer()
+        self.assertGreaterEqual(self.fake.requests[2].get("spent_ms", 0), 200)
+
+    def test_an_address_that_drops_packets_holds_up_no_other(self) -> None:
+        dead, real = ("127.0.0.2", self.fake.server_port), socket.getaddrinfo
+
+        def look_up(host: str, *args: Any, **options: Any) -> Any:
+            hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.1"] if host == "grid.test" else [host]
+            return [real(each, *args, **options)[0] for each in hosts]
+
+        with contextlib.ExitStack() as stack, mock.patch("socket.getaddrinfo", look_up):
+            stack.enter_context(socket.create_server(dead, backlog=0))
+            stack.enter_context(socket.create_connection(dead))  # which fills its queue
+            self.client = stack.enter_context(Client(f"http://grid.test:{dead[1]}"))
+            with mock.patch("bracket._server.Server.check"):
+                self.expect_answer()
