@@ -10,6 +10,9 @@ func TestWhatCountsAsAChange(t *testing.T) {
 	groups := func(a, b Verdict) *Reply {
 		return &Reply{Groups: []Group{{Value: "a", Verdict: a}, {Value: "b", Verdict: b}}}
 	}
+	listed := func(high float64, feeder string) *Reply {
+		return &Reply{Certain: []string{"a"}, Listed: []Listed{{ID: "a", High: high, Labels: map[string]string{"feeder": feeder}}}}
+	}
 	for name, c := range map[string]struct {
 		last, next *Reply
 		changed    bool
@@ -24,6 +27,12 @@ func TestWhatCountsAsAChange(t *testing.T) {
 		"one group changed": {groups(Yes, No), groups(Yes, Unknown), true},
 		"one is skipped":    {decision(No, 1), &Reply{Status: Answer, Verdict: No, Skipped: []string{"a"}}, true},
 		"another unit":      {value(1, 4), &Reply{Status: Answer, Low: 2, High: 3, Unit: "MW"}, true},
+		"the same list":     {listed(3, "1"), listed(2, "1"), false},
+		"a listed value":    {listed(3, "1"), listed(4, "1"), true},
+		"a listed label":    {listed(3, "1"), listed(3, "9"), true},
+		"another blocker":   {&Reply{Blockers: []string{"a"}}, &Reply{Blockers: []string{"a", "b"}}, true},
+		"one is lost":       {&Reply{Verdict: No}, &Reply{Verdict: No, Unreachable: 1}, true},
+		"one is retired":    {&Reply{Verdict: No, Sensors: 3}, &Reply{Verdict: No, Sensors: 2}, true},
 		"other sensors":     {&Reply{Certain: []string{"a"}}, &Reply{Certain: []string{"b"}}, true},
 	} {
 		if c.last.Covers(c.next) == c.changed {
