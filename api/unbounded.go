@@ -5,9 +5,13 @@ import (
 	"math"
 )
 
+// Unnamed is the ID that a client library gives a reply which no server has named.
+// As a request's SampledAfter, it still asks for samples from after that reply.
+const Unnamed = "now"
+
 // NoServerReply is the refusal that a client library makes up when no server replied. It claims nothing.
 func NoServerReply() *Reply {
-	return &Reply{Status: Refusal, Reason: NoServer, Low: math.Inf(-1), High: math.Inf(1)}
+	return &Reply{Status: Refusal, Reason: NoServer, Low: math.Inf(-1), High: math.Inf(1), ID: Unnamed}
 }
 
 // WithoutBounds is a refusal as a server gives it when it cannot confirm its inventory: with no word on the value or the sensors.

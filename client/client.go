@@ -32,7 +32,7 @@ type Config struct {
 	// Name is the Client of requests that give none.
 	Name string
 	// NoStream sends each query as a POST /v1/query, which costs several times as much.
-	// It is for a proxy that cannot pass a request and its response at the same time.
+	// It is for a client that is far from its proxy, since only separate requests tell a server that distance.
 	NoStream bool
 }
 
@@ -85,12 +85,21 @@ func New(config Config) (*Client, error) {
 	c := &Client{dialer: newDialer(), name: config.Name, now: clock.Now, stop: stop}
 	dial := dialUntil(ctx, c.dialer)
 	c.calls, c.streams = caller{callTransport(dial, trust), header}, caller{streamTransport(dial, trust), header}
-	c.single = newPool(urls, func(s *server) carrier { return &posts{ctx: ctx, caller: c.calls, server: s} })
+	// A name may stand for several servers, so new connections may go to any of its addresses.
+	anywhere := newDialer()
+	anywhere.Shuffle = true
+	redial := dialUntil(ctx, anywhere)
+	separately := func(s *server) *posts {
+		another := func() *http.Transport { return callTransport(redial, trust) }
+		return &posts{ctx: ctx, route: &route{shared: c.calls, another: another}, server: s}
+	}
+	c.single = newPool(urls, func(s *server) carrier { return separately(s) })
 	c.streamed = newPool(urls, func(s *server) carrier {
 		if config.NoStream {
-			return &posts{ctx: ctx, caller: c.calls, server: s}
+			return separately(s)
 		}
-		return &streamer{ctx: ctx, caller: c.streams, server: s}
+		another := func() *http.Transport { return streamTransport(redial, trust) }
+		return &detour{stream: &streamer{ctx: ctx, route: &route{shared: c.streams, another: another}, server: s}, posts: separately(s)}
 	})
 	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
 		s.near, s.far = near[s.url], len(near) > 0 && !near[s.url]

@@ -29,6 +29,8 @@ func (c farCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
 	time.AfterFunc(c.roundTrip, func() { done([]byte(answerJSON), nil) })
 }
 
+func (farCarrier) reconnect() {}
+
 func (c farCarrier) check(ctx context.Context) error {
 	select {
 	case <-time.After(c.roundTrip):

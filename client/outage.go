@@ -13,8 +13,8 @@ const recovery, longestOutageMargin = 5 * time.Second, 300 * time.Millisecond
 
 // outage is a time in which no server is ready, and the connections to most fail.
 type outage struct {
-	// endedAt is nil if there has been none.
-	endedAt atomic.Pointer[clock.Time]
+	// seenAt is nil if there has been none.
+	seenAt atomic.Pointer[clock.Time]
 }
 
 func (p *pool) inOutage() bool {
@@ -25,16 +25,16 @@ func (p *pool) inOutage() bool {
 	return have[ready] == 0 && 2*have[down] > len(p.servers)
 }
 
-// noteOutage is called before any change of health.
+// noteOutage is called at every sign of sickness. An idle client sees none, so its last outage grows old.
 func (p *pool) noteOutage() {
 	if p.inOutage() {
-		p.endedAt.Store(new(clock.Now()))
+		p.seenAt.Store(new(clock.Now()))
 	}
 }
 
 // outageMargin is how much sooner than its deadline a query is to end, whoever replies.
 func (p *pool) outageMargin(allowed time.Duration) time.Duration {
-	if ended := p.endedAt.Load(); p.inOutage() || ended != nil && clock.Now().Sub(*ended) < recovery {
+	if seen := p.seenAt.Load(); p.inOutage() || seen != nil && clock.Now().Sub(*seen) < recovery {
 		return min(allowed/3, longestOutageMargin)
 	}
 	return 0

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 )
 
@@ -24,7 +23,7 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 	for _, url := range urls {
 		s := &server{url: url, wake: newSignal(), pool: p}
 		s.carrier = carry(s)
-		_, p.interims = s.carrier.(*streamer)
+		_, p.interims = s.carrier.(*detour)
 		p.servers = append(p.servers, s)
 	}
 	p.turn.Store(rand.Uint32()) // Short-lived clients must not all start on the first server.
@@ -71,8 +70,6 @@ func (p *pool) nextTurn() (i int) {
 	return i
 }
 
-var errHeldBack = errors.New("nothing has ever come on a stream: a proxy that buffers requests needs NoStream (--no-stream)")
-
 // faults says why no server replied.
 func (p *pool) faults() error {
 	var faults []error
@@ -83,9 +80,6 @@ func (p *pool) faults() error {
 	}
 	if len(faults) == 0 {
 		faults = append(faults, errSilent)
-	}
-	if slices.ContainsFunc(p.servers, func(s *server) bool { return s.heldBack() }) {
-		faults = append(faults, errHeldBack)
 	}
 	return errors.Join(faults...)
 }

@@ -20,7 +20,7 @@ const (
 // posts carries each query as a request of its own.
 type posts struct {
 	ctx    context.Context
-	caller caller
+	route  *route
 	server *server
 }
 
@@ -46,7 +46,7 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 }
 
 func (p *posts) post(ctx context.Context, request []byte, spent time.Duration) ([]byte, error) {
-	ctx, caller := p.caller.telling(ctx, spent, p.server.trips.roundTrip(), p.server.handshakes())
+	ctx, caller := p.route.caller().telling(ctx, spent, p.server.trips.roundTrip(), p.server.handshakes())
 	return caller.call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
 }
 
@@ -65,8 +65,10 @@ func (p *posts) cover(ctx context.Context, request []byte, deadline time.Time, d
 	}
 }
 
+func (p *posts) reconnect() { p.route.replace() }
+
 func (p *posts) check(ctx context.Context) error {
-	_, err := p.caller.call(ctx, p.server.url+"/readyz", http.MethodGet, nil)
+	_, err := p.route.caller().call(ctx, p.server.url+"/readyz", http.MethodGet, nil)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

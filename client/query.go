@@ -57,12 +57,17 @@ func (p *pool) ask(ctx context.Context, request api.Request) (reply *api.Reply, 
 		return nil, nil, &api.Error{Code: "bad_deadline", Message: fmt.Sprintf(
 			"the deadline must be from %d to %d ms, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, request.DeadlineMs)}
 	}
+	request.SpentMs = min(max(0, request.SpentMs), request.DeadlineMs)
 	deadline := time.Now().Add(time.Duration(request.DeadlineMs-request.SpentMs) * time.Millisecond)
 	if sooner, ok := ctx.Deadline(); ok && sooner.Before(deadline) {
+		// As time spent, it would leave a server the margins of a long deadline, and no time between them.
+		request.DeadlineMs = max(api.MinDeadlineMs, request.DeadlineMs-int(deadline.Sub(sooner).Milliseconds()))
 		deadline = sooner
 	}
 	if reply, err = newRace(p, request, deadline).run(ctx); reply == nil && err == nil {
 		return api.NoServerReply(), p.faults(), nil
+	} else if reply != nil {
+		reply.ID = cmp.Or(reply.ID, api.Unnamed)
 	}
 	return reply, nil, err
 }

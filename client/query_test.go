@@ -483,6 +483,8 @@ func (c *countingCarrier) ask(request []byte, deadline time.Time, done func([]by
 // cannedCarrier gives its reply at once, or never if that is empty.
 type cannedCarrier string
 
+func (cannedCarrier) reconnect() {}
+
 func (cannedCarrier) check(context.Context) error { return nil }
 
 func (c cannedCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {

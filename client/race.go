@@ -55,7 +55,7 @@ type race struct {
 
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
 	return &race{
-		pool: p, request: request, deadline: deadline, allowed: time.Until(deadline), first: p.homeOf(request.Query),
+		pool: p, request: request, deadline: deadline, allowed: max(0, time.Until(deadline)), first: p.homeOf(request.Query),
 		spare:    rand.IntN(len(p.servers)),
 		standing: make([]standing, len(p.servers)),
 		outcomes: make(chan outcome, len(p.servers)),
@@ -277,5 +277,5 @@ func (r *race) keepInterim(body []byte) {
 }
 
 func replaces(refusal, held *api.Reply) bool {
-	return held == nil || refusal.High-refusal.Low <= held.High-held.Low
+	return held == nil || refusal.Looseness() <= held.Looseness()
 }

@@ -27,6 +27,9 @@ const (
 // fullFor is how long an overloaded refusal is held against a server.
 const fullFor = time.Second
 
+// reconnectEvery is longer than an election, which new connections would only hinder.
+const reconnectEvery = time.Second
+
 // errInterim comes with a refusal that the server has sent ahead, in case its reply is held up.
 var errInterim = errors.New("the reply is still to come")
 
@@ -36,6 +39,8 @@ type carrier interface {
 	ask(request []byte, deadline time.Time, done func(reply []byte, err error))
 	// check returns nil if the server says that it is ready.
 	check(ctx context.Context) error
+	// reconnect sends later queries on new connections. It spoils none that is under way.
+	reconnect()
 }
 
 // server is what the client knows about one server.
@@ -53,6 +58,8 @@ type server struct {
 	pool      *pool
 
 	fullUntil atomic.Int64 // a clock.Time
+	// unreadySince is when its present connections first found it not ready.
+	unreadySince atomic.Pointer[clock.Time]
 
 	// unchecked says that a proxy does not pass health checks on, so only a query can show that the server is well.
 	unchecked atomic.Bool
@@ -104,22 +111,31 @@ func (s *server) hasRoom() bool {
 	return clock.Now() >= clock.Time(s.fullUntil.Load())
 }
 
-// heldBack reports whether a stream may be waiting in a proxy for its request to end.
-func (s *server) heldBack() bool {
-	stream, ok := s.carrier.(*streamer)
-	if fault := s.fault.Load(); fault != nil && errors.Is(*fault, errNeedsTLS) {
-		return false
-	}
-	return ok && stream.connected.Load() && s.heard.Load() == 0
-}
-
 func (s *server) health() health { return health(s.state.Load()) }
 
 func (s *server) setHealth(h health) {
-	if s.health() != h {
-		s.pool.noteOutage()
+	changed := s.health() != h
+	if changed {
 		s.state.Store(int32(h))
+	}
+	if h != ready {
+		s.pool.noteOutage()
+	}
+	if h == unready {
+		s.seekAnother()
+	}
+	if changed {
 		s.pool.races.tell()
+	}
+}
+
+// seekAnother gives a server that is not ready new connections now and then. A balancer may then lead to another.
+func (s *server) seekAnother() {
+	now, since := clock.Now(), s.unreadySince.Load()
+	if since == nil {
+		s.unreadySince.CompareAndSwap(nil, &now)
+	} else if now.Sub(*since) >= reconnectEvery && s.unreadySince.CompareAndSwap(since, nil) {
+		s.carrier.reconnect()
 	}
 }
 

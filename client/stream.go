@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/tagged"
 )
@@ -29,10 +30,8 @@ const (
 // streamer carries queries as lines of one long POST /v1/stream, and opens another when that ends.
 type streamer struct {
 	ctx    context.Context
-	caller caller
+	route  *route
 	server *server
-
-	connected atomic.Bool
 
 	mu      sync.Mutex
 	current *stream
@@ -71,6 +70,41 @@ func (c *streamer) check(ctx context.Context) error {
 	}
 }
 
+// reconnect leaves the old stream open until it owes no reply.
+func (c *streamer) reconnect() {
+	c.route.replace()
+	if old := c.detach(); old != nil {
+		go func() {
+			limit := time.Now().Add(api.MaxDeadlineMs * time.Millisecond)
+			for old.owes() && time.Now().Before(limit) {
+				time.Sleep(checkEvery)
+			}
+			old.end(errOverdue)
+		}()
+	}
+}
+
+func (c *streamer) abort(cause error) {
+	if s := c.detach(); s != nil {
+		s.end(cause)
+	}
+}
+
+// detach has the next line open a new stream, and returns the old one, if any.
+func (c *streamer) detach() *stream {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.current
+	c.current = nil
+	return s
+}
+
+func (s *stream) owes() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.waiting) > 0
+}
+
 func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 	c.mu.Lock()
 	if c.current == nil {
@@ -90,7 +124,6 @@ func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 
 // Read is the request's body.
 func (s *stream) Read(p []byte) (int, error) {
-	s.connected.Store(true)
 	s.opened.Store(true)
 	time.Sleep(time.Until(s.nextWrite))
 	for {
@@ -113,7 +146,7 @@ func (s *stream) Read(p []byte) (int, error) {
 }
 
 func (s *stream) run() {
-	response, err := s.caller.send(s.ctx, s.server.url+"/v1/stream", http.MethodPost, s)
+	response, err := s.route.caller().send(s.ctx, s.server.url+"/v1/stream", http.MethodPost, s)
 	if err != nil {
 		s.end(err)
 		return
@@ -158,7 +191,9 @@ func (s *stream) receive(body io.Reader) error {
 func (s *stream) abandon() {
 	s.mu.Lock()
 	waiting := s.waiting
-	s.waiting, s.current = nil, nil
+	if s.waiting = nil; s.current == s {
+		s.current = nil
+	}
 	s.mu.Unlock()
 	var woken crowd
 	for _, done := range waiting {

@@ -94,9 +94,7 @@ func TestBehindABufferingProxy(t *testing.T) {
 	if _, err := c.Call(t.Context(), http.MethodGet, "/readyz", nil); err != nil {
 		t.Errorf("a call gave %v", err)
 	}
-	if refused := mustRefuse(t, c, 1000); !strings.Contains(refused.Error(), "proxy") {
-		t.Errorf("a stream gave only %v", refused)
-	}
+	mustAnswer(t, c)
 }
 
 func TestWatchDoesNotDateItsRoundsBack(t *testing.T) {

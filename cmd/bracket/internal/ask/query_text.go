@@ -36,7 +36,7 @@ func describeReply(r *api.Reply) string {
 	if r.InstantMs != 0 {
 		fmt.Fprintf(&text, "; as of %s", time.UnixMilli(r.InstantMs).Format(replyTimeLayout))
 	}
-	if r.ID != "" {
+	if r.ID != "" && r.ID != api.Unnamed {
 		fmt.Fprintf(&text, "; id %s", r.ID)
 	}
 	text.WriteString("\n")

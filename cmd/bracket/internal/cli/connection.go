@@ -18,7 +18,7 @@ type ConnectionFlags struct {
 
 // StreamFlag is embedded by every command that makes a client.
 type StreamFlag struct {
-	NoStream bool `env:"BRACKET_NO_STREAM" help:"Send each query as a POST /v1/query, and not on a stream. Only watch, load and bench use one."`
+	NoStream bool `env:"BRACKET_NO_STREAM" help:"Send each query as a POST /v1/query, and not on a stream. Only load and bench use one."`
 }
 
 // Connect returns a client, which the caller must close.

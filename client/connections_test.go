@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+func TestQueryLeavesABalancersServerThatIsCutOff(t *testing.T) {
+	for _, noStream := range []bool{false, true} {
+		first, second := new(fake), new(fake)
+		first.reply.Store(&anAnswer)
+		second.reply.Store(&anAnswer)
+		type backend struct{}
+		var next atomic.Pointer[fake]
+		next.Store(first)
+		balancer := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { r.Context().Value(backend{}).(*fake).ServeHTTP(w, r) }))
+		balancer.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, backend{}, next.Load())
+		}
+		balancer.Start()
+		c := connect(t, Config{Servers: []string{balancer.URL}, NoStream: noStream})
+		mustAnswer(t, c)
+		first.reply.Store(refusal(api.NoQuorum, 9))
+		next.Store(second)
+		mustAnswer(t, c)
+	}
+}
+
+func TestStreamIsLeftOnlyWhileItIsHeldBack(t *testing.T) {
+	f := new(fake)
+	f.reply.Store(&anAnswer)
+	released := make(chan struct{})
+	var posted atomic.Int64
+	proxy := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/query":
+			posted.Add(1)
+		case "/v1/stream":
+			select {
+			case <-released:
+			case <-t.Context().Done():
+			}
+		}
+		f.ServeHTTP(w, r)
+	}))
+	proxy.Start()
+	c := connect(t, Config{Servers: []string{proxy.URL}})
+	mustAnswer(t, c)
+	close(released)
+	testtool.Eventually(t, "a query goes on a stream", func() bool {
+		before := posted.Load()
+		mustAnswer(t, c)
+		return posted.Load() == before
+	})
+}
+
+func TestQueryWhoseTimeIsSpentReturns(t *testing.T) {
+	c, fakes := cluster(t, 1)
+	fakes[0].kill()
+	mustRefuse(t, c, 200)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(10*time.Second, cancel).Stop()
+	for _, spent := range []int{199, 200, 201, 60_000, -60_000} {
+		if reply, err := c.Ask(ctx, api.Request{Query: "sum(load) > 1", DeadlineMs: 200, SpentMs: spent}); err != nil || reply.Reason != api.NoServer {
+			t.Fatalf("with %d ms spent, got %+v, %v", spent, reply, err)
+		}
+	}
+}
+
+func TestContextThatEndsSoonerShortensTheDeadline(t *testing.T) {
+	c, fakes := cluster(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	testtool.MustGet(c.Query(ctx, aQuestion))
+	if sent := fakes[0].last.Load(); sent.DeadlineMs > 5000 {
+		t.Errorf("the server would keep back the margins of a deadline of %d ms", sent.DeadlineMs)
+	}
+}
+
+func TestOutageThatEndedUnseenIsNotRecent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPool([]string{"a"}, func(*server) carrier { return cannedCarrier("") })
+		p.servers[0].setHealth(down)
+		time.Sleep(time.Hour)
+		if p.servers[0].setHealth(ready); p.outageMargin(time.Second) != 0 {
+			t.Error("queries end early an hour after the last sign of an outage")
+		}
+	})
+}
