@@ -363,3 +363,18 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
 - [An overtaken report after a return to service](bug-overtaken-report-after-a-return.md)
 - [An edit changed the length of a remembered sample](bug-edit-changed-a-samples-length.md)
+
+## Bugs of the round on correctness
+
+The numbers are those of the list of bugs at 8a76d5be.
+
+- [What a slow or returning server costs a large site](a-server-that-stutters.md)
+- [A reply with no id voided `sampled_after`](bug-r3-09-reply-with-no-id.md)
+- [A watch for changes left an old ranking on show](bug-r3-09-watch-stays-quiet.md)
+- [One query killed every server](bug-r3-22-a-limit-past-every-float.md)
+- [A forked Python worker could hang, lose its server, or read another's answers](bug-r3-24-forks-hang-or-cross-answers.md)
+- [The Go client spun for ever once a query's time was spent](bug-r3-24-go-client-spins.md)
+- [A mistake hung a pool of Python processes](bug-r3-24-mistake-hangs-a-pool.md)
+- [A handled signal could hang a Python query](bug-r3-24-signal-hangs-a-query.md)
+- [The clients judged refusals by rules that had drifted apart](bug-r3-30-clients-rules-differ.md)
+- [Clients stayed on a connection that could not answer](bug-r3-30-clients-stay-on-a-bad-connection.md)
