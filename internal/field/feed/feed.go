@@ -15,10 +15,11 @@
 //
 // These are taken on trust, since nothing can check them:
 //
-//   - A value is within its deadband of the truth, and was measured age_ms before it was written. So a feeder that is
+//   - A value is within its deadband of the truth, and was measured age_ms before it was written, or up to margin_ms less. So a feeder that is
 //     paused between the two, or keeps its own queue for over a second after a stall, makes a value seem newer than it is.
 //   - Two values of a key that were measured within Prompt of each other may count in either order, unless they come
 //     over one connection and the second is no older by its age_ms.
+//   - Of two values whose dates overlap, the one that comes later is the newer if both ends of its date are later too.
 //   - While two processes host one station, both are given every value.
 package feed
 

@@ -13,8 +13,11 @@ import (
 // meter writes to an Input. Each value is the millisecond at which it was measured.
 type meter struct {
 	*Input
-	now clock.Time
+	now    clock.Time
+	margin string
 }
+
+const exact = `, "margin_ms": 0`
 
 func (m *meter) restart() {
 	m.Input = NewInput(m.now, func(string) error { return nil }, func([]byte) {})
@@ -23,12 +26,18 @@ func (m *meter) restart() {
 func (m *meter) write(key string, age time.Duration) {
 	m.now = m.now.Add(10 * ms)
 	m.Take(Event{Kind: Empty, At: m.now})
-	line := fmt.Appendf(nil, `{"key": %q, "value": %d, "age_ms": %d}`+"\n", key, (m.now.Sub(0) - age).Milliseconds(), age.Milliseconds())
+	line := fmt.Appendf(nil, `{"key": %q, "value": %d, "age_ms": %d%s}`+"\n", key, (m.now.Sub(0) - age).Milliseconds(), age.Milliseconds(), m.margin)
 	m.Take(Event{Kind: Wrote, At: m.now, Data: line})
 }
 
 func TestInputNeverGoesBackAcrossRestartsAndSessions(t *testing.T) {
-	random, m, newest, shown := rand.New(rand.NewPCG(1, 0)), new(meter), math.Inf(-1), 0
+	neverGoesBack(t, &meter{margin: exact}, 15_000)
+	neverGoesBack(t, new(meter), 10_000)
+}
+
+func neverGoesBack(t *testing.T, m *meter, owed int) {
+	t.Helper()
+	random, newest, shown := rand.New(rand.NewPCG(1, 0)), math.Inf(-1), 0
 	m.restart()
 	for range 20_000 {
 		switch random.IntN(20) {
@@ -44,13 +53,13 @@ func TestInputNeverGoesBackAcrossRestartsAndSessions(t *testing.T) {
 			newest, shown = v, shown+1
 		}
 	}
-	if shown < 15_000 {
+	if shown < owed {
 		t.Errorf("only %d values were shown", shown)
 	}
 }
 
 func TestInputKeepsItsOrderThroughAFloodOfOtherKeys(t *testing.T) {
-	m := new(meter)
+	m := &meter{margin: exact}
 	m.restart()
 	for range 500 {
 		m.write("k", 0)

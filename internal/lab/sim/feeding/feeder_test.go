@@ -21,6 +21,9 @@ type feeder struct {
 	// waiting has yet to be given an age. writing has one, and waits for room in the pipe.
 	waiting []message
 	writing []message
+	// pad, unless it is zero, is added to some ages. A punctual feeder writes each value at once, and one that tells gives margin_ms.
+	pad             time.Duration
+	punctual, tells bool
 }
 
 type message struct {
@@ -50,7 +53,7 @@ func (f *feeder) measure(q *quantity, at clock.Time) message {
 }
 
 func (f *feeder) delay() time.Duration {
-	if f.healed || f.IntN(3) > 0 {
+	if f.healed || f.punctual || f.IntN(3) > 0 {
 		return 0
 	}
 	return f.between(ms, 10*time.Second)
@@ -101,9 +104,7 @@ func (f *feeder) turn() {
 			return false
 		}
 		m.text = fmt.Appendf(nil, `{"key": %q, %s`, m.of.id, m.content)
-		if age := f.now.Sub(m.measured); age > 0 {
-			m.text = fmt.Appendf(m.text, `, "age_ms": %v`, float64(age)/float64(ms))
-		}
+		m.text = append(m.text, f.dating(f.now.Sub(m.measured))...)
 		if m.read != 0 {
 			m.text = fmt.Appendf(m.text, `, "n": %d`, m.read)
 		}
@@ -112,6 +113,20 @@ func (f *feeder) turn() {
 		return true
 	})
 	f.write()
+}
+
+func (f *feeder) dating(age time.Duration) (fields string) {
+	var pad time.Duration
+	if f.pad > 0 && !f.healed {
+		pad = oneOf(f.world, 0, f.pad)
+	}
+	if age+pad > 0 {
+		fields = fmt.Sprint(`, "age_ms": `, float64(age+pad)/float64(ms))
+	}
+	if f.tells {
+		fields += fmt.Sprint(`, "margin_ms": `, float64(pad)/float64(ms))
+	}
+	return fields
 }
 
 func (f *feeder) write() {
