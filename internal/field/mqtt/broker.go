@@ -1,10 +1,13 @@
 package mqtt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
@@ -15,8 +18,14 @@ import (
 )
 
 const (
-	// SubscribeAfter allows for a broker that has just woken, since nothing on a new connection would date what it has yet to pass on.
-	SubscribeAfter = longestCatchUp
+	// subscribeAfter allows for a broker that has just woken, since nothing on a new connection would date what it has yet to pass on.
+	subscribeAfter = longestCatchUp
+	// A broker sends a retained message within retainedTakes of granting its subscription.
+	retainedTakes = 500 * time.Millisecond
+	// ListensAfter is how long after connecting a live message may still be taken for a retained one.
+	ListensAfter = subscribeAfter + retainedTakes + 4*feed.LookEvery
+	// refusal is the lowest code with which a broker refuses a subscription.
+	refusal = 0x80
 
 	firstRetry, longestRetry = 250 * time.Millisecond, 4 * time.Second
 	// A refused subscription is asked for again after askAgain, since the broker's rules may have been mended.
@@ -26,6 +35,8 @@ const (
 )
 
 var (
+	// ErrRenamed says why a source has no value although its broker works.
+	ErrRenamed = errors.New("the broker delivers messages under topics that were not asked for, so it may be renaming this one")
 	errSilent  = errors.New("the broker does not answer")
 	errRefused = errors.New("the broker refuses the subscription; let this user read the topic")
 	errNotMQTT = errors.New("what the broker sent is not MQTT 3.1.1")
@@ -33,9 +44,15 @@ var (
 
 // listener makes values of the messages that one filter matches.
 type listener interface {
-	add(from source.Published, address string)
+	// add may be given a source again, with another heartbeat.
+	add(from source.Published, address string, heartbeat time.Duration)
 	remove(from source.Published) (left int)
+	// granted says that the broker has taken the subscription, and settle that it has sent what it had retained.
+	granted(at arrival)
+	settle(now clock.Time)
 	take(m *message)
+	// restsOnPings reports whether nothing else dated its last message.
+	restsOnPings() bool
 	// interrupt says that messages may have been lost.
 	interrupt(now clock.Time, cause error)
 	why(from source.Published) error
@@ -43,7 +60,12 @@ type listener interface {
 
 type subscription struct {
 	listener
-	state subscriptionState
+	state     subscriptionState
+	grantedAt clock.Time
+	// suspect says that it must pass a trial before it is asked for.
+	suspect bool
+	// digest is that of its last message.
+	digest uint32
 }
 
 type subscriptionState uint8
@@ -58,13 +80,20 @@ const (
 type broker struct {
 	source.Broker
 	config *Config
-	// subscriptions is by filter. nodes has those that are Sparkplug's, in a fixed order.
+	// subscriptions is by filter. nodes has those that are Sparkplug's, in the order in which they are asked for births.
 	subscriptions map[string]*subscription
 	nodes         []*subscription
 	pingEvery     time.Duration
 	// A birth would not count if it were dated before enrolledAt, so none is asked for until it will be.
 	enrolledAt clock.Time
 
+	// dotted has the filters with dots, by their names without. strays says that a message has matched no filter.
+	dotted map[string]string
+	strays bool
+
+	lookout        lookout
+	trial          trial
+	lastConnection *uint64
 	// session is nil until retryAt. failure is what ended the last, until another is accepted.
 	session *session
 	failure error
@@ -72,8 +101,11 @@ type broker struct {
 	retryIn time.Duration
 }
 
-func newBroker(config *Config, at source.Broker) *broker {
-	return &broker{Broker: at, config: config, subscriptions: map[string]*subscription{}, pingEvery: longestPingGap, retryAt: -clock.Never, retryIn: firstRetry}
+func newBroker(config *Config, at source.Broker, lastConnection *uint64) *broker {
+	return &broker{
+		Broker: at, config: config, subscriptions: map[string]*subscription{}, dotted: map[string]string{}, pingEvery: longestPingGap,
+		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, lastConnection: lastConnection, retryAt: -clock.Never, retryIn: firstRetry,
+	}
 }
 
 func filterOf(from source.Published) string {
@@ -83,22 +115,31 @@ func filterOf(from source.Published) string {
 	return from.(source.Topic).Name
 }
 
-func (b *broker) add(from source.Published, address string) {
+func (b *broker) add(from source.Published, address string, heartbeat time.Duration) {
 	filter := filterOf(from)
 	if b.subscriptions[filter] == nil {
-		s := &subscription{listener: &topic{config: b.config}}
+		s := &subscription{grantedAt: clock.Never}
 		if m, ok := from.(source.Metric); ok {
 			s.listener, b.nodes = newNode(b.config, m), append(b.nodes, s)
+		} else {
+			s.listener = &topic{config: b.config, retainedDue: true, heardAt: clock.Never, subscribeAgain: func() {
+				s.grantedAt = clock.Never
+				b.noteChange(filter)
+			}}
 		}
-		b.subscriptions[filter] = s
+		if b.subscriptions[filter] = s; strings.Contains(filter, ".") {
+			b.dotted[withoutDots(filter)] = filter
+		}
 		b.noteChange(filter)
 	}
-	b.subscriptions[filter].add(from, address)
+	b.subscriptions[filter].add(from, address, heartbeat)
 }
 
 func (b *broker) remove(from source.Published) {
 	if filter := filterOf(from); b.subscriptions[filter].remove(from) == 0 {
-		delete(b.subscriptions, filter)
+		if delete(b.subscriptions, filter); b.dotted[withoutDots(filter)] == filter {
+			delete(b.dotted, withoutDots(filter))
+		}
 		b.noteChange(filter)
 	}
 }
@@ -109,9 +150,24 @@ func (b *broker) noteChange(filter string) {
 	}
 }
 
-func (b *broker) open(id uint64) {
-	b.session = &session{id: id, out: b.config.Out, requests: map[uint16][]string{}}
+func (b *broker) dial() *session {
+	*b.lastConnection++
+	id := *b.lastConnection
 	b.config.Out.Open(id, b.Broker)
+	return &session{id: id, out: b.config.Out, name: fmt.Sprintf("bracket%016x", b.config.Seed+id), user: b.User, wait: b.config.Wait, requests: map[uint16][]string{}}
+}
+
+func (b *broker) close() {
+	if b.session != nil {
+		b.config.Out.Close(b.session.id)
+	}
+	b.lookout.close()
+	b.trial.close()
+	b.session, b.trial.trying = nil, false
+}
+
+func (b *broker) wants(filter string) bool {
+	return b.subscriptions[filter] != nil && !b.subscriptions[filter].suspect
 }
 
 func (b *broker) tick(now clock.Time) (next clock.Time) {
@@ -120,11 +176,12 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	} else if !b.session.accepted {
 		return clock.Never
 	}
-	if settled := b.session.acceptedAt.Add(SubscribeAfter); now < settled {
+	if settled := b.session.acceptedAt.Add(subscribeAfter); now < settled {
 		return min(settled, b.session.ping(now))
 	}
-	b.session.sendChanges(func(filter string) bool { return b.subscriptions[filter] != nil })
-	if !b.birthWouldCount(now) {
+	b.session.sendChanges(b.wants)
+	b.lookout.tick(now, b.dial, b.lookout.wants)
+	if b.tryNext(now); !b.birthWouldCount(now) || len(b.session.settling) > 0 {
 		b.session.dating.pingBy(now.Add(feed.LookEvery))
 	}
 	return b.session.ping(now)
@@ -136,84 +193,85 @@ func (b *broker) birthWouldCount(now clock.Time) bool {
 }
 
 func (b *broker) take(now clock.Time, e *Event) {
-	s, err := b.session, e.Err
-	switch e.Kind {
-	case Opened:
-		s.connect(now, fmt.Sprintf("bracket%016x", b.config.Seed+s.id), b.User, e.Data)
-	case Received:
-		s.spokeAt = e.At
-		err = s.frames.cut(e.Data, func(p packets.ControlPacket, whole bool) error { return b.takePacket(now, e, p, whole) })
-	case Drained:
-		if s.heard = e.At; s.dating.awaited && e.At.Sub(max(s.dating.askedAt, s.spokeAt)) > b.config.Wait {
-			err = errSilent
+	is := func(s *session) bool { return s != nil && s.id == e.Connection }
+	switch {
+	case is(b.lookout.session):
+		b.takeFromLookout(now, e)
+	case is(b.trial.session):
+		b.takeFromTrial(now, e)
+	case is(b.session):
+		if err := b.session.take(now, e, func(p packets.ControlPacket, whole bool) error { return b.takePacket(now, e, p, whole) }); err != nil {
+			b.fail(now, err)
 		}
-	case Closed:
-	}
-	if err != nil {
-		b.fail(now, err)
 	}
 }
 
 func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPacket, whole bool) error {
-	s := b.session
-	if _, greets := packet.(*packets.ConnackPacket); greets == s.accepted {
-		return errNotMQTT
-	}
 	switch p := packet.(type) {
 	case *packets.ConnackPacket:
-		return b.takeGreeting(e.At, p.ReturnCode)
+		b.failure, b.session.changed = nil, slices.DeleteFunc(slices.Sorted(maps.Keys(b.subscriptions)), func(filter string) bool { return !b.wants(filter) })
+		b.lookout.marks, b.lookout.proven = nil, b.session.dating.after
+		b.config.Changed(b.Broker, nil)
 	case *packets.SubackPacket:
-		return b.takeGrants(now, s.answered(p.MessageID), p.ReturnCodes)
-	case *packets.UnsubackPacket:
-		s.answered(p.MessageID)
+		return b.takeGrants(b.arrivalOf(now, e), b.session.answered(p.MessageID), p.ReturnCodes)
 	case *packets.PingrespPacket:
-		if !s.dating.awaited {
-			return errNotMQTT
-		}
-		s.dating.answered(e.At, b.pingEvery)
+		b.session.dating.pingBy(b.session.dating.askedAt.Add(b.pingEvery))
+		b.lookout.answered(now, b.session.dating.after, b.subscriptions)
+		b.settle(b.arrivalOf(now, e))
 		b.askForWhatIsMissing(now, e.Wall)
 	case *packets.PublishPacket:
-		if to := b.subscriptions[filterMatching(p.TopicName)]; to != nil {
-			to.take(&message{
-				topic: p.TopicName, payload: p.Payload, retained: p.Retain, tooLarge: !whole,
-				arrival: arrival{now: now, after: s.dating.after, by: e.At, wall: e.Wall.Add(maxSkew)},
-			})
+		filter, m := b.messageOf(now, e, p, whole)
+		if to := b.subscriptions[filter]; to != nil {
+			to.take(m)
+			b.lookout.follow(filter, to, m)
+		} else if now.Sub(b.enrolledAt) > subscribeAfter {
+			b.strays = true
+			b.config.Unused(m.topic, ErrRenamed)
 		}
-	default:
-		return errNotMQTT
 	}
 	return nil
 }
 
-func (b *broker) takeGreeting(at clock.Time, code byte) error {
-	switch code {
-	case packets.Accepted:
-	case packets.ErrRefusedBadUsernameOrPassword, packets.ErrRefusedNotAuthorised:
-		return errors.New("the broker refuses the login; check the source's user, and its password in the device folder")
-	default:
-		return fmt.Errorf("the broker answers with code %d (%s)", code, packets.ConnackReturnCodes[code])
-	}
-	s := b.session
-	s.accepted, s.acceptedAt, s.heard, s.changed = true, at, at, slices.Sorted(maps.Keys(b.subscriptions))
-	s.dating.greeted(at)
-	b.failure = nil
-	b.config.Changed(b.Broker, nil)
-	return nil
+func (b *broker) arrivalOf(now clock.Time, e *Event) arrival {
+	return arrival{now: now, after: b.lookout.date(b.session.dating.after), by: e.At, wall: e.Wall.Add(maxSkew)}
 }
 
-func (b *broker) takeGrants(now clock.Time, filters []string, codes []byte) error {
-	const failure = 0x80
+func (b *broker) messageOf(now clock.Time, e *Event, p *packets.PublishPacket, whole bool) (filter string, _ *message) {
+	topic := p.TopicName
+	if b.subscriptions[topic] == nil {
+		topic = cmp.Or(b.dotted[topic], topic)
+		if rest, renamed := strings.CutPrefix(topic, withoutDots(source.SparkplugPrefix)); renamed {
+			topic = source.SparkplugPrefix + rest
+		}
+	}
+	digest := crc32.Update(crc32.ChecksumIEEE([]byte(topic)), crc32.IEEETable, p.Payload)
+	return filterMatching(topic), &message{topic: topic, payload: p.Payload, retained: p.Retain, tooLarge: !whole, digest: digest, arrival: b.arrivalOf(now, e)}
+}
+
+// withoutDots is a topic as RabbitMQ delivers it.
+func withoutDots(topic string) string { return strings.ReplaceAll(topic, ".", "/") }
+
+func (b *broker) settle(at arrival) {
+	for s := b.session; len(s.settling) > 0 && at.after.Sub(s.settling[0].at) > retainedTakes; s.settling = s.settling[1:] {
+		if to := b.subscriptions[s.settling[0].filter]; to != nil && to.grantedAt == s.settling[0].at {
+			to.settle(at.now)
+		}
+	}
+}
+
+func (b *broker) takeGrants(at arrival, filters []string, codes []byte) error {
 	if len(codes) != len(filters) {
 		return errNotMQTT
 	}
-	b.session.dating.pingBy(now) // Births are asked for at the next answer.
+	b.session.dating.pingBy(at.now) // Births are asked for at the next answer.
 	for i, filter := range filters {
 		switch s := b.subscriptions[filter]; {
 		case s == nil:
-		case codes[i] < failure:
-			s.state = granted
+		case codes[i] < refusal:
+			s.state, s.grantedAt, b.session.settling = granted, at.by, append(b.session.settling, grant{filter, at.by})
+			s.granted(at)
 		default:
-			s.state, b.session.refused, b.session.refusedAt = refused, append(b.session.refused, filter), now
+			s.state, b.session.refused, b.session.refusedAt = refused, append(b.session.refused, filter), at.now
 			b.config.Unused(filter, errRefused)
 		}
 	}
@@ -229,27 +287,40 @@ func (b *broker) askForWhatIsMissing(now clock.Time, wall time.Time) {
 	if b.Passive || !b.birthWouldCount(now) {
 		return
 	}
-	for _, to := range b.nodes {
-		if n := to.listener.(*node); room > 0 && to.state == granted && n.birthIsDue(now) {
+	for i, to := range b.nodes {
+		if n := to.listener.(*node); to.state == granted && n.birthIsDue(now) {
 			s.publish(n.askForBirth(now, wall))
 			room--
+		}
+		if room == 0 {
+			b.nodes = slices.Concat(b.nodes[i+1:], b.nodes[:i+1]) // Otherwise silent nodes would take every turn.
+			return
 		}
 	}
 }
 
 func (b *broker) fail(now clock.Time, cause error) {
 	s := b.session
+	if b.trial.session != nil {
+		b.acquit(len(b.trial.suspects)) // The broker may allow only one connection.
+	}
 	if s.accepted {
 		lost := fmt.Errorf("the connection to its broker was lost: %w", cause)
 		for _, filter := range slices.Sorted(maps.Keys(b.subscriptions)) {
 			b.subscriptions[filter].state = unanswered
 			b.subscriptions[filter].interrupt(now, lost)
 		}
+		for _, filter := range s.mayHaveEndedIt() {
+			if b.wants(filter) && !errors.Is(cause, errSilent) {
+				b.subscriptions[filter].suspect, b.trial.suspects = true, append(b.trial.suspects, filter)
+			}
+		}
 		if now.Sub(s.acceptedAt) > longestRetry {
 			b.retryIn = firstRetry
 		}
 	}
-	b.config.Out.Close(s.id)
+	b.restLookout(now)
+	b.close()
 	b.config.Changed(b.Broker, cause)
-	b.session, b.failure, b.retryAt, b.retryIn = nil, cause, now.Add(b.retryIn), min(2*b.retryIn, longestRetry)
+	b.failure, b.retryAt, b.retryIn = cause, now.Add(b.retryIn), min(2*b.retryIn, longestRetry)
 }

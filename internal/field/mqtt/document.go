@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,77 +32,86 @@ type document struct {
 	text     []byte
 	tooLarge bool
 	parsed   bool
-	// members is nil unless it is an object or an array.
+	// members is nil unless it is an object or an array. list is nil unless it is an array.
 	members map[string]*document
+	list    []*document
+	// These are made when they are first needed.
+	spellings map[string]string
+	indexes   map[string]map[string][]*document
 }
 
-// UnmarshalJSON leaves a member unparsed.
-func (d *document) UnmarshalJSON(text []byte) error {
-	d.text = bytes.Clone(text)
-	return nil
-}
-
+// parse leaves each member unparsed.
 func (d *document) parse() {
-	if d.parsed {
+	if d.parsed || !d.isCompound() {
 		return
 	}
-	if d.parsed = true; json.Unmarshal(d.text, &d.members) == nil {
+	var members map[string]json.RawMessage
+	var list []json.RawMessage
+	if d.parsed = true; json.Unmarshal(d.text, &members) != nil && json.Unmarshal(d.text, &list) != nil {
 		return
 	}
-	var list []*document
-	if json.Unmarshal(d.text, &list) == nil {
-		d.members = map[string]*document{}
-		for i, member := range list {
-			d.members[strconv.Itoa(i)] = member
-		}
+	d.members = make(map[string]*document, len(members)+len(list))
+	for name, text := range members {
+		d.members[name] = &document{text: text}
+	}
+	for i, text := range list {
+		d.list = append(d.list, &document{text: text})
+		d.members[strconv.Itoa(i)] = d.list[i]
 	}
 }
 
-// find follows a path with dots in it, unless a member has that very name. It is nil if there is none.
-func (d *document) find(path string) []byte {
-	d.parse()
-	if member, found := d.members[path]; member != nil {
-		return member.text
-	} else if found {
-		return []byte("null")
+func (d *document) isCompound() bool {
+	text := bytes.TrimSpace(d.text)
+	return len(text) > 0 && (text[0] == '{' || text[0] == '[')
+}
+
+// usual finds a member by its plain name. It is nil if there is none.
+func (d *document) usual(name string) *document {
+	if d.parse(); d.spellings == nil && d.members != nil && d.list == nil {
+		d.spellings = make(map[string]string, len(d.members))
+		for _, spelt := range slices.Sorted(maps.Keys(d.members)) {
+			d.spellings[plainName(spelt)] = spelt
+		}
 	}
-	first, rest, _ := strings.Cut(path, ".")
-	if member, found := d.members[first]; member != nil {
-		return member.find(rest)
-	} else if found {
-		return []byte("null")
+	if spelt, found := d.spellings[name]; found {
+		return d.members[spelt]
 	}
 	return nil
 }
 
-// word is the text of a field without its quotes, or of the whole payload if the path is empty.
-func (d *document) word(path string) (string, error) {
-	text := d.text
-	switch {
-	case d.tooLarge || len(text) > maxDocumentBytes:
-		return "", errLongDocument
-	case path != "":
-		if text = d.find(path); d.members == nil {
-			return "", errNotObject
-		} else if text == nil {
-			return "", fmt.Errorf("%w %q", errNoField, path)
-		}
+var separators = strings.NewReplacer("_", "", "-", "", ".", "", " ", "")
+
+// plainName is the same for StatusCode and status_code.
+func plainName(name string) string { return strings.ToLower(separators.Replace(name)) }
+
+// check says why a payload cannot hold a field. An empty path stands for all of it.
+func (d *document) check(path string) error {
+	if d.tooLarge || len(d.text) > maxDocumentBytes {
+		return errLongDocument
+	} else if path == "" {
+		return nil
+	} else if d.parse(); d.members == nil {
+		return errNotObject
 	}
-	if text = bytes.TrimSpace(text); len(text) > 1 && text[0] == '"' && text[len(text)-1] == '"' {
-		text = text[1 : len(text)-1]
-	}
-	return string(text), nil
+	return nil
 }
 
-func (d *document) number(path string) (float64, error) {
-	switch word, err := d.word(path); {
-	case err != nil:
-		return 0, err
+// word is its text, without any quotes.
+func (d *document) word() (word string) {
+	text := bytes.TrimSpace(d.text)
+	if len(text) > 0 && text[0] == '"' && json.Unmarshal(text, &word) == nil {
+		return word
+	}
+	return string(text)
+}
+
+func (d *document) number(isPayload bool) (float64, error) {
+	switch word := d.word(); {
 	case word == "true":
 		return 1, nil
 	case word == "false":
 		return 0, nil
-	case path == "" && strings.HasPrefix(word, "{"):
+	case isPayload && strings.HasPrefix(word, "{"):
 		return 0, errIsObject
 	default:
 		return decimal(word)
@@ -115,21 +127,23 @@ func decimal(word string) (float64, error) {
 	return number, nil
 }
 
+var dateAndTime = regexp.MustCompile(`^(.{10})T`)
+
 // time tells the unit of a Unix time by its size. No two units overlap from 2001 to 2255.
-func (d *document) time(path string) (time.Time, error) {
+func (d *document) time() (time.Time, error) {
 	const first, last = 1e9, 9e9
-	word, err := d.word(path)
-	if err != nil {
-		return time.Time{}, err
-	}
+	word := d.word()
 	if count, err := decimal(word); err == nil {
 		for perSecond := 1.0; perSecond <= 1e9; perSecond *= 1000 {
 			if seconds := count / perSecond; first <= seconds && seconds < last {
 				return time.UnixMicro(int64(math.Round(seconds * 1e6))), nil
 			}
 		}
-	} else if stamp, err := time.Parse(time.RFC3339, strings.Replace(word, " ", "T", 1)); err == nil && stamp.Unix() >= first {
-		return stamp, nil
+	}
+	for _, zone := range []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC"} {
+		if stamp, err := time.Parse("2006-01-02 15:04:05"+zone, dateAndTime.ReplaceAllString(word, "$1 ")); err == nil && stamp.Unix() >= first {
+			return stamp, nil
+		}
 	}
 	return time.Time{}, errNotTime
 }

@@ -44,7 +44,7 @@ type yard struct {
 func newYard(sources ...string) *yard {
 	y := &yard{values: map[string]feed.Value{}, filters: map[string]bool{}}
 	y.Client = New(Config{
-		Out: y, Wait: 5 * time.Second, Unused: func(string, error) {}, Changed: func(_ source.Broker, cause error) { y.failure = cause },
+		Out: y, Memory: Lessons{}, Wait: 5 * time.Second, Unused: func(string, error) {}, Changed: func(_ source.Broker, cause error) { y.failure = cause },
 		Put: func(_ clock.Time, address string, v *feed.Value) feed.Use {
 			y.values[address] = *v
 			return feed.Sampled

@@ -2,6 +2,11 @@ package mqtt
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
@@ -15,8 +20,11 @@ const (
 
 // session is one connection, and all that is sent on it.
 type session struct {
-	id       uint64
-	out      Outlet
+	id         uint64
+	out        Outlet
+	name, user string
+	// wait is how long its broker may be silent while it owes an answer.
+	wait     time.Duration
 	frames   frames
 	dating   dating
 	accepted bool
@@ -29,6 +37,80 @@ type session struct {
 	lastRequest uint16
 	refused     []string
 	refusedAt   clock.Time
+	// settling has the filters whose retained messages may yet come, oldest first.
+	settling []grant
+}
+
+type grant struct {
+	filter string
+	at     clock.Time
+}
+
+// take keeps the connection up, and visits each packet. An error ends the connection.
+func (s *session) take(now clock.Time, e *Event, visit func(p packets.ControlPacket, whole bool) error) error {
+	switch e.Kind {
+	case Opened:
+		s.connect(now, e.Data)
+	case Received:
+		s.spokeAt = e.At
+		return s.frames.cut(e.Data, func(p packets.ControlPacket, whole bool) error {
+			if err := s.takePacket(e.At, p); err != nil {
+				return err
+			}
+			return visit(p, whole)
+		})
+	case Drained:
+		if s.heard = e.At; s.dating.awaited && e.At.Sub(max(s.dating.askedAt, s.spokeAt)) > s.wait {
+			return errSilent
+		}
+	case Closed:
+	}
+	return e.Err
+}
+
+func (s *session) takePacket(at clock.Time, packet packets.ControlPacket) error {
+	if _, greets := packet.(*packets.ConnackPacket); greets == s.accepted {
+		return errNotMQTT
+	}
+	switch p := packet.(type) {
+	case *packets.ConnackPacket:
+		return s.takeGreeting(at, p.ReturnCode)
+	case *packets.UnsubackPacket:
+		s.answered(p.MessageID)
+	case *packets.PingrespPacket:
+		if !s.dating.awaited {
+			return errNotMQTT
+		}
+		s.dating.answered(at, longestPingGap)
+	case *packets.SubackPacket, *packets.PublishPacket:
+	default:
+		return errNotMQTT
+	}
+	return nil
+}
+
+func (s *session) takeGreeting(at clock.Time, code byte) error {
+	switch code {
+	case packets.Accepted:
+	case packets.ErrRefusedBadUsernameOrPassword, packets.ErrRefusedNotAuthorised:
+		return errors.New("the broker refuses the login; check the source's user, and its password in the device folder")
+	default:
+		return fmt.Errorf("the broker answers with code %d (%s)", code, packets.ConnackReturnCodes[code])
+	}
+	s.accepted, s.acceptedAt, s.heard = true, at, at
+	s.dating.greeted(at)
+	return nil
+}
+
+// mayHaveEndedIt returns the filters that the broker has not answered for, or has refused with no answer to a later ping.
+func (s *session) mayHaveEndedIt() (filters []string) {
+	if s.refusedAt >= s.dating.answeredAsOf {
+		filters = s.refused
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.requests)) {
+		filters = append(filters, s.requests[id]...)
+	}
+	return filters
 }
 
 func (s *session) send(p packets.ControlPacket) {
@@ -39,12 +121,12 @@ func (s *session) send(p packets.ControlPacket) {
 	s.out.Send(s.id, data.Bytes())
 }
 
-func (s *session) connect(now clock.Time, name, user string, password []byte) {
+func (s *session) connect(now clock.Time, password []byte) {
 	s.dating = newDating(now)
 	s.send(&packets.ConnectPacket{
 		FixedHeader: packets.FixedHeader{MessageType: packets.Connect}, ProtocolName: "MQTT", ProtocolVersion: 4,
-		CleanSession: true, Keepalive: keepAliveSeconds, ClientIdentifier: name,
-		UsernameFlag: user != "", Username: user, PasswordFlag: len(password) > 0, Password: password,
+		CleanSession: true, Keepalive: keepAliveSeconds, ClientIdentifier: s.name,
+		UsernameFlag: s.user != "", Username: s.user, PasswordFlag: len(password) > 0, Password: password,
 	})
 }
 

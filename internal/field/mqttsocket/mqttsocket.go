@@ -31,8 +31,9 @@ var (
 	errUnread = errors.New("the broker does not read what it is sent")
 )
 
-// Sockets implements mqtt.Outlet, for one goroutine.
+// Sockets implements mqtt.Outlet and mqtt.Memory, for one goroutine.
 type Sockets struct {
+	*memory
 	dir         string
 	wait        time.Duration
 	dialer      socket.Dialer
@@ -53,7 +54,7 @@ type connection struct {
 
 // New is given the device folder, and the longest that it may take to connect.
 func New(dir string, wait time.Duration) *Sockets {
-	return &Sockets{dir: dir, wait: wait, events: make(chan *mqtt.Event, queuedEvents), connections: map[uint64]*connection{}}
+	return &Sockets{memory: newMemory(dir), dir: dir, wait: wait, events: make(chan *mqtt.Event, queuedEvents), connections: map[uint64]*connection{}}
 }
 
 // Events is for mqtt.Client.Take.
@@ -86,12 +87,13 @@ func (s *Sockets) Close(id uint64) {
 	delete(s.connections, id)
 }
 
-// CloseAll returns once every connection has ended.
+// CloseAll returns once every connection has ended, and all that was learnt has been saved.
 func (s *Sockets) CloseAll() {
 	for id := range s.connections {
 		s.Close(id)
 	}
 	s.running.Wait()
+	s.saving.Wait()
 }
 
 func (s *Sockets) serve(ctx context.Context, c *connection, to source.Broker) error {

@@ -46,6 +46,10 @@ type Topic struct {
 	Name   string
 	// Field is empty if the whole payload is the number. TimeField is empty if a message tells no time.
 	Field, TimeField string
+	// QualityField is empty to look for the usual ones, and "none" not to. Good is the only good quality, unless it is empty.
+	QualityField, Good string
+	// IgnoresNames lets the names beside the value change.
+	IgnoresNames bool
 	Feeding
 	conversion
 }
@@ -69,7 +73,7 @@ func (m Metric) Via() Broker { return m.Broker }
 
 // Address implements Fed.
 func (t Topic) Address() string {
-	return fmt.Sprintf("mqtt://%v%q%q%q", t.Broker, t.Name, t.Field, t.TimeField)
+	return fmt.Sprintf("mqtt://%v%q%q%q%q%q%t", t.Broker, t.Name, t.Field, t.TimeField, t.QualityField, t.Good, t.IgnoresNames)
 }
 
 // Address implements Fed.
@@ -94,7 +98,7 @@ func (m Metric) Place() string {
 }
 
 func parseTopic(place string, o options) (Source, error) {
-	broker, name, err := parseBroker(place, o, "json", "time")
+	broker, name, err := parseBroker(place, o, "json", "time", "quality", "good", "names")
 	switch {
 	case err != nil:
 		return nil, err
@@ -102,12 +106,15 @@ func parseTopic(place string, o options) (Source, error) {
 		return nil, errors.New("name the topic to which the value is published, as in mqtt://HOST/yard/t1")
 	case strings.HasPrefix(name, SparkplugPrefix):
 		return nil, errors.New("this topic is Sparkplug's; write sparkplug://HOST/GROUP/NODE?metric=NAME")
-	case o["time"] != "" && o["json"] == "":
-		return nil, errors.New("time names a field of a JSON payload, so name the value's field too, with json=FIELD")
+	case o["time"]+o["quality"] != "" && o["json"] == "":
+		return nil, errors.New("time and quality name fields of a JSON payload, so name the value's field too, with json=FIELD")
+	case o["good"] != "" && cmp.Or(o["quality"], "none") == "none":
+		return nil, errors.New("good is a value of the quality's field, so name that too, with quality=FIELD")
 	}
+	names, namesErr := o.choice("names", "use", "ignore")
 	feeding, feedingErr := o.feeding()
 	conversion, conversionErr := o.conversion()
-	return Topic{broker, name, o["json"], o["time"], feeding, conversion}, cmp.Or(feedingErr, conversionErr)
+	return Topic{broker, name, o["json"], o["time"], o["quality"], o["good"], names == 1, feeding, conversion}, cmp.Or(namesErr, feedingErr, conversionErr)
 }
 
 func parseMetric(place string, o options) (Source, error) {

@@ -19,6 +19,7 @@ func TestPublishedSourcesAreReadOrRefusedWithTheCure(t *testing.T) {
 		"mqtt://../t?user=ann":                             "HOST:PORT",
 		"mqtt://b/spBv1.0/g/NDATA/n":                       "write sparkplug://",
 		"mqtt://b/t?time=at":                               "json=FIELD",
+		"mqtt://b/t?json=v&good=0":                         "quality=FIELD",
 		"mqtt://b/t&json=v":                                "begin the options",
 		"mqtt://ann:sesame@b/t":                            "NAME.password",
 		"mqtt://ann:sesame/x@b/t":                          "HOST:PORT",

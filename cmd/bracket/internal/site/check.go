@@ -47,6 +47,9 @@ Otherwise check its spelling, in which letter case counts, and that this user ma
 `}, {mqtt.ErrRetained, `
 A broker had only a retained message for a topic. A station uses only messages that are published while it listens.
 If the topic is published less often than --wait, check again with a longer one.
+`}, {mqtt.ErrRenamed, `
+A broker delivered a message under a topic that was not asked for. RabbitMQ turns each dot in a topic into a slash,
+so give Sparkplug's groups and nodes names without dots. Otherwise check the topic's spelling, and the broker's rules for rewriting topics.
 `}, {mqtt.ErrNoBirth, `
 A Sparkplug node gave no birth. Check its group and its name, in which letter case counts, and that it is online.
 This user must be allowed to read the node's topics, and to publish to its NCMD topic.

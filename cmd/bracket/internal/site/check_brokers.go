@@ -36,10 +36,11 @@ type awaited struct {
 func (f *deviceFlags) listenToBrokers(ctx context.Context, specs []wire.Spec, results []checked) {
 	const lookEvery = 250 * time.Millisecond
 	sockets := mqttsocket.New(f.DeviceDir, f.Wait)
+	sockets.SaveNothing()
 	defer sockets.CloseAll()
 	c := &brokerCheck{began: clock.Now(), results: results, waiting: map[string][]awaited{}}
 	c.client = mqtt.New(mqtt.Config{
-		Out: sockets, Put: c.put, Wait: f.Wait, Seed: rand.Uint64(), Changed: func(source.Broker, error) {}, Unused: func(string, error) {},
+		Out: sockets, Memory: sockets, Put: c.put, Wait: f.Wait, Seed: rand.Uint64(), Changed: func(source.Broker, error) {}, Unused: func(string, error) {},
 	})
 	for i, spec := range specs {
 		if from, ok := source.FedOf(spec.Source).(source.Published); ok {
@@ -53,7 +54,7 @@ func (f *deviceFlags) listenToBrokers(ctx context.Context, specs []wire.Spec, re
 		case e := <-sockets.Events():
 			c.client.Take(clock.Now(), e)
 		case <-looks:
-			c.giveUp(clock.Now().Sub(c.began) >= mqtt.SubscribeAfter+f.Wait)
+			c.giveUp(clock.Now().Sub(c.began) >= mqtt.ListensAfter+f.Wait)
 			looks = time.After(lookEvery) // A look at a large site takes long, and a ticker would leave no time between them.
 		}
 	}

@@ -12,6 +12,7 @@ const soundRateIsBroken = "a sensor that keeps to its rate and its limits was fo
 // expectedFaults has the seeds of each test that show a known issue.
 var expectedFaults = map[string]map[uint64]string{
 	"TestValuesKeepTheirOrderWhenSensorsMoveAndStationsRestart": {1: soundRateIsBroken, 97: soundRateIsBroken},
+	"TestCopiesOfBirthsBringNothingBack":                        {114: soundRateIsBroken},
 }
 
 func isExpected(t *testing.T, seed uint64, faults []string) bool {

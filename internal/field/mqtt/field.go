@@ -1,0 +1,105 @@
+package mqtt
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
+)
+
+var (
+	errMissed   = errors.New("its topic has another retained message, which may have been published while the station was not subscribed")
+	errEarlier  = errors.New("a message is stamped earlier than the one before it")
+	errReplaced = errors.New("a message may be a copy of one that has since been replaced")
+)
+
+// field is one number in the messages of a plain topic.
+type field struct {
+	source.Topic
+	config         *Config
+	address, place string
+	heartbeat      time.Duration
+	// stamp is the latest of any message, or zero if the source names none.
+	stamp time.Time
+	// number is the last that was given to the sampler. It stands until a bad value follows. withdrawn says that one with this stamp was taken back.
+	number            float64
+	stands, withdrawn bool
+	// skipped is why the last message gave nothing, or nil.
+	skipped error
+}
+
+func (f *field) take(m *message, content *document) (skipped error) {
+	if unreadable := content.check(f.Field); unreadable != nil {
+		return f.takeValue(m, 0, unreadable, time.Time{})
+	}
+	// Some devices publish each field in a message of its own.
+	values, skipped := content.find(f.Field), lacking(f.Field)
+	for i, value := range values {
+		// A list may have several values of one tag, each with its own time and quality.
+		beside := func(path string) trail {
+			if path == "" {
+				return nil
+			} else if found := content.find(path); len(found) == 1 || len(found) == len(values) {
+				return found[i%len(found)]
+			}
+			return nil
+		}
+		skipped = f.takeEntry(m, value, beside(f.TimeField), beside(f.QualityField))
+	}
+	return skipped
+}
+
+func lacking(path string) error { return fmt.Errorf("%w %q", errNoField, path) }
+
+func (f *field) takeEntry(m *message, value, when, quality trail) (skipped error) {
+	if crossed := cmp.Or(f.checkNames(f.Field, value), f.checkNames(f.TimeField, when)); crossed != nil {
+		f.withdraw(m.now, crossed)
+		return nil
+	}
+	number, bad := value.end().number(len(value) == 1)
+	stamp, undated := f.stampOf(m, when)
+	return f.takeValue(m, number, cmp.Or(bad, f.checkQuality(value, quality), undated), stamp)
+}
+
+func (f *field) stampOf(m *message, when trail) (stamp time.Time, undated error) {
+	if f.TimeField == "" {
+		return time.Time{}, nil
+	} else if when == nil {
+		return time.Time{}, lacking(f.TimeField)
+	}
+	if stamp, undated = when.end().time(); undated != nil || m.isAhead(stamp) {
+		return time.Time{}, cmp.Or(undated, errAhead)
+	}
+	m.forgetAhead(&f.stamp)
+	return stamp, nil
+}
+
+// takeValue takes a message with no usable timestamp for the newest, since it may be.
+func (f *field) takeValue(m *message, number float64, bad error, stamp time.Time) (skipped error) {
+	ties := !stamp.IsZero() && stamp.Equal(f.stamp)
+	switch {
+	case !stamp.IsZero() && stamp.Before(f.stamp):
+		return errEarlier
+	case m.retained:
+		if f.stamp = later(f.stamp, stamp); f.stands && (bad != nil || number != f.number) {
+			f.withdraw(m.now, errMissed)
+		}
+		return cmp.Or(bad, ErrRetained)
+	case stamp.IsZero() && f.TimeField != "":
+		f.withdraw(m.now, bad)
+	case bad == nil && f.withdrawn && ties:
+		return errReplaced
+	default:
+		f.stamp, f.number, f.stands, f.withdrawn = stamp, number, bad == nil, bad != nil && ties && (f.stands || f.withdrawn)
+		f.config.Put(m.now, f.address, m.value(number, bad, stamp))
+	}
+	return nil
+}
+
+func (f *field) withdraw(now clock.Time, cause error) {
+	f.stands, f.withdrawn = false, true
+	f.config.Put(now, f.address, withdrawal(now, cause))
+}

@@ -1,0 +1,52 @@
+package mqtt
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestFieldGivesOnlyItsOwnGoodValue(t *testing.T) {
+	const both, second = `{"l": [{"id": "a.1", "v": 1}, {"id": "a.2", "v": 2}]}`, `{"l": [{"id": "a.2", "v": 3}]}`
+	for _, c := range []struct{ options, payloads, want string }{
+		{"l.0.v", `{"l": [{"v": 0, "q": false}]}`, "is bad"},
+		{"f.v", `{"f": {"v": 1, "Quality": "BadNoCommunication (0x80310000)"}}`, "is bad"},
+		{"f.v", `{"f": {"v": 1}, "is_valid": 0}`, "is bad"},
+		{"v", `{"v": 1, "StatusCode": {"Code": 2150694912}}`, "is bad"},
+		{"v", `{"v": 1, "v_quality": 24}`, "is bad"},
+		{"v", `{"v": 1, "quality": 192}|{"v": 0, "quality": 0}`, "is bad"},
+		{"v&quality=c&good=192", `{"v": 1, "c": 0}`, "not good"},
+		{"v&quality=c", `{"v": 1}`, "not good"},
+		{"v&quality=c&good=192", `{"v": 1, "c": 192}`, "1 of"},
+		{"v", `{"v": 0, "q": false}|{"v": 1, "q": true}`, "1 of"},
+		{"v", `{"v": 1, "q": 0, "quality": 0, "status": false, "w_quality": "bad", "w": {"q": false}}`, "1 of"},
+		{"online", `{"online": false}`, "0 of"},
+		{"v&quality=none", `{"v": 1, "quality": "bad"}`, "1 of"},
+
+		{"l.0.v", both + "|" + second + "|" + both, "[id=NAME]"},
+		{"T-1.v", `{"T-1": {"Id": "a", "v": 1}}|{"T-1": {"Id": "b", "v": 2}}`, "[Id=NAME]"},
+		{"v", `{"name": "a", "v": 1}|{"name": "b", "v": 2}`, "[name=NAME]"},
+		{"f.v", `{"tags": {"id": "a"}, "f": {"v": 1}}|{"tags": {"id": "b"}, "f": {"v": 2}}`, "[tags.id=NAME]"},
+		{"l.1.v", both + "|" + second, "2 of"},
+		{"l[id=a.1].v", both + "|" + second, "1 of"},
+		{"l[id=a.2].v", both + "|" + second, "3 of"},
+		{"l.0.v&names=ignore", both + "|" + second, "3 of"},
+		{"[name=a].v", `{"name": "a", "v": 1}|{"name": "b", "v": 2}`, "1 of"},
+		{"v", `{"id": 1, "meter": 7, "v": 1}|{"id": 2, "meter": 8, "v": 2}`, "2 of"},
+		{"[n=a].v&time=[n=a].t", `[{"n": "a", "v": 2, "t": 1799999999}, {"n": "a", "v": 1, "t": 1799999998}]`, "2 of 1s"},
+
+		{"v&time=t", `{"v": 1, "t": 1799999998}|{"v": null, "t": 1799999998}|{"v": 1, "t": 1799999998}`, "not a finite"},
+		{"v&time=t", `{"v": 1, "t": 1799999998}|{"v": null, "t": 1799999999}|{"v": 2, "t": 1799999999}`, "2 of 1s"},
+		{"16.7.0.v", `{"16": {"7": 5}, "16.7.0": {"v": 1}}`, "1 of"},
+		{"v&time=t", `{"v": 1, "t": "2027-01-15T08:59:00.000+0100"}`, "1 of 1m0s"},
+		{"v&time=t", `{"v": 1, "t": "2027-01-15 08:59:00+01"}`, "1 of 1m0s"},
+	} {
+		text := "mqtt://b/t?json=" + c.options
+		y := newYard(text)
+		for payload := range strings.SplitSeq(c.payloads, "|") {
+			y.tell(Received, publication("t", []byte(payload)))
+		}
+		if got := y.shown(text); !strings.Contains(got, c.want) {
+			t.Errorf("with %s, %s gave %s, want %s", c.options, c.payloads, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package mqtt
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Memory keeps what has been learnt of plain topics, across restarts. It must not wait.
+type Memory interface {
+	// Recall is empty if nothing is known.
+	Recall(place, subject string) string
+	Learn(place, subject, lesson string)
+}
+
+// Lessons is a Memory that lasts as long as its process. It is by place, and then by subject.
+type Lessons map[string]map[string]string
+
+// Recall implements Memory.
+func (all Lessons) Recall(place, subject string) string { return all[place][subject] }
+
+// Learn implements Memory.
+func (all Lessons) Learn(place, subject, lesson string) {
+	if all[place] == nil {
+		all[place] = map[string]string{}
+	}
+	all[place][subject] = lesson
+}
+
+var (
+	namesOfTags = []string{"name", "tag", "tagname", "tagid", "nodeid", "device", "deviceid", "devicename", "sensor", "sensorid", "meter", "meterid", "slaveid", "serial", "obis"}
+	// Outside a list, these often belong to the message.
+	namesOfEntries = slices.Concat([]string{"id", "key", "n", "label", "address", "channel", "phase"}, namesOfTags)
+)
+
+func (f *field) recall(subject string) string { return f.config.Memory.Recall(f.place, subject) }
+func (f *field) learn(subject, lesson string) { f.config.Memory.Learn(f.place, subject, lesson) }
+
+// checkNames fails for good once two tags have been seen where a source looks, since nothing tells which of them it means.
+func (f *field) checkNames(path string, to trail) error {
+	if f.IgnoresNames || path == "" {
+		return nil
+	}
+	varying := "the name that varies above " + path
+	compare := func(depth int, within string, holder *document, names []string) {
+		for _, member := range names {
+			name := holder.usual(member)
+			if name == nil || name == to.end() || name.isCompound() || name.word() == "null" {
+				continue
+			}
+			subject, seen := fmt.Sprint(within, member, " at ", depth, " of ", path), fmt.Sprintf("%.500s", name.word())
+			if first := f.recall(subject); first == "" {
+				f.learn(subject, seen)
+			} else if seen != first && f.recall(varying) == "" && (name.text[0] == '"' || isNumbered(member)) {
+				f.learn(varying, within+holder.spellings[member])
+			}
+		}
+	}
+	for i := len(to) - 2; i >= 0 && !to[i].chosen; i-- {
+		names := namesOfTags
+		if to[i].placed {
+			names = namesOfEntries
+		}
+		compare(i, "", to[i].document, names)
+		if tags := to[i].usual("tags"); tags != nil { // Telegraf's
+			compare(i, "tags.", tags, namesOfEntries)
+		}
+	}
+	if member := f.recall(varying); member != "" {
+		return fmt.Errorf("values with different %q fields have come in its place; choose one, as in json=LIST[%[1]s=NAME].FIELD or json=[%[1]s=NAME].FIELD", member)
+	}
+	return nil
+}
+
+// isNumbered is false for a member such as phase or meter, whose number would be a reading.
+func isNumbered(member string) bool {
+	return strings.HasSuffix(member, "id") || member == "address" || member == "channel" || member == "serial"
+}

@@ -1,0 +1,32 @@
+# A plain topic gave a dead meter's value, another tag's, or an old one
+
+The checks of brokers, and of what people have met with real gateways, found six forms. All came from taking any number that arrived at a path for that sensor's present value.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `"v": 0, "q": false` was answered as 0. | Nothing read a quality. | The usual quality fields count by default, and `quality` names any other. |
+| A tag at 480 got its neighbour's 22. | A source could give only a place in a list. | A source can choose by name. One that gives a place fails for good once a second name is seen there, and the names are stored. |
+| A copy brought a value back after a `null` with its timestamp. | A bad value cleared `withdrawn`. | It now sets it. |
+| A stored message passed for a live one. | Some brokers do not mark it. | A topic's first message counts as retained until pings show that half a second has passed. |
+| A bridge sent a dead thermometer's value again. | No broker marks that. | After a silence, the station subscribes again, and uses the message only if it is not the retained one. |
+| A backlog of 19 s was hidden. | The broker's answers to pings overtook its queue. | A second connection samples a busy topic, and its messages date those of the first. |
+
+The tests are `TestFieldGivesOnlyItsOwnGoodValue`, the first three of `mqtt/broker_test.go`, and `TestLessonsOfEveryProcessOutlastARestartAndACutLine`.
+
+## Cost
+
+- A live message in the first half second of a subscription is lost. So is the first after an outage, if it is retained and has no `time`.
+- A retained topic with no `time`, whose value is steady and which is published less often than its heartbeat, is never answered. The log says what to change.
+- A busy broker gets a second connection, with about two subscriptions a second.
+
+## Options that we rejected for the backlog
+
+We built none of these. Sending an unsubscription in place of a ping would satisfy the mock, but we expect a broker that answers pings ahead of its queue to answer that so too.
+Stopping the date while messages follow each answer closely would blind any busy broker. Publishing a marker needs a right that users have not given.
+
+## What remains
+
+- The first name seen at a place may be the wrong one. A list with no names cannot be checked, nor can a bare `id` outside a list, which often numbers messages.
+- A numeric quality that has always been 0 is taken as good, since OPC UA means that. Classic OPC means the opposite, with the same bytes.
+- A bridge's copy that comes within a heartbeat of the last message is believed. A steady publisher sends the same bytes.
+- A backlog shows only once a sampled message is overdue, and not at all if payloads repeat.
