@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/sensor"
 	"halden.example/bracket/internal/wire"
 )
@@ -45,7 +46,10 @@ func (c *channel) handOver(p *poller) []*poller {
 	return c.former
 }
 
-var errTooLate = errors.New("the read came too long after the last one for its max_rate to bound the time between")
+var (
+	errTooLate  = errors.New("the read came too long after the last one for its max_rate to bound the time between")
+	errCaughtUp = errors.New("it has moved by more than its max_rate allows, as when a gateway has missed some polls")
+)
 
 // spacing keeps the samples of a sensor with a max_rate as close together as servers take them to be when they widen by it.
 type spacing struct {
@@ -55,18 +59,41 @@ type spacing struct {
 	number int64
 	since  clock.Time
 	exists bool
+	// step is how far servers let the value move in a gap. The last value may have lain in a gateway's cache from cachedSince.
+	step, value float64
+	cachedSince clock.Time
 }
 
 func spacingOf(spec wire.Spec) spacing {
 	if math.IsInf(spec.MaxRate, 1) {
 		return spacing{}
 	}
-	return spacing{gap: spec.SampleGap()}
+	return spacing{gap: spec.SampleGap(), step: spec.MaxStep()}
+}
+
+// judge returns why a reading of a reply cannot be that sample, or nil.
+// A jump that the last value's time in a cache explains is left out, since it would break a sound rate.
+func (s *spacing) judge(number int64, reply device.Reply, r device.Reading) error {
+	samples := number - s.number
+	switch {
+	case r.Err != nil:
+		return r.Err
+	case s.isOverdue(number, s.cachedSince, reply.Answered) && math.Abs(r.Value-s.value) > float64(samples)*s.step:
+		return errCaughtUp
+	case !s.admits(number, reply.Asked.Add(-r.Age), reply.Answered):
+		return errTooLate
+	}
+	s.value, s.cachedSince = r.Value, reply.Asked.Add(-r.Cached)
+	return nil
+}
+
+func (s *spacing) isOverdue(number int64, since, latest clock.Time) bool {
+	return s.gap > 0 && s.exists && latest.Sub(since) > time.Duration(number-s.number)*s.gap
 }
 
 // admits reports whether a value that was measured between two times can be that sample.
 func (s *spacing) admits(number int64, earliest, latest clock.Time) bool {
-	if s.gap > 0 && s.exists && latest.Sub(s.since) > time.Duration(number-s.number)*s.gap {
+	if s.isOverdue(number, s.since, latest) {
 		return false
 	}
 	s.number, s.since, s.exists = number, earliest, true

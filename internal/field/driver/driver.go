@@ -149,13 +149,13 @@ func (d *driver) take(s sample) {
 		}
 		c.next = s.number + 1
 		r := &readings[i]
-		if r.Err == nil && !c.spacing.admits(s.number, s.Asked.Add(-r.Age), s.Answered) {
-			r.Value, r.Err = math.NaN(), errTooLate
+		if r.Err = c.spacing.judge(s.number, s.Reply, *r); r.Err != nil {
+			r.Value = math.NaN()
 		}
 		if s.Unanswered {
 			d.host.Unanswered(now, c.station, c.index, s.number)
 		}
-		d.host.Reading(now, c.station, c.index, s.number, s.Asked, max(r.Age, r.SinceBeat), r.Value)
+		d.host.Reading(now, c.station, c.index, s.number, s.Asked, max(r.Age, r.Cached), r.Value)
 		if signal, report := c.Sample(s.number, r.Value); report != nil {
 			d.host.Report(now, c.station, report)
 		} else {

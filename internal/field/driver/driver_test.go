@@ -236,12 +236,13 @@ func TestSampleIsToldToBeAsOldAsItsLastHeartbeat(t *testing.T) {
 	server.Do("set 1 holding 0 uint16 abcd 10")
 	server.Do("set 1 holding 9 uint16 abcd 1")
 	l := startStation(t)
-	l.enrol("modbus://" + server.Address + "/holding/0?type=uint16&heartbeat=holding/9&heartbeat_ms=20000")
+	l.enrol("modbus://" + server.Address + "/holding/0?type=uint16&heartbeat=holding/9&heartbeat_ms=10000")
 	l.stream(0)
-	testtool.Eventually(t, "the first heartbeat has been read", func() bool { return l.devices.Traffic().Requests > 1 })
-	server.Do("set 1 holding 9 uint16 abcd 2")
-	for timeout := time.After(3 * patience); ; {
+	for timeout, beats, count := time.After(3*patience), time.Tick(time.Second), 1; ; {
 		select {
+		case <-beats:
+			count++
+			server.Do("set 1 holding 9 uint16 abcd %d", count)
 		case frame := <-l.frames:
 			if len(frame.Timings) > 0 && frame.Timings[0].Early > time.Second {
 				return

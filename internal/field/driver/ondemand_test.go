@@ -39,6 +39,9 @@ var requestsToConnect = map[string]uint64{"OPC UA": 2, "IEC 104": 1, "IEC 104 wi
 // markers come before the second read, and end the debt that a new unit is taken to have.
 var markers = map[string]uint64{"Modbus": 1}
 
+// toCoverStep is how much older a whole number counts as.
+var toCoverStep = map[string]time.Duration{"Modbus": period / 2}
+
 func twoObjects(t *testing.T, points func(testing.TB, ...asdu.InformationObject) server.HandlerFunc) (string, []string) {
 	rtu := devicetest.StartRTU(t, points(t, asdu.MeasuredFloat{IOA: 1, Value: 10}, asdu.MeasuredFloat{IOA: 2, Value: 11}))
 	return rtu.Address, []string{"iec104://" + rtu.Address + "/1/1", "iec104://" + rtu.Address + "/1/2"}
@@ -74,7 +77,7 @@ func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {
 			probe := wire.Command{Probe: true, Through: before.Sample(wire.LiveSample)}
 			l.order(wire.Order{Commands: []wire.Command{probe, probe}})
 			r := l.await(1, 11, nil)
-			if from := clock.StartOf(r.Sample, wire.LiveSample); from > clock.Now().Add(-period) || from < before.Add(-period-wire.LiveSample) {
+			if from := clock.StartOf(r.Sample, wire.LiveSample); from > clock.Now().Add(-period) || from < before.Add(-period-toCoverStep[name]-wire.LiveSample) {
 				t.Errorf("a value that may be a period late is said to be true from %v after its probe", from.Sub(before))
 			}
 			l.order(wire.Order{Commands: []wire.Command{probe}}) // as another server would, before it had heard the reply

@@ -17,9 +17,12 @@ func BeatPause(within time.Duration) time.Duration {
 // LongestWaitForBeat leaves a sample on time, which it is for 5 s.
 const LongestWaitForBeat = 3 * time.Second
 
-// Prepare sleeps until the next read is due, and reports whether ctx is still alive. Meanwhile it reads ahead if that read
-// would otherwise have to wait long for a beat. A read one beat earlier proves that a counter has moved, and halving
-// the time that is left catches the last change of one that toggles.
+// BeatsNeeded is two because a gateway may poll the heartbeat and the values apart, in any order.
+// Only between two beats is it sure to have polled the values.
+const BeatsNeeded = 2
+
+// Prepare sleeps until the next read is due, and reports whether ctx is still alive.
+// Meanwhile it reads ahead, for as many beats as that read would have no time to wait for.
 func (r *Reader) Prepare(ctx context.Context, last Reply, due clock.Time) bool {
 	var within time.Duration
 	if r.Line != nil {
@@ -27,19 +30,28 @@ func (r *Reader) Prepare(ctx context.Context, last Reply, due clock.Time) bool {
 			within = register.Heartbeat.Within
 		}
 	}
-	if min(within, r.Request.Period) > LongestWaitForBeat {
+	if within > 0 && r.Request.Period > LongestWaitForBeat {
 		ahead, cancel := context.WithTimeout(ctx, due.Sub(clock.Now()))
 		defer cancel()
-		since := due.Add(BeatPause(within)/2 - within)
-		unproven := func(r Reading) bool { return r.Err == nil && r.BeatAfter < since }
-		for slices.ContainsFunc(last.Readings, unproven) && due.Sub(clock.Now()) > LongestWaitForBeat/2 {
-			pause := since.Sub(clock.Now())
-			if pause <= 0 {
-				pause = due.Sub(clock.Now()) / 2
-			}
-			clock.Sleep(ahead, pause)
-			last = r.read(ahead, false)
+		beat := within - BeatPause(within)/2
+		for n := BeatsNeeded - LongestWaitForBeat/within; n > 0; n-- {
+			last = r.catchBeat(ahead, last, due.Add(-n*beat), due.Add(beat-n*beat))
 		}
 	}
 	return clock.Sleep(ctx, due.Sub(clock.Now()))
+}
+
+// catchBeat sees that a read at until can prove a beat after since. A read at since does that for a counter,
+// and halving the time that is left catches the last change of one that toggles.
+func (r *Reader) catchBeat(ctx context.Context, last Reply, since, until clock.Time) Reply {
+	unproven := func(r Reading) bool { return r.Err == nil && r.BeatAfter < since }
+	for slices.ContainsFunc(last.Readings, unproven) && until.Sub(clock.Now()) > LongestWaitForBeat/2 {
+		pause := since.Sub(clock.Now())
+		if pause <= 0 {
+			pause = until.Sub(clock.Now()) / 2
+		}
+		clock.Sleep(ctx, pause)
+		last = r.read(ctx, false)
+	}
+	return last
 }

@@ -55,8 +55,8 @@ type Reading struct {
 	// Age is how old the device said that the value was when it replied. It is zero if the device does not say.
 	// On demand it also covers the time since a heartbeat, and the time that the live value may take to move by a step.
 	Age time.Duration
-	// SinceBeat is how long before the request the heartbeat may last have changed. A gateway's value can be as old.
-	SinceBeat time.Duration
+	// Cached is how long before the request a gateway may have taken the value from its device.
+	Cached time.Duration
 	// Takes is how long its request holds a sound line when the values have changed. If it is zero, the reply's own time says so.
 	Takes time.Duration
 	// HeldUp is how long the turn had gone on, at least, before this value was asked for.
@@ -98,6 +98,7 @@ func Scaled(raw any, scaling source.Scaling) Reading {
 const longestStep = time.Hour
 
 // coverSteps dates back each value that is read on demand, until the widening by its rate covers its step.
+// The period does not help, since the device may lag by all of that before it rounds.
 func coverSteps(request *source.Request, readings []Reading) {
 	for i, r := range readings {
 		if r.Err != nil || r.Step == 0 {
@@ -106,7 +107,7 @@ func coverSteps(request *source.Request, readings []Reading) {
 		if seconds := r.Step / request.MaxRates[i]; seconds > longestStep.Seconds() {
 			readings[i] = Unknown(fmt.Errorf("its max_rate takes over %v to cover its step of %v, so read it each period", longestStep, r.Step))
 		} else {
-			readings[i].Age += max(0, time.Duration(seconds*float64(time.Second))-request.Period)
+			readings[i].Age += time.Duration(seconds * float64(time.Second))
 		}
 	}
 }

@@ -78,7 +78,7 @@ func TestWideningOnDemandCoversARegistersStep(t *testing.T) {
 		const at = "modbus://gateway/holding/"
 		got := devicetest.OpenLike(t, g.network, wire.Spec{Period: time.Second, Kind: wire.Live, MaxRate: 0.25},
 			at+"10?type=int16&scale=-5", at+"20?type=int16&scale=0.01", at+"30?type=float32", at+"0?type=int16&scale_register=1", at+"40?type=int16&scale=1000").Read()
-		for i, want := range []time.Duration{19 * time.Second, 0, 0, 39 * time.Second} {
+		for i, want := range []time.Duration{20 * time.Second, 40 * time.Millisecond, 0, 40 * time.Second} {
 			if got[i].Err != nil || got[i].Age != want {
 				t.Errorf("reading %d is %+v, want the age %v", i, got[i], want)
 			}
@@ -371,7 +371,7 @@ func TestToggleThatLooksStillBetweenRareReadsLosesNoBeat(t *testing.T) {
 		for i := range 20 {
 			time.Sleep(4*time.Second + time.Duration(i)*130*time.Millisecond)
 			began := time.Now()
-			if r := s.Read()[0]; r.Err != nil || time.Since(began) > 2*time.Second+line.BeatPause(3*time.Second) {
+			if r := s.Read()[0]; r.Err != nil || time.Since(began) > line.BeatsNeeded*2*time.Second+line.BeatPause(3*time.Second) {
 				t.Fatalf("read %d gave %+v after %v", i, r, time.Since(began))
 			}
 		}

@@ -1,6 +1,7 @@
 package modbus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,12 @@ type modbusRequest struct {
 	failing  map[source.Span]bool
 	// seen has every read of the heartbeat, and sure leaves out those that may be a gateway's filler.
 	seen, sure heartbeat
-	// blank says that a reply since the heartbeat's was all zeros or all ones.
-	blank bool
-	run   blankRun
+	// watchBegan is the first of the turns that have followed each other within a beat.
+	watchBegan clock.Time
+	// cache is in the order of registers, and is nil without a heartbeat.
+	cache []cached
+	// blank says that a reply since the heartbeat's was all zeros or all ones, and turnedBlank that a sensor has become so.
+	blank, turnedBlank bool
 	// counts says that the heartbeat does not toggle through a filler's value: it is not declared to, or has had two others.
 	// lastBeat is its latest value that is no filler.
 	counts   bool
@@ -44,13 +48,16 @@ func (m *modbus) Prepare(request *source.Request) line.Asker {
 	}
 	q.counts = !q.registers[0].Heartbeat.Toggles
 	q.seen.mustCount, q.sure.mustCount = q.counts, q.counts
+	if q.registers[0].Heartbeat.Within > 0 {
+		q.cache = make([]cached, len(q.registers))
+	}
 	return q.ask
 }
 
 func (q *modbusRequest) ask(ctx context.Context, readings []line.Reading) error {
 	var err error
-	if q.takes = 0; q.registers[0].Heartbeat.Within == 0 {
-		err = q.readOrHalve(ctx, q.registers, readings)
+	if q.takes = 0; q.cache == nil {
+		err = q.readOrHalve(ctx, 0, readings)
 	} else {
 		err = q.readIfLive(ctx, readings)
 	}
@@ -65,70 +72,84 @@ func (q *modbusRequest) ask(ctx context.Context, readings []line.Reading) error 
 }
 
 func (q *modbusRequest) readIfLive(ctx context.Context, readings []line.Reading) error {
-	within := q.registers[0].Heartbeat.Within
-	run := q.run
-	q.run = blankRun{} // Any read that does not extend it ends it.
+	within, table := q.registers[0].Heartbeat.Within, q.registers[0].Heartbeat.Table
 	// The heartbeat goes first, so that the values are no older than what it shows.
 	asked := clock.Now()
 	beat, err := q.readHeartbeat(ctx)
 	if err != nil {
 		return err
 	}
-	answered, table := clock.Now(), q.registers[0].Heartbeat.Table
-	blankBeat, unwatched := isBlank(table, beat), asked.Sub(q.seen.asked)
+	answered, blankBeat := clock.Now(), isBlank(table, beat)
 	if !blankBeat && beat != q.lastBeat && isBlank(table, q.seen.value) {
 		q.top = q.lastBeat
 	}
-	if q.seen.observe(beat, asked, within); !blankBeat {
+	// The first turn of a watch reads the values too, so that its beats can vouch for blank ones.
+	first := !q.seen.read || asked.Sub(q.seen.asked) > within
+	if q.seen.observe(beat, asked, within); first {
+		q.watchBegan = asked
+	}
+	if !blankBeat {
 		q.sure.observe(beat, asked, within)
 		q.counts, q.lastBeat = q.counts || q.lastBeat != 0 && beat != q.lastBeat, beat
-		if err := q.seen.check(answered, within); err != nil {
-			if max(unwatched, asked.Sub(q.seen.stillSince)) <= within { // The run is recent, and the next beat not yet overdue.
-				q.run = run
-			}
+		if err := q.seen.check(answered, within); err != nil && !first {
 			return err
 		}
 	}
 	values := slices.Clone(readings)
-	q.blank = false
-	if err = q.readOrHalve(ctx, q.registers, values); err != nil && (q.blank || blankBeat) {
+	q.blank, q.turnedBlank = false, false
+	if err = q.readOrHalve(ctx, 0, values); err != nil && (q.blank || blankBeat) {
 		return err
 	}
 	// A gateway may blank a dead device's registers, and begin or end that between two requests.
 	after := beat
-	if q.blank || blankBeat && (beat != q.sure.value || !q.sure.read) {
+	if err == nil && (q.blank || q.turnedBlank || blankBeat && (beat != q.sure.value || !q.sure.read)) {
 		if after, err = q.readHeartbeat(ctx); err != nil {
 			return err
 		}
+		for i := 0; i < len(q.cache) && after == beat; i++ {
+			q.cache[i].since = min(q.cache[i].since, asked)
+		}
 	}
-	if q.blank && after == beat {
-		q.run = run.extended(beat, values)
-	} else if q.blank && run.holds(values) { // A beat in the middle of a read proves nothing, and undoes nothing.
-		q.run = run
-	}
-	toggles := q.run.toggles && !q.counts
-	// A gateway may clear the heartbeat before the values. That is no beat of a counter, nor of a toggle that had stopped.
+	// Filler is only one of a toggle's two values, so blank values that have stood through both are the device's.
+	toggles := !q.counts && q.blank && !slices.ContainsFunc(q.cache, q.seen.doubts)
+	// A gateway may clear the heartbeat before the values. That is no beat of a counter.
 	if blankBeat && after == beat && (!q.blank || toggles) && (!q.counts || q.lastBeat == q.top) {
-		stopped := q.sure.stopped
 		q.sure.observe(beat, asked, within)
-		q.sure.changed = q.sure.changed && !stopped
 	}
 	proof := &q.sure
 	if toggles {
 		proof = &q.seen
 	} else if q.blank && (blankBeat || isBlank(table, after)) {
-		return line.AskAgain{Cause: errBlank, After: line.BeatPause(within), AtLeast: within}
+		return q.seen.await(errBlank, within)
 	}
 	if err := proof.check(answered, within); err != nil {
 		return err
 	}
-	for i, r := range values {
-		if r.BeatAfter, r.SinceBeat = proof.changedAfter, asked.Sub(proof.changedAfter); q.onDemand {
-			r.Age = r.SinceBeat
+	return cmp.Or(err, q.vouchFor(proof, values, readings))
+}
+
+// vouchFor copies the values that the beats prove to be the device's.
+// The sample waits for a blank one only if it has nothing else to give, or has waited for the same beats anyway.
+func (q *modbusRequest) vouchFor(proof *heartbeat, values, readings []line.Reading) error {
+	within, doubted := q.registers[0].Heartbeat.Within, 0
+	for i, c := range q.cache {
+		r := &values[i]
+		if r.Err == nil && proof.doubts(c) {
+			*r, doubted = line.Unknown(errTurnedBlank), doubted+1
+			continue
 		}
-		readings[i] = r
+		polledAfter := max(proof.scannedAfter, min(c.polledAfter, proof.changedAfter))
+		if r.BeatAfter, r.Cached = proof.changedAfter, q.seen.asked.Sub(polledAfter); q.onDemand {
+			r.Age = r.Cached
+		}
 	}
-	return err
+	if doubted < len(values) {
+		copy(readings, values)
+	}
+	if doubted == len(values) || doubted > 0 && proof.scannedAfter <= q.watchBegan {
+		return proof.await(errTurnedBlank, within)
+	}
+	return nil
 }
 
 func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
@@ -143,7 +164,9 @@ func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
 }
 
 // readOrHalve gets past a unit's limit on the size of a read, and keeps one wrong address from costing its neighbours their values.
-func (q *modbusRequest) readOrHalve(ctx context.Context, registers []source.Register, readings []line.Reading) error {
+// The readings are of the registers from that index on.
+func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []line.Reading) error {
+	registers := q.registers[from:][:len(readings)]
 	span := registers[0].Span()
 	divisible := span != registers[len(registers)-1].Span()
 	for _, r := range registers {
@@ -160,8 +183,10 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, registers []source.Regi
 			for i, r := range registers {
 				readings[i] = line.ReadingOf(r.Decode(span.First, words))
 				readings[i].Step = r.Step(span.First, words)
-				if r.Heartbeat.Within == 0 { // Otherwise the heartbeat's read dates it.
+				if q.cache == nil { // Otherwise the heartbeat's read dates it.
 					readings[i].HeldUp = q.heldUp
+				} else if q.cache[from+i].see(r, span, words, q.seen.asked) {
+					q.turnedBlank = true
 				}
 			}
 			if q.blank = q.blank || isBlank(registers[0].Table, words...); q.failing[span] {
@@ -182,8 +207,8 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, registers []source.Regi
 		q.refusals[span] = q.refusals[span].Repeated()
 	}
 	half := len(registers) / 2
-	if err := q.readOrHalve(ctx, registers[:half], readings[:half]); err != nil {
+	if err := q.readOrHalve(ctx, from, readings[:half]); err != nil {
 		return err
 	}
-	return q.readOrHalve(ctx, registers[half:], readings[half:])
+	return q.readOrHalve(ctx, from+half, readings[half:])
 }

@@ -1,0 +1,53 @@
+package modbus
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/inventory/source"
+)
+
+var (
+	errBlank       = errors.New("its heartbeat and its values are all zeros or all ones, as a gateway gives for a dead device")
+	errTurnedBlank = errors.New("it has turned to all zeros or all ones, as a gateway gives for a dead device, and its heartbeat has yet to change twice")
+)
+
+func isBlank(table source.Table, words ...uint16) bool {
+	return slices.Max(words) == 0 || slices.Min(words) == math.MaxUint16 || table.HoldsBits() && slices.Min(words) == 1
+}
+
+// cached is what a gateway last served for one sensor.
+type cached struct {
+	words []uint16
+	blank bool
+	// since is when these words were first read. They took the place of another true value after polledAfter.
+	since, polledAfter clock.Time
+	askedAt            clock.Time
+}
+
+// see takes the words of a span that holds the sensor, from a turn that began at asked. It reports whether they have turned blank.
+func (c *cached) see(r source.Register, span source.Span, words []uint16, asked clock.Time) bool {
+	own := words[r.First-span.First : r.Own().End-span.First]
+	if !r.Table.HoldsBits() { // One bit is always blank, so it goes by its neighbours.
+		words = own
+	}
+	blank, recent := isBlank(r.Table, words...), c.words != nil && asked.Sub(c.askedAt) <= line.BeatsNeeded*r.Heartbeat.Within
+	if recent && slices.Equal(own, c.words) {
+		c.blank, c.askedAt = blank, asked
+		return false
+	}
+	next := cached{words: own, blank: blank, since: clock.Now(), polledAfter: -clock.Never, askedAt: asked}
+	if recent && !blank && !c.blank {
+		next.polledAfter = c.askedAt
+	}
+	*c = next
+	return blank
+}
+
+// doubts reports whether a value is blank, and has yet to stand through a whole scan of the gateway's.
+func (h *heartbeat) doubts(c cached) bool {
+	return c.blank && (h.beats < line.BeatsNeeded || c.since > h.scannedAfter)
+}
