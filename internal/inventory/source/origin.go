@@ -53,10 +53,16 @@ func Origins(s Source) (origins []Origin) {
 	case Key:
 		origins = []Origin{{Key: s.Name}}
 	case Node:
-		host, path, _ := strings.Cut(strings.TrimPrefix(s.Endpoint.URL, "opc.tcp://"), "/")
-		origins = []Origin{{Device: PlainAddress(host), Path: strings.TrimRight("/"+path, "/"), Node: s.plainID()}}
+		address, path := s.Endpoint.Place()
+		origins = []Origin{{Device: address, Path: path, Node: s.plainID()}}
 	}
 	return origins
+}
+
+// Place spells the endpoint's HOST:PORT and its path in one way.
+func (e Endpoint) Place() (address, path string) {
+	host, path, _ := strings.Cut(strings.TrimPrefix(e.URL, "opc.tcp://"), "/")
+	return PlainAddress(host), strings.TrimRight("/"+path, "/")
 }
 
 // PlainAddress spells a source's HOST:PORT in one way, for comparing. Connections use it as it was written.

@@ -170,7 +170,7 @@ func NewNetwork(o Options, speak Speaker) *Network {
 	return &Network{
 		Options: o, speak: speak, Dialer: newDialer(o.Wait), lines: map[source.Line]*line{},
 		descriptors: newDescriptors(cmp.Or(o.OpenFiles, socket.OpenFileLimit())),
-		Write:       (*os.File).Write, twins: twins{byOrigin: map[source.Origin][]*claim{}},
+		Write:       (*os.File).Write, twins: twins{byRow: map[row]*claim{}, byOrigin: map[source.Origin][]*claim{}},
 	}
 }
 
@@ -180,8 +180,7 @@ type Reader struct {
 	Network *Network
 	Line    *line
 	ask     Asker
-	claims  []claim
-	closed  atomic.Bool
+	claims  []*claim
 
 	// begun counts the times that the request got its turn on the line.
 	begun    atomic.Uint64
@@ -206,7 +205,7 @@ func (n *Network) Open(request source.Request) *Reader {
 	}
 	r.Line = n.lines[request.Line]
 	r.Line.readers++
-	r.ask, r.claims = r.Line.Protocol.Prepare(&r.Request), claimsOf(&r.Request)
+	r.ask, r.claims = r.Line.Protocol.Prepare(&r.Request), n.twins.hold(&r.Request)
 	return r
 }
 
@@ -215,8 +214,9 @@ func (r *Reader) Close() {
 	if r.Line == nil {
 		return
 	}
-	r.closed.Store(true)
-	r.dropClaims()
+	if !r.Network.Options.Visitor { // A visitor keeps them for its other lines.
+		r.Network.twins.release(r.claims)
+	}
 	r.Network.mu.Lock()
 	r.Line.readers--
 	unused := r.Line.readers == 0
@@ -226,13 +226,6 @@ func (r *Reader) Close() {
 	r.Network.mu.Unlock()
 	if unused {
 		r.Line.close()
-	}
-}
-
-// dropClaims does so once the Reader is closed, which may be during a read. A visitor keeps them for its other lines.
-func (r *Reader) dropClaims() {
-	if r.closed.Load() && !r.Network.Options.Visitor {
-		r.Network.twins.forget(r.claims)
 	}
 }
 
@@ -261,8 +254,7 @@ func (r *Reader) read(ctx context.Context, isSample bool) Reply {
 		var err error
 		r.last, err = r.Line.exchange(&r.Request, r.ask)
 		r.Line.turn.give()
-		r.Network.twins.judge(r.claims, r.Network.peerOf(r.claims[0].written[0].Device), r.last.Readings)
-		r.dropClaims()
+		r.Network.twins.judge(r.claims, r.Network.peerOf(r.claims[0].first.Device), r.last.Readings)
 		again, ok := errors.AsType[AskAgain](err)
 		if !ok || attempt >= maxAttempts && time.Since(start) >= again.AtLeast || !clock.Sleep(ctx, again.After) {
 			return r.last

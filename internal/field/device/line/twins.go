@@ -11,48 +11,63 @@ import (
 	"halden.example/bracket/internal/inventory/source"
 )
 
-// twins finds sensors that read one origin under two names, such as a host's name and its address, or a namespace's
-// number and its URI. Only a station can tell, and it cannot tell which is meant, so both are unknown.
-// Sources that are spelt alike are for the inventory to judge, which lets two stations share one.
+// twins finds sensors that read one origin, also under two names, such as a host's name and its address, or a namespace's
+// number and its URI. Only a station's process can tell, and it cannot tell which is meant, so both are unknown.
 type twins struct {
 	mu       sync.Mutex
+	byRow    map[row]*claim
 	byOrigin map[source.Origin][]*claim
 }
 
-// claim is what a sensor's latest value came from. It is guarded by the lock of twins.
-type claim struct {
+// row is a sensor, and the first of the origins that its source names.
+type row struct {
 	sensor  string
-	written []source.Origin
-	// reached is written as the network and the device resolved it. It is nil while the sensor has no value.
-	reached []source.Origin
+	first   source.Origin
+	origins int
 }
 
-func claimsOf(request *source.Request) []claim {
-	claims := make([]claim, len(request.Sources))
+// claim is what a sensor's latest value came from. Servers may go on using that value, so the claim outlasts failed reads,
+// and passes from reader to reader for as long as the row stands. It is guarded by the lock of twins.
+type claim struct {
+	row
+	written []source.Origin
+	// reached is written as the network and the device resolved it. It is nil before the first value.
+	reached []source.Origin
+	readers int
+}
+
+// hold returns a claim for each sensor of a new reader.
+func (t *twins) hold(request *source.Request) []*claim {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	claims := make([]*claim, len(request.Sources))
 	for i, s := range request.Sources {
-		claims[i] = claim{sensor: request.IDs[i], written: source.Origins(s)}
+		written := source.Origins(s)
+		key := row{request.IDs[i], written[0], len(written)}
+		if t.byRow[key] == nil {
+			t.byRow[key] = &claim{row: key, written: written}
+		}
+		claims[i] = t.byRow[key]
+		claims[i].readers++
 	}
 	return claims
 }
 
 // judge takes the readings of one request, and the address that they came from.
-func (t *twins) judge(claims []claim, peer string, readings []Reading) {
+func (t *twins) judge(claims []*claim, peer string, readings []Reading) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i, r := range readings {
-		c := &claims[i]
-		if r.Err == nil && c.reached != nil && c.reached[0].Device == peer && c.reached[0].Node == r.Node {
-			continue
-		}
-		if t.drop(c); r.Err == nil {
+		if c := claims[i]; r.Err == nil && c.readers > 0 && (c.reached == nil || c.reached[0].Device != peer || c.reached[0].Node != r.Node) {
+			t.drop(c)
 			t.place(c, peer, r.Node)
 		}
 	}
 	for i, c := range claims {
 		for _, at := range c.reached {
 			for _, other := range t.byOrigin[at] {
-				if mine, its := c.written[0], other.written[0]; other.sensor != c.sensor && (mine.Device != its.Device || mine.Path != its.Path || mine.Node != its.Node) {
-					readings[i] = Unknown(fmt.Errorf("sensor %q reads it too, as %v; check both sources", other.sensor, its))
+				if other.sensor != c.sensor && readings[i].Err == nil {
+					readings[i] = Unknown(fmt.Errorf("sensor %q reads it too, as %v; check both sources", other.sensor, other.first))
 				}
 			}
 		}
@@ -85,7 +100,7 @@ func (t *twins) at(peer string) map[string][]*claim {
 	byName := map[string][]*claim{}
 	for origin, claims := range t.byOrigin {
 		for _, c := range claims {
-			if name := c.written[0].Device; origin.Device == peer {
+			if name := c.first.Device; origin.Device == peer {
 				byName[name] = append(byName[name], c)
 			}
 		}
@@ -105,11 +120,14 @@ func (t *twins) move(claims []*claim, from, to string) {
 	}
 }
 
-func (t *twins) forget(claims []claim) {
+func (t *twins) release(claims []*claim) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i := range claims {
-		t.drop(&claims[i])
+	for _, c := range claims {
+		if c.readers--; c.readers == 0 {
+			t.drop(c)
+			delete(t.byRow, c.row)
+		}
 	}
 }
 

@@ -48,3 +48,32 @@ func TestTwinStaysUnknownWhenBothNamesMove(t *testing.T) {
 		})
 	}
 }
+
+func TestTwinIsNoticedHoweverItsSiblingHasFared(t *testing.T) {
+	const at = "modbus://one/holding/80?type=uint16"
+	for name, meanwhile := range map[string]func(*testing.T, *gateway, *devicetest.Site){
+		"nothing": func(*testing.T, *gateway, *devicetest.Site) {},
+		"an edit beside it": func(t *testing.T, g *gateway, first *devicetest.Site) {
+			devicetest.OpenNamed(t, g.network, "a", at)
+			first.Close()
+		},
+		"a failed read": func(t *testing.T, g *gateway, first *devicetest.Site) {
+			sound := g.serve
+			g.serve = func(q query) []byte { return q.refuse(unitIsSilent) }
+			devicetest.Expect(t, first.Read(), "exception 11")
+			g.serve = sound
+		},
+	} {
+		for _, host := range []string{"one", "two"} {
+			t.Run(name+", "+host, func(t *testing.T) {
+				withGateway(t, func(t *testing.T, g *gateway) {
+					g.network.Dialer = directory{g, map[string]string{"one": "192.0.2.1", "two": "192.0.2.1"}}
+					first := devicetest.OpenNamed(t, g.network, "a", at)
+					devicetest.Expect(t, first.Read(), 80.0)
+					meanwhile(t, g, first)
+					devicetest.Expect(t, devicetest.OpenNamed(t, g.network, "b", "modbus://"+host+"/holding/80?type=uint16").Read(), `sensor "a" reads it too`)
+				})
+			})
+		}
+	}
+}

@@ -21,7 +21,7 @@ func FuzzOPCUAValue(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind uint8, bits uint64, status uint32, age int64) {
 		values := []any{math.Float64frombits(bits), math.Float32frombits(uint32(bits)), bits, int64(bits), int8(bits), bits&1 == 1, "7", []uint64{bits}, ua.StatusCode(bits), now}
 		data := &ua.DataValue{Value: ua.MustVariant(values[int(kind)%len(values)]), Status: ua.StatusCode(status), SourceTimestamp: now.Add(-time.Duration(age))}
-		r := opcuaReading(data, node, serverClock{repliedAt: now}, time.Second)
+		r := new(history).judge(data, node, serverClock{repliedAt: now}, time.Second)
 		if devicetest.CheckFiniteOrUnknown(t, r); r.Err == nil && (status>>30 != 0 || int(kind)%len(values) > 5 || time.Duration(age).Abs() > time.Second) {
 			t.Errorf("%+v passed for %v", data, r.Value)
 		}

@@ -1,9 +1,7 @@
 package opcua
 
 import (
-	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
@@ -15,32 +13,41 @@ import (
 // history is what one node's stamps have shown to any of its readers. A frozen node cannot show it again,
 // so it holds nothing that depends on how a source is written.
 type history struct {
-	mu sync.Mutex
-	// serverAhead and sourceAhead are the latest stamps that lay in the future.
-	serverAhead, sourceAhead time.Time
-	polls                    polling
+	server, source ageing
+	polls          polling
 }
 
-// judge goes on distrusting a stamp from the future, since the server's clock will reach one that has stopped.
-func (h *history) judge(data *ua.DataValue, node source.Node, clock serverClock, period time.Duration) line.Reading {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	r, age := opcuaReading(data, node, clock, period), h.polls.age(data, clock.repliedAt, period)
-	stamp, ahead := stampOf(data, node), &h.sourceAhead
-	if stamp.Equal(data.ServerTimestamp) {
-		ahead = &h.serverAhead
-	}
+// judge compares only times from the server's own clock, so it does not matter how wrong that is.
+func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, period time.Duration) line.Reading {
+	r, stamp := measurementOf(data, node), stampOf(data, node)
+	sincePoll, cached := h.polls.date(data, c, period)
 	switch {
-	case errors.Is(r.Err, ErrUndated) && !clock.repliedAt.IsZero() && !stamp.IsZero():
-		*ahead = stamp
-	case r.Err != nil || stamp.IsZero() || node.Stamps == source.StampsChanges:
-	case stamp.Equal(*ahead):
-		return line.Unknown(ErrStale)
-	case node.Stamps != source.StampsReads:
-	case age > period+clock.roundTrip:
-		return line.Unknown(fmt.Errorf("%w: its source was last polled %v ago (write stamps=server if the source's timestamp moves only with the value)", ErrStale, age.Round(time.Millisecond)))
-	default:
-		r.Age = max(r.Age, age)
+	case r.Err != nil || node.Stamps == source.StampsChanges || stamp.IsZero() && node.Stamps != source.StampsSource:
+		return r
+	case stamp.IsZero():
+		return line.Unknown(fmt.Errorf("%w: stamps=source needs a source timestamp, and it has none", ErrUndated))
+	case c.repliedAt.IsZero():
+		return line.Unknown(fmt.Errorf("%w: the server does not give its time", ErrUndated))
 	}
+	age, kept := c.repliedAt.Sub(stamp), &h.source
+	if stamp.Equal(data.ServerTimestamp) && node.Stamps != source.StampsSource {
+		kept = &h.server
+	}
+	if age < -min(period, time.Second)-c.roundTrip {
+		kept.of(stamp, forever, c)
+		return line.Unknown(fmt.Errorf("%w: its timestamp is %v ahead of the server's clock", ErrUndated, age.Abs().Round(time.Millisecond)))
+	}
+	if node.Stamps != source.StampsReads {
+		sincePoll, cached = 0, 0
+	}
+	switch age = kept.of(stamp, age, c); {
+	case max(age, sincePoll) >= forever:
+		return line.Unknown(ErrStale)
+	case age > period+c.roundTrip:
+		return line.Unknown(fmt.Errorf("%w (%v)", ErrStale, age.Round(time.Millisecond)))
+	case sincePoll > period+c.roundTrip:
+		return line.Unknown(fmt.Errorf("%w: its source was last polled %v ago (write stamps=server if the source's timestamp moves only with the value)", ErrStale, sincePoll.Round(time.Millisecond)))
+	}
+	r.Age, r.Cached = max(0, age, sincePoll), cached
 	return r
 }

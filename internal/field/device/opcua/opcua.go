@@ -6,7 +6,7 @@
 // A controller's nodes die together and have like names, so every other turn goes to a name unlike those that failed last.
 //
 // By default a value is dated by the server's timestamp. The source's is used too once it is seen to follow polls: it must move
-// under an unchanged value and status three times without pausing for a period, or six times at an even pace.
+// under an unchanged value more often in a row than chance explains. That lesson is kept in the device folder.
 package opcua
 
 import (
@@ -16,6 +16,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/gopcua/opcua/id"
@@ -47,6 +48,7 @@ type opcuaServer struct {
 	session *opcuaSession
 	uris    []string
 	first   *namespaces
+	lessons func() *lessons
 	// perRead is the most nodes that the server gives at once. It is below published while tooMany stands.
 	perRead, published int
 	tooMany            line.Refusal
@@ -62,7 +64,10 @@ func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
 }
 
 func newOPCUA(n *line.Network, endpoint source.Endpoint) *opcuaServer {
-	return &opcuaServer{network: n, endpoint: endpoint, requests: line.NewParts[*opcuaRequest](n.Options.Wait)}
+	return &opcuaServer{
+		network: n, endpoint: endpoint, requests: line.NewParts[*opcuaRequest](n.Options.Wait),
+		lessons: sync.OnceValue(func() *lessons { return lessonsOf(n, endpoint) }),
+	}
 }
 
 func (s *opcuaServer) Connect(ctx context.Context) (err error) {
@@ -85,7 +90,10 @@ func (s *opcuaServer) Connect(ctx context.Context) (err error) {
 	return nil
 }
 
-func (s *opcuaServer) HangUp() { s.session.close() }
+func (s *opcuaServer) HangUp() {
+	s.session.close()
+	s.lessons().wait()
+}
 
 func (s *opcuaServer) KeptFor() time.Duration { return s.session.timeout }
 
@@ -170,7 +178,7 @@ func (s *opcuaServer) readSome(ctx context.Context, ids []*ua.NodeID) (*ua.ReadR
 }
 
 // clockOf asks for the time if the reply's header leaves it out.
-func (s *opcuaServer) clockOf(ctx context.Context, response *ua.ReadResponse, asked time.Time) (serverClock, error) {
+func (s *opcuaServer) clockOf(ctx context.Context, response *ua.ReadResponse, asked clock.Time) (serverClock, error) {
 	repliedAt := response.ResponseHeader.Timestamp
 	if repliedAt.IsZero() {
 		now, err := s.property(ctx, id.Server_ServerStatus_CurrentTime)
@@ -179,5 +187,5 @@ func (s *opcuaServer) clockOf(ctx context.Context, response *ua.ReadResponse, as
 		}
 		repliedAt, _ = now.(time.Time)
 	}
-	return serverClock{repliedAt, time.Since(asked)}, nil
+	return serverClock{repliedAt, clock.Now().Sub(asked), asked}, nil
 }

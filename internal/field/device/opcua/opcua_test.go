@@ -300,9 +300,9 @@ func TestOPCUAAgeIsJudgedOnTheServersOwnClock(t *testing.T) {
 	var got []line.Reading
 	for _, stamps := range [][2]time.Time{{recent, old}, {old, recent}, {{}, old}, {}} {
 		data := &ua.DataValue{Value: ua.MustVariant(5.0), ServerTimestamp: stamps[0], SourceTimestamp: stamps[1]}
-		got = append(got, opcuaReading(data, node, serverClock{repliedAt: now}, time.Second))
+		got = append(got, new(history).judge(data, node, serverClock{repliedAt: now}, time.Second))
 	}
-	got = append(got, opcuaReading(&ua.DataValue{}, node, serverClock{repliedAt: now}, time.Second))
+	got = append(got, new(history).judge(&ua.DataValue{}, node, serverClock{repliedAt: now}, time.Second))
 	devicetest.Expect(t, got, 5.0, "timestamps", "timestamps", 5.0, "not a number")
 	if got[0].Age != 300*time.Millisecond {
 		t.Errorf("a value stamped 300 ms before its reply has the age %v", got[0].Age)

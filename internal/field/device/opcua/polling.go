@@ -5,85 +5,148 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory/source"
 )
 
+// These count renewals in a row. A renewal is a move of the source's stamp under an unchanged value and status.
 const (
-	// pollsShown is how often in a row a source's stamp must move under an unchanged value.
-	// Once would not do, since a value can change and change back between two reads.
-	pollsShown = 3
-	// slowPollsShown is the same for a stamp that pauses for over a period between its moves. They must also be evenly spaced,
+	// shortRun is the least that shows polls. One would not do, since a value can change and change back between two reads.
+	shortRun = 3
+	// sureRun is too long for a value that has not been seen to dither, and longRun for one that has.
+	sureRun, longRun = 8, 63
+	// slowRun is how many more it takes of a stamp that pauses between its moves. They must also be evenly spaced,
 	// since the pulses of a steady value would add up to any number in time.
-	slowPollsShown = 6
-	// pausesExplained is how many pauses of the stamp must each end with a change, to show that it follows only changes after all.
-	pausesExplained = 2
+	slowRun = 3
+	// Each brief pause of a dithering value asks for this many more, and each renewal for a quarter fewer.
+	runPerDither, runPerRenewal = 15, 0.25
+	// skewSlack is the error of a stored skew.
+	skewSlack = 250 * time.Millisecond
 )
 
-// polling dates one node's value by its source's stamp, once that has shown itself to be the time of the last poll.
+// lesson is what a frozen node cannot show again.
+type lesson struct {
+	// Run is the longest run of renewals, and Dither is how much of one a dithering value explains.
+	Run    int     `json:",omitempty"`
+	Dither float64 `json:",omitempty"`
+	// Skew is how far the source's clock seems to be behind the server's.
+	Skew time.Duration `json:",omitempty"`
+}
+
+// polling dates one node's value by its source's stamp.
 //
 // Common servers put the time of the read in their own stamp, however old the value. By the standard the source's stamp
 // is the time of the last change, and says nothing of a steady value. But many gateways renew it at each poll,
 // and it is then the only sign that the polls have stopped.
 type polling struct {
-	// value, stamp and repliedAt are of the last read that gave a number. value is unscaled, and repliedAt is by the server's clock.
-	value            any
-	stamp, repliedAt time.Time
+	lesson
+	// value, stamp and last are of the last read that gave a number. value is unscaled.
+	value any
+	stamp ageing
+	last  serverClock
 	// status is of the very last read.
 	status ua.StatusCode
-	// skew is how far the source's clock seems to be behind the server's, and step is how far the stamp last moved.
-	skew, step time.Duration
+	// movedAfter is when the last read with the stamp before left.
+	movedAfter clock.Time
+	step       time.Duration
+	moves      moves
 
-	// A renewal is a move of the stamp that no change explains. prompt counts those in a row with no pause before them,
-	// and even those in a row of about the same step.
-	prompt, even   int
-	pauses         int
-	polled, paused bool
+	// prompt counts the renewals in a row with no pause before them, and even those in a row of about the same step.
+	prompt, even int
+	// pauses counts those since a renewal that ended with a change, and unstamped the changes under the present stamp.
+	pauses, unstamped int
+	paused            bool
 }
 
-// age takes each read of the node in turn. It is zero while the stamp is not known to follow polls.
-func (p *polling) age(data *ua.DataValue, repliedAt time.Time, period time.Duration) time.Duration {
+// followsPolls is the one rule: some run of renewals has been longer than chance explains.
+// Pauses that end with a change speak only against a short run, since a device that flaps makes them too.
+func (p *polling) followsPolls() bool {
+	return p.Run >= min(shortRun+p.pauses/2, sureRun)+int(p.Dither) || p.Run == longRun
+}
+
+// date takes each read of the node in turn. The last poll was at least age before the reply, and at most cached before the request.
+// age is zero while the stamp is not known to follow polls.
+func (p *polling) date(data *ua.DataValue, c serverClock, period time.Duration) (age, cached time.Duration) {
 	value, stamp, sameStatus := valueOf(data), data.SourceTimestamp, data.Status == p.status
 	p.status = data.Status
-	if _, err := source.Decimal(value); err != nil || data.Status&severityBits != 0 || stamp.IsZero() || repliedAt.IsZero() {
-		return 0
+	if _, err := source.Decimal(value); err != nil || data.Status&severityBits != 0 || stamp.IsZero() || c.repliedAt.IsZero() {
+		return 0, 0
 	}
-	lag, moved := repliedAt.Sub(stamp), !stamp.Equal(p.stamp)
+	lag, first := c.repliedAt.Sub(stamp), p.stamp.stamp.IsZero()
+	moved := !first && !stamp.Equal(p.stamp.stamp)
 	// A stamp is not from the future, and a new one is not from before the last read. If it seems so, a clock is off.
-	if p.stamp.IsZero() || moved && (lag < p.skew || lag-p.skew > repliedAt.Sub(p.repliedAt)) {
-		p.skew = lag
-	} else if !moved && repliedAt.Before(p.repliedAt) {
-		p.skew -= p.repliedAt.Sub(repliedAt)
+	if first && !p.followsPolls() || moved && (lag < p.Skew || lag-p.Skew > c.repliedAt.Sub(p.last.repliedAt)) {
+		p.Skew = lag
 	}
-	switch {
-	case p.stamp.IsZero():
-	case !moved && value != p.value: // It does not even follow changes.
-		p.prompt, p.even, p.polled = 0, 0, p.polled && lag-p.skew <= period
-	case !moved:
-		p.paused = lag-p.skew > period
-	case value != p.value:
-		if p.paused {
-			p.pauses++
+	switch age = lag - p.Skew; {
+	case first:
+		if p.movedAfter = c.asked.Add(-forever); age < -2*skewSlack {
+			age = forever
 		}
-		p.prompt, p.even, p.paused, p.polled = 0, 0, false, p.polled && p.pauses < pausesExplained
-	case !sameStatus: // By the standard, that moves the stamp too.
-		p.prompt, p.even, p.paused = 0, 0, false
-	default:
-		p.renew(stamp.Sub(p.stamp), (lag-p.repliedAt.Sub(p.stamp)).Abs() > period)
+	case moved:
+		p.move(value, sameStatus, stamp.Sub(p.stamp.stamp), c.repliedAt.Sub(p.last.repliedAt), period)
+	case value != p.value: // Once may be a gateway's filler. More show a live value whose stamp has stuck.
+		if p.prompt, p.even, p.unstamped = 0, 0, p.unstamped+1; p.unstamped >= shortRun && age > period {
+			p.Run = 0
+		}
 	}
-	if p.value, p.stamp, p.repliedAt = value, stamp, repliedAt; !p.polled {
-		return 0
+	age = p.stamp.of(stamp, age, c)
+	if p.value, p.last, p.paused = value, c, !moved && age > period; !p.followsPolls() {
+		age = 0
 	}
-	return lag - p.skew
+	if lag <= period+c.roundTrip {
+		cached = max(0, lag)
+	}
+	// A steady lag may be a cache's or a clock's, so only the reads can bound it.
+	if direct := p.Skew >= -period/10 && lag <= period/10; !direct && (moved || p.followsPolls()) {
+		cached = max(cached, min(c.asked.Sub(p.movedAfter), age+period))
+	}
+	return age, cached
 }
 
-// renew is told of a pause by the stamp's lag. Under polls as frequent as the period, that varies by less, however rare the reads are.
-func (p *polling) renew(step time.Duration, afterPause bool) {
-	if p.prompt++; afterPause {
+// move takes a new stamp, which is step after the last, in a reply that is elapsed after the last.
+func (p *polling) move(value any, sameStatus bool, step, elapsed, period time.Duration) {
+	p.movedAfter, p.unstamped = p.last.asked, 0
+	if p.moves.add(step, period, p.paused, p.value, value); p.paused && step < 4*period && p.moves.dither() {
+		if p.Dither = min(p.Dither+runPerDither, longRun-shortRun); !p.followsPolls() {
+			p.Run = 0
+		}
+	}
+	if value != p.value || !sameStatus { // By the standard, either moves the stamp.
+		if p.prompt, p.even = 0, 0; p.paused && value != p.value {
+			p.pauses++
+		}
+		return
+	}
+	if p.pauses > 0 && !p.followsPolls() {
+		p.Run = 0
+	}
+	// Under polls as frequent as the period, the stamp's lag varies by less, however rare the reads are.
+	if p.prompt++; (elapsed - step).Abs() > period {
 		p.prompt = 0
 	}
 	if p.even++; (step - p.step).Abs() > step/5 {
 		p.even = 1
 	}
-	p.step, p.pauses, p.paused = step, 0, false
-	p.polled = p.polled || p.prompt >= pollsShown || p.even >= slowPollsShown
+	p.step, p.pauses, p.Dither = step, 0, max(0, p.Dither-runPerRenewal)
+	p.Run = min(max(p.Run, p.prompt, p.even-slowRun), longRun)
+}
+
+// toStore is the lesson, rounded so that it seldom differs from the one that is stored.
+func (p *polling) toStore(stored lesson) (l lesson) {
+	if p.Dither > 0 {
+		l.Dither = 2 * runPerDither
+	}
+	if !p.followsPolls() {
+		return l
+	}
+	if l = (lesson{Run: shortRun, Skew: stored.Skew}); (p.Skew - l.Skew).Abs() > skewSlack {
+		l.Skew = p.Skew
+	}
+	for _, run := range []int{sureRun, longRun} {
+		if p.Run >= run {
+			l.Run = run
+		}
+	}
+	return l
 }

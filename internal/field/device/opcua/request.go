@@ -8,6 +8,7 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/inventory/source"
 )
@@ -61,6 +62,7 @@ func newRequest(s *opcuaServer, request *source.Request) *opcuaRequest {
 }
 
 func (q *opcuaRequest) ask(ctx context.Context, readings []line.Reading) error {
+	defer q.lessons().saveSoon()
 	var heldUp bool
 	var err error
 	if points := q.together; len(points) > 0 {
@@ -223,12 +225,12 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 	}
 	var uris []string
 	for ids = append(ids, namespaceArray); len(ids) > 0; {
-		began := time.Now()
+		began := clock.Now()
 		response, err := q.readSome(ctx, ids)
 		if err != nil {
 			return err
 		}
-		clock, err := q.clockOf(ctx, response, began)
+		replied, err := q.clockOf(ctx, response, began)
 		if err != nil {
 			return err
 		}
@@ -238,7 +240,7 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 				uris, _ = valueOf(data).([]string)
 				break
 			}
-			got[asked[0]], asked = q.readingOf(asked[0], q.nameOf(node), data, clock), asked[1:]
+			got[asked[0]], asked = q.readingOf(asked[0], q.nameOf(node), data, replied), asked[1:]
 		}
 	}
 	if !slices.Equal(uris, q.uris) {
@@ -251,8 +253,8 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 	return nil
 }
 
-func (q *opcuaRequest) readingOf(point int, name string, data *ua.DataValue, clock serverClock) line.Reading {
-	r := line.Learnt[history](q.network, [2]string{q.endpoint.URL, name}).judge(data, q.nodes[point], clock, q.period)
+func (q *opcuaRequest) readingOf(point int, name string, data *ua.DataValue, c serverClock) line.Reading {
+	r := q.lessons().judge(name, data, q.nodes[point], c, q.period)
 	r.Node = name
 	return r
 }

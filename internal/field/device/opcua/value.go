@@ -8,6 +8,7 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/inventory/source"
 )
@@ -30,10 +31,12 @@ var (
 type serverClock struct {
 	repliedAt time.Time
 	roundTrip time.Duration
+	// asked is when the round trip began, by the station's clock.
+	asked clock.Time
 }
 
-// opcuaReading compares only times from the server's own clock, so it does not matter how wrong that is.
-func opcuaReading(data *ua.DataValue, node source.Node, clock serverClock, period time.Duration) line.Reading {
+// measurementOf goes by the status alone.
+func measurementOf(data *ua.DataValue, node source.Node) line.Reading {
 	switch code := data.Status & codeBits; {
 	case code&severityBits != 0:
 		return line.Unknown(fmt.Errorf("%w: %w", errQuality, code))
@@ -42,23 +45,7 @@ func opcuaReading(data *ua.DataValue, node source.Node, clock serverClock, perio
 	case !slices.Contains(measured, code):
 		return line.Unknown(fmt.Errorf("it is not a measurement: %w", code))
 	}
-	r, stamp := line.Scaled(valueOf(data), node.Scaling), stampOf(data, node)
-	if r.Err != nil || node.Stamps == source.StampsChanges || stamp.IsZero() && node.Stamps != source.StampsSource {
-		return r
-	}
-	switch age := clock.repliedAt.Sub(stamp); {
-	case stamp.IsZero():
-		return line.Unknown(fmt.Errorf("%w: stamps=source needs a source timestamp, and it has none", ErrUndated))
-	case clock.repliedAt.IsZero():
-		return line.Unknown(fmt.Errorf("%w: the server does not give its time", ErrUndated))
-	case age < -min(period, time.Second)-clock.roundTrip:
-		return line.Unknown(fmt.Errorf("%w: its timestamp is %v ahead of the server's clock", ErrUndated, age.Abs().Round(time.Millisecond)))
-	case age > period+clock.roundTrip:
-		return line.Unknown(fmt.Errorf("%w (%v)", ErrStale, age.Round(time.Millisecond)))
-	default:
-		r.Age = max(0, age)
-		return r
-	}
+	return line.Scaled(valueOf(data), node.Scaling)
 }
 
 // By the standard, the server's stamp is when the value was last known to be right, and the source's when it last changed.

@@ -1,0 +1,48 @@
+package opcua
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	movesKept = 16
+	// pacedLengths is the most lengths of step that a poller shows: two from the beat of its polls with the reads, and one for a hiccup.
+	pacedLengths = 3
+)
+
+// moves is the latest moves of a source's stamp. They tell a value that dithers, under stamps for its changes, from one that is polled.
+type moves struct {
+	// steps are in periods. They leave out pauses, which any poller has when its device is away.
+	steps [movesKept]float32
+	count int
+	// former is the value before the present one, and returnedAt is the count at which the value last went back to its former.
+	former     any
+	returnedAt int
+}
+
+func (m *moves) add(step, period time.Duration, afterPause bool, from, to any) {
+	if !afterPause {
+		m.steps[m.count%movesKept], m.count = float32(step)/float32(period), m.count+1
+	}
+	if from != to {
+		if to == m.former {
+			m.returnedAt = m.count
+		}
+		m.former = from
+	}
+}
+
+// dither reports whether the value has lately gone back and forth, under stamps that keep no pace.
+func (m *moves) dither() bool {
+	if m.returnedAt == 0 || m.count-m.returnedAt > 2*movesKept {
+		return false
+	}
+	lengths, longest := 0, float32(0)
+	for _, step := range slices.Sorted(slices.Values(m.steps[:])) {
+		if step > longest {
+			lengths, longest = lengths+1, step+0.15
+		}
+	}
+	return lengths > pacedLengths
+}

@@ -1,0 +1,138 @@
+package opcua
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/gopcua/opcua/ua"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/device/line"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the random servers")
+	seeds     = flag.Uint64("seeds", 100, "how many random servers of each kind are tried")
+)
+
+const tick = 50 * time.Millisecond
+
+// cachingServer answers from a cache, which a station reads each second.
+type cachingServer struct {
+	*rand.Rand
+	dir, options string
+	request      *opcuaRequest
+	// now and stampedAt are true times. The server's clock is ahead by offset, and the source's by skew more.
+	now, stampedAt, offset, skew time.Duration
+	stamp                        time.Time
+	value                        float64
+}
+
+func newCachingServer(dir string, seed uint64) *cachingServer {
+	s := &cachingServer{Rand: rand.New(rand.NewPCG(seed, 5)), dir: dir}
+	s.restartStation()
+	s.put(61)
+	return s
+}
+
+func (s *cachingServer) restartStation() {
+	s.request = requestOn(newNetwork(line.Options{Dir: s.dir}), "plc?node=i=1"+s.options)
+}
+
+func (s *cachingServer) time() time.Time { return time.Unix(1e9, 0).Add(s.now + s.offset) }
+
+func (s *cachingServer) put(value float64) {
+	s.value, s.stamp, s.stampedAt = value, s.time().Add(s.skew), s.now
+}
+
+// run calls act at each tick, and check with each reading.
+func (s *cachingServer) run(seconds int, act func(), check func(line.Reading)) {
+	for range seconds {
+		for range time.Second / tick {
+			s.now += tick
+			act()
+		}
+		data := &ua.DataValue{Value: ua.MustVariant(s.value), SourceTimestamp: s.stamp, ServerTimestamp: s.time()}
+		check(s.request.readingOf(0, "i=1", data, serverClock{repliedAt: s.time(), asked: clock.Time(0).Add(s.now)}))
+		s.request.lessons().saveSoon()
+		s.request.lessons().wait()
+	}
+}
+
+func TestNoFaultThawsTheValueOfAGatewayThatStampsItsPolls(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		s := newCachingServer(t.TempDir(), seed)
+		every, phase, dithers := tick*time.Duration(1+s.IntN(20)), tick*time.Duration(s.IntN(20)), false
+		s.skew = []time.Duration{0, 0, time.Hour, -time.Hour}[s.IntN(4)]
+		poll := func() {
+			if (s.now+phase)%every == 0 && dithers {
+				s.put(float64(61 + s.IntN(2)))
+			} else if (s.now+phase)%every == 0 {
+				s.put(s.value)
+			}
+		}
+		check := func(r line.Reading) {
+			switch age := s.now - s.stampedAt; {
+			case r.Err != nil && age < time.Second:
+				t.Fatalf("seed %d: at %v, a value that is %v old is unknown: %v", seed, s.now, age, r.Err)
+			case r.Err == nil && age > max(r.Age, r.Cached):
+				t.Fatalf("seed %d: at %v, a value that is %v old gave %+v", seed, s.now, age, r)
+			}
+		}
+		s.run(1, poll, func(line.Reading) {})
+		s.run(10, poll, check)
+		dithers = s.IntN(2) == 0
+		for range 30 {
+			switch s.run(s.IntN(6), func() {}, check); s.IntN(5) {
+			case 0:
+				s.restartStation()
+			case 1:
+				s.run(3, func() {}, check)
+				s.offset -= s.now - s.stampedAt
+				s.run(3, func() {}, check)
+				s.run(2, poll, check)
+			case 2:
+				s.run(s.IntN(30), poll, check)
+			default:
+				s.value++
+				s.run(1, poll, check)
+			}
+		}
+	}
+}
+
+// A few dither so evenly that their stamps could be a poller's, and then the true answer wins.
+func TestValueThatDithersUnderStampsForItsChangesIsKnownOnceItSettles(t *testing.T) {
+	var unknown []uint64
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		s := newCachingServer("", seed)
+		odds := 5 + s.IntN(4)
+		s.run(60+s.IntN(600), func() {
+			if value := float64(61 + s.IntN(odds)/(odds-1)); s.now%(2*tick) == 0 && value != s.value {
+				s.put(value)
+			}
+		}, func(line.Reading) {})
+		var last line.Reading
+		if s.run(5, func() {}, func(r line.Reading) { last = r }); last.Err != nil {
+			unknown = append(unknown, seed)
+		}
+	}
+	if t.Log(unknown); uint64(len(unknown)) > *seeds/50 {
+		t.Errorf("it is unknown for the seeds %v", unknown)
+	}
+}
+
+func TestClockThatIsSetBackThawsNoDeclaredStamp(t *testing.T) {
+	s := newCachingServer("", 0)
+	s.options = "&stamps=source"
+	s.restartStation()
+	s.run(11, func() {}, func(line.Reading) {})
+	s.offset = -12 * time.Second
+	s.run(5, func() {}, func(r line.Reading) {
+		if r.Err == nil {
+			t.Errorf("at %v, a frozen value gave %+v", s.now, r)
+		}
+	})
+}
