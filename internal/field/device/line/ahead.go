@@ -34,8 +34,9 @@ func (r *Reader) Prepare(ctx context.Context, last Reply, due clock.Time) bool {
 		ahead, cancel := context.WithTimeout(ctx, due.Sub(clock.Now()))
 		defer cancel()
 		beat := within - BeatPause(within)/2
-		for n := BeatsNeeded - LongestWaitForBeat/within; n > 0; n-- {
-			last = r.catchBeat(ahead, last, due.Add(-n*beat), due.Add(beat-n*beat))
+		for n := BeatsNeeded - int(LongestWaitForBeat/within); n > 0; n-- {
+			since := due.Add(-time.Duration(n) * beat)
+			last = r.catchBeat(ahead, last, since, since.Add(beat))
 		}
 	}
 	return clock.Sleep(ctx, due.Sub(clock.Now()))

@@ -74,7 +74,7 @@ func TestNoCachingGatewayPassesOffFillerOrAnOldValue(t *testing.T) {
 		within := oneOf(random, 3*time.Second, 3*time.Second, 11*time.Second)
 		period := oneOf(random, 200*time.Millisecond, time.Second, time.Second, 5*time.Second, 30*time.Second)
 		s := &scanner{
-			order: oneOf(random, []int{99, 0, 1}, []int{99, 1, 0}), start: clock.Now().Add(-within), step: within * millis(random, 30, 270) / time.Second,
+			order: oneOf(random, []int{99, 0, 1}, []int{99, 1, 0}), start: clock.Now().Add(-within), step: within / 1000 * time.Duration(30+random.IntN(241)),
 			filler: oneOf(random, -1, 0, 0xFFFF), steady: oneOf(random, 1, 20), cache: map[int]int{}, polledAt: map[int]clock.Time{},
 		}
 		g.serve = s.serve
