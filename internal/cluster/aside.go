@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -23,15 +22,10 @@ const (
 )
 
 // asides is those that a leader has yet to put in the log.
-//
-// An entry that no majority can store would hold up every rejoin behind it. So an empty one goes first, which a full disk
-// can do without. Each acknowledgement of that probe says whether its disk really has it.
 type asides struct {
 	waiting [][]byte
 	lastAt  clock.Time
-	probe   *proposal
-	// full says of each other server whether its last message came from a disk that cannot be written.
-	full [MaxServerNumber + 1]bool
+	probe   probe
 }
 
 // ProposeAside adds data to the log if it can, and otherwise drops it. The caller repeats it until it sees the effect.
@@ -41,49 +35,22 @@ func (m *Member) ProposeAside(data []byte) {
 	}
 	a := &m.lead.asides
 	a.waiting, a.lastAt = append(a.waiting[max(0, len(a.waiting)+1-maxAsides):], data), m.now
-	if a.probe == nil {
-		a.probe = &proposal{kind: disk.EntryWhole, done: func(err error) {
-			if err != nil {
-				a.probe = nil
-			}
-		}}
-		m.enqueue(a.probe)
-	}
+	m.sendProbe(&a.probe)
 }
 
 func (m *Member) submitAsides() {
 	a := &m.lead.asides
-	if a.probe == nil || a.probe.index == 0 {
+	if !a.probe.committed() {
 		return
 	}
-	a.full[m.config.Self] = m.config.Disk.Fault() != nil
-	stored, voters := m.storedByServer(), m.seat.memberList.Voters()
-	withRoom := slices.DeleteFunc(slices.Clone(voters), func(server int) bool {
-		// One that is rejoining has yet to try its disk.
-		return a.full[server] || stored[server] < a.probe.index || m.seat.memberList[server].Learner != 0
-	})
-	if isMajority(len(withRoom), len(voters)) {
+	if isMajority(m.withRoom(&a.probe), len(m.seat.memberList.Voters())) {
 		for _, data := range a.waiting {
 			m.enqueue(&proposal{kind: disk.EntryAside, data: data})
 		}
-		a.waiting, a.probe = nil, nil
+		a.waiting, a.probe = nil, probe{}
 	} else if m.now.Sub(a.lastAt) > asideLife {
 		a.waiting = nil
 	}
-}
-
-func (m *Member) noteRoom(server int, kind messageKind) {
-	if m.lead != nil {
-		m.lead.asides.full[uint8(server)] = kind == kindRaftFromFullDisk
-	}
-}
-
-// raftKind is the kind of this server's Raft messages.
-func (m *Member) raftKind() messageKind {
-	if m.config.Disk.Fault() != nil {
-		return kindRaftFromFullDisk
-	}
-	return kindRaft
 }
 
 // ProposeAside is Member.ProposeAside. It does not wait.

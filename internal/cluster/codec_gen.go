@@ -9,9 +9,10 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z diskFault) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Cause)
+	o = msgp.AppendString(o, z.SetAside)
 	return
 }
 
@@ -32,6 +33,14 @@ func (z *diskFault) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SetAside, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetAside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -46,7 +55,69 @@ func (z *diskFault) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z diskFault) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cause)
+	s = 1 + msgp.StringPrefixSize + len(z.Cause) + msgp.StringPrefixSize + len(z.SetAside)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z fieldNews) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Group)
+	o = msgp.AppendUint64(o, z.Witnessed)
+	o = msgp.AppendInt(o, z.Unproven)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *fieldNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Group, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Witnessed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unproven, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unproven")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z fieldNews) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -293,8 +364,8 @@ func (z *snapshotPart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Disk.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -302,6 +373,12 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendBool(o, z.Listed)
+	o, err = z.Running.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Running")
+		return
+	}
+	o = msgp.AppendUint64(o, z.AgeMs)
 	return
 }
 
@@ -338,6 +415,22 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Running.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Running")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AgeMs, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AgeMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -352,6 +445,6 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *welcome) Msgsize() (s int) {
-	s = 1 + z.Disk.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.BoolSize
+	s = 1 + z.Disk.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.BoolSize + z.Running.Msgsize() + msgp.Uint64Size
 	return
 }

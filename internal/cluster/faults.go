@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+	"strings"
 	"sync"
 
 	"halden.example/bracket/internal/clock"
@@ -8,6 +10,7 @@ import (
 )
 
 // diskFaults passes on why a server's log cannot be written, since to the others it only looks slow.
+// It passes on the logs that a server has set aside too, so that every status names them.
 type diskFaults struct {
 	send   func(server int, fault *diskFault)
 	tellAt clock.Time
@@ -15,18 +18,19 @@ type diskFaults struct {
 }
 
 type heardFault struct {
-	cause string
-	at    clock.Time
+	diskFault
+	at clock.Time
 }
 
 func (f *diskFaults) open(mesh *peer.Mesh) {
-	f.send = peer.Typed(mesh, "disk-faults", func(from int, fault *diskFault) { f.heard.Store(from, heardFault{fault.Cause, clock.Now()}) })
+	f.send = peer.Typed(mesh, "disk-faults", func(from int, fault *diskFault) { f.heard.Store(from, heardFault{*fault, clock.Now()}) })
 }
 
-// exchange tells the others of status.DiskFault, and fills in every member's.
-func (f *diskFaults) exchange(status *Status) {
+// exchange tells the others of this server's troubles, and adds everyone's to the status.
+func (f *diskFaults) exchange(status *Status, setAside string) {
 	now := clock.Now()
-	tell := status.DiskFault != "" && now >= f.tellAt
+	own, conflicts := diskFault{status.DiskFault, setAside}, []string{status.Conflict, setAside}
+	tell := own != diskFault{} && now >= f.tellAt
 	if tell {
 		f.tellAt = now.Add(seekMemory)
 	}
@@ -37,10 +41,12 @@ func (f *diskFaults) exchange(status *Status) {
 			continue
 		}
 		if tell {
-			f.send(member.Server, &diskFault{Cause: status.DiskFault})
+			f.send(member.Server, &own)
 		}
 		if last, ok := f.heard.Load(member.Server); ok && now.Sub(last.(heardFault).at) < diskMemory {
-			member.DiskFault = last.(heardFault).cause
+			member.DiskFault = last.(heardFault).Cause
+			conflicts = append(conflicts, last.(heardFault).SetAside)
 		}
 	}
+	status.Conflict = strings.Join(slices.DeleteFunc(conflicts, func(text string) bool { return text == "" }), ". Also, ")
 }

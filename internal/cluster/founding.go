@@ -37,6 +37,7 @@ type founding struct {
 	round            int
 	answers          map[int]lineage.Seek // to round 1
 	lateAt, deadline clock.Time
+	skipped          lineage.Range // of ballots
 }
 
 func (m *Member) runFounding() {
@@ -126,15 +127,21 @@ func (m *Member) considerFounding() {
 	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < m.foundingWait() {
 		return
 	}
-	ballot := m.unixMs() * lineage.BallotsPerMs
+	var promised uint64
+	displaces := false
 	for _, invitee := range invitees {
-		ballot = max(ballot, invitee.Promised+1)
+		promised = max(promised, invitee.Promised)
+		displaces = displaces || invitee.Disk.Voter && invitee.Disk.Log.Compare(own.Log) > 0 && m.view().Outranker(&invitee.Disk) == 0
 	}
+	ballot := max(m.unixMs()*lineage.BallotsPerMs, promised+1)
 	m.accept(invite{Group: m.drawSeat(m.config.Self), Ballot: ballot, Round: 1})
 	limit := foundingLimit << min(m.failures, maxDoublings)
 	m.founding = &founding{
 		memberList: r, invitees: invitees, round: 1, answers: map[int]lineage.Seek{},
-		lateAt: m.now.Add(limit / 2), deadline: m.now.Add(limit),
+		lateAt: m.now.Add(limit / 2), deadline: m.now.Add(limit), skipped: lineage.Range{Above: promised, Below: ballot},
+	}
+	if displaces { // That may rest on any invitee's disk, so none can be left out for being late.
+		m.founding.lateAt = clock.Never
 	}
 }
 
@@ -196,6 +203,7 @@ func (m *Member) found(f *founding) {
 	s, old, own := m.seat, m.stored.Clone(), m.stored.Stamp()
 	first := &disk.Snapshot{Stamp: lineage.Stamp{Ballot: s.ballot, Term: 0, Index: own.Index + 1}, Cluster: cmp.Or(old.Identity(), m.drawIdentity()), Group: s.group, MemberList: disk.MemberList{}}
 	first.History = m.stored.History()
+	first.History.Leap(f.skipped)
 	first.History.List(f.memberList.Servers(), f.memberList.Voters())
 	first.History.Untried = first.History.Untried || m.stored.Snapshot == nil && len(f.memberList) == 1
 	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.memberList)

@@ -24,7 +24,7 @@ func FuzzMessages(f *testing.F) {
 	disk, transfer := *leader.ownSummary(), leader.lead.followers[seat.id].transfer.id
 	for _, msg := range [][]byte{
 		encode(kindSeek, new(joining.member.ownSeek())),
-		encode(kindWelcome, &welcome{disk, "somewhere", true}),
+		encode(kindWelcome, &welcome{Disk: disk, Address: "somewhere", Listed: true}),
 		encode(kindInvite, &invite{disk.Cluster, 7, seat.ballot + 1, 1}),
 		encode(kindPart, &snapshotPart{Seat: seat.id, Transfer: 1, Size: 4, Data: []byte("\x02{}\n")}),
 		encode(kindPart, &snapshotPart{Seat: seat.id, Transfer: 1, Size: -1}),

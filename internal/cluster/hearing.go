@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
@@ -109,11 +110,21 @@ func (m *Member) onSeek(from int, msg lineage.Seek) {
 }
 
 func (m *Member) onWelcome(from int, msg welcome) {
-	m.onCall(m.hear(from, false, &msg.Disk, &msg), msg.Address)
+	m.onCall(m.hear(from, false, &msg.Disk, &msg), &msg)
 }
 
-func (m *Member) onCall(w *lineage.Word, address string) {
-	m.actOn(w)
+func (m *Member) onCall(w *lineage.Word, call *welcome) {
+	if call.Running == (lineage.Range{}) { // An earlier release goes by its ballot.
+		founded := call.Disk.Log.Ballot / lineage.BallotsPerMs
+		call.Running, call.AgeMs = lineage.Range{Above: founded, Below: EpochLimit}, m.unixMs()-min(founded, m.unixMs())
+	}
+	if !m.ownSummary().Foreign(w.Disk.Cluster) {
+		m.forgetRehearsals(w.Disk.Cluster, call.Running)
+	}
+	before, address := m.seat, call.Address
+	if m.actOn(w); m.seat != nil && m.seat != before {
+		m.seat.foundedAt = m.caller.Add(-time.Duration(call.AgeMs) * time.Millisecond)
+	}
 	switch {
 	case m.ownSummary().Foreign(w.Disk.Cluster):
 		m.heard.Of(w.Server, false).ForgetSeek()

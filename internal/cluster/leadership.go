@@ -17,6 +17,8 @@ type leadership struct {
 	callAt    clock.Time
 	moved     milestone // when it last committed an entry, had none waiting, or was sending a snapshot
 	followers map[uint64]*follower
+	// full says of each other server whether its last message came from a disk that cannot be written.
+	full [MaxServerNumber + 1]bool
 
 	proposals
 	changes
@@ -74,6 +76,7 @@ func (m *Member) runLeadership() {
 	}
 	if l.started {
 		m.submitAsides()
+		m.confirmLate()
 		m.submitProposals()
 		m.settleProposals()
 		m.changeMemberList()

@@ -120,6 +120,8 @@ func (m *Member) Receive(now clock.Time, from int, msg []byte) {
 		handle(from, body, m.onWelcome)
 	case kindInvite:
 		handle(from, body, m.onInvite)
+	case kindFieldNews:
+		handle(from, body, m.onFieldNews)
 	}
 }
 

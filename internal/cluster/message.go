@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple snapshotPart receipt welcome invite diskFault
+//msgp:vartuple snapshotPart receipt welcome invite diskFault fieldNews
 //msgp:ignore messageKind
 
 // messageKind is a message's first byte. Unknown kinds are skipped, so one that a server can do without needs no new level.
@@ -24,6 +24,7 @@ const (
 	kindPart
 	kindReceipt
 	kindRaftFromFullDisk // what it acknowledges may not be stored
+	kindFieldNews
 )
 
 // welcome is what a leader tells a seeker from outside its group, and a server that it does not hear.
@@ -31,6 +32,15 @@ type welcome struct {
 	Disk    lineage.Summary
 	Address string // as in lineage.Seek
 	Listed  bool   // the seeker is one of the cluster's servers
+	// Running is as Member.running gives it, and AgeMs is the group's age. Earlier releases tell neither.
+	Running lineage.Range
+	AgeMs   uint64
+}
+
+// fieldNews shares a seat's claims with its group, since a station may reach only one server.
+type fieldNews struct {
+	Group, Witnessed uint64
+	Unproven         int
 }
 
 // invite asks a seeker to leave its group for one that is being founded.
@@ -54,8 +64,8 @@ type receipt struct {
 	Round, Bytes   int
 }
 
-// diskFault is why its sender's log cannot be written. It has a stream of its own, and so no kind.
-type diskFault struct{ Cause string }
+// diskFault is why its sender's log cannot be written, and which logs it has set aside. It has a stream of its own, and so no kind.
+type diskFault struct{ Cause, SetAside string }
 
 func encode(kind messageKind, body msgp.Marshaler) []byte {
 	return must(body.MarshalMsg([]byte{byte(kind)}))

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -34,6 +33,7 @@ type proposals struct {
 	logged      []*proposal // in the order of their last entries
 	spreading   []*proposal // applied, and waiting for every member's disk
 	asides      asides
+	late        lateConfirmation
 }
 
 // Propose adds data to the log, and keeps it. done, which may be nil, gets nil once it has been
@@ -111,6 +111,9 @@ func (m *Member) proposalCommitted(entry *raftpb.Entry) {
 	case disk.EntryWhole, disk.EntryAside, disk.EntryLastPart, disk.EntryMark, disk.EntryRenewal, disk.EntryConfirmed, disk.EntryRestored:
 		p := l.logged[0]
 		p.index, p.confirms, l.logged = entry.GetIndex(), m.seat.history.Last(), l.logged[1:]
+		if p.supersedes != "" {
+			m.remark(disk.Remark{RestoredAtMs: m.unixMs()})
+		}
 		if p.done != nil {
 			m.afterApplying(func() { m.proposalApplied(l, p) })
 		}
@@ -133,10 +136,7 @@ func (m *Member) settleProposals() {
 	if len(l.spreading) == 0 {
 		return
 	}
-	everywhere, stored := m.seat.applied, m.storedByServer()
-	for _, server := range m.seat.memberList.Voters() {
-		everywhere = min(everywhere, stored[server])
-	}
+	everywhere := m.storedEverywhere()
 	for len(l.spreading) > 0 && l.spreading[0].index <= everywhere {
 		p := l.spreading[0]
 		// A lone server that only lists another has done nothing that should count against that one's disk.
@@ -147,9 +147,18 @@ func (m *Member) settleProposals() {
 			continue
 		}
 		// Each disk must also know that the change is confirmed, since any one may be all that is left of it.
-		record := must(binary.Append(nil, binary.BigEndian, p.confirms))
+		record := disk.Remark{Confirmed: p.confirms}.Encode()
 		l.short = append(l.short, &proposal{kind: disk.EntryConfirmed, data: record, everyMember: true, done: p.done})
 	}
+}
+
+// storedEverywhere returns the last committed index that is on every voter's disk.
+func (m *Member) storedEverywhere() uint64 {
+	everywhere, stored := m.seat.applied, m.storedByServer()
+	for _, server := range m.seat.memberList.Voters() {
+		everywhere = min(everywhere, stored[server])
+	}
+	return everywhere
 }
 
 // storedByServer returns the last index that each server has acknowledged to this leader.

@@ -8,5 +8,5 @@ import (
 )
 
 func TestMessagesPassBetweenReleases(t *testing.T) {
-	linktest.Check(t, new(lineage.Seek), new(welcome), new(invite), new(snapshotPart), new(receipt), new(diskFault))
+	linktest.Check(t, new(lineage.Seek), new(welcome), new(invite), new(snapshotPart), new(receipt), new(diskFault), new(fieldNews))
 }

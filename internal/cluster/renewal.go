@@ -10,26 +10,15 @@ import (
 // Renew makes a Renewal above the given epoch, unless there has been one, or this server does not lead.
 // If its own epoch is too low it only ends this leadership, and the next leader must be asked again.
 func (m *Member) Renew(above uint64) {
-	// An epoch above the cluster's own comes from the field, which may lie. So each such step multiplies the epoch's lead over
-	// the time of the founding, and none takes it past half of all there are: a liar can cause four at most, and cannot use the epochs up.
-	const most, leastLead, factor = EpochLimit / 2, 1 << 15, 1 << 10
-	if !m.leading() || above < m.seat.renewal.Epoch {
-		return
-	}
-	s, l := m.seat, m.lead
-	next := l.term + 1
 	switch {
-	case above < l.term:
+	case !m.leading() || above < m.seat.renewal.Epoch:
+	case above < m.lead.term:
 		m.proposeRenewal()
-		return
-	case above == s.renewal.Epoch:
-	case above < most:
-		founded := min(s.ballot/lineage.BallotsPerMs, l.term)
-		next = min(max(above, founded+max(leastLead, factor*(l.term-founded))), most)
+	case above == m.seat.renewal.Epoch:
+		m.skipTo(m.lead.term + 1)
 	default:
-		return
+		m.passClaim(above)
 	}
-	m.skipTo(next)
 }
 
 // pass reports whether the group's generation is above an epoch of another group. If not, the leader takes the next step to make it so.

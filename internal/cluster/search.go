@@ -153,7 +153,8 @@ func (m *Member) welcome(server int) {
 	_, listed := s.memberList[server]
 	disk := *m.ownSummary()
 	disk.History.Supersedes = s.history.Supersedes // A leader's word stops disks for good, so it must be committed.
-	m.config.Network.Send(server, encode(kindWelcome, &welcome{disk, s.memberList[m.config.Self].Address, listed}), false)
+	call := welcome{Disk: disk, Address: s.memberList[m.config.Self].Address, Listed: listed, Running: m.running(), AgeMs: uint64(m.age().Milliseconds())}
+	m.config.Network.Send(server, encode(kindWelcome, &call), false)
 }
 
 // callAbsent welcomes servers unasked, since one with an old member list may never have heard of this one.

@@ -22,10 +22,14 @@ type seat struct {
 	// invitedAt is when it accepted that, and promiseTook how long its disk then needed.
 	invitedAt   clock.Time
 	promiseTook time.Duration
+	// foundedAt is when its group began, on the caller's clock.
+	foundedAt clock.Time
 
 	node *raft.RawNode
 	log  *raftLog
 	acks []heldAck
+	// acknowledged is the highest index that it has told a leader is on its disk.
+	acknowledged uint64
 
 	term, leader uint64
 	resigned     uint64
@@ -46,6 +50,7 @@ type seat struct {
 	owed       milestone // what the leader had committed, and it has yet to apply
 
 	snapshots
+	claims
 }
 
 // heldAck is an acknowledgement of entries, waiting for them to reach the disk.
@@ -64,7 +69,7 @@ func (m *Member) drawSeat(server int) uint64 {
 func (m *Member) takeSeat(group, ballot uint64) {
 	m.leaveSeat()
 	m.seat = &seat{
-		id: m.drawSeat(m.config.Self), group: group, ballot: ballot,
+		id: m.drawSeat(m.config.Self), group: group, ballot: ballot, foundedAt: m.caller,
 		log: &raftLog{MemoryStorage: raft.NewMemoryStorage()},
 	}
 	m.seat.startRaft()
@@ -180,6 +185,7 @@ func (s *seat) hold(ack heldAck) {
 func (m *Member) releaseAcks() {
 	s, durable := m.seat, m.config.Disk.Durable()
 	for len(s.acks) > 0 && s.acks[0].write <= durable {
+		s.acknowledged = max(s.acknowledged, s.acks[0].msg.GetIndex())
 		m.deliver(s.acks[0].msg)
 		s.acks = s.acks[1:]
 	}

@@ -180,7 +180,6 @@ func (s *Server) publish() {
 	if fault := s.disk.Fault(); fault != nil {
 		status.DiskFault = fault.Error()
 	}
-	status.Conflict = cmp.Or(status.Conflict, s.divergence())
 	for server, addresses := range s.member.addresses() {
 		s.options.Mesh.SetAddresses(server, addresses...)
 	}
@@ -192,7 +191,7 @@ func (s *Server) publish() {
 			member.Address = cmp.Or(s.options.Mesh.Reached(member.Server), member.Address)
 		}
 	}
-	s.faults.exchange(&status)
+	s.faults.exchange(&status, s.divergence())
 	old := s.status.Swap(&status)
 	if old != nil && (old.Phase != status.Phase || old.Leader != status.Leader) {
 		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "cluster", status.Cluster, "ballot", status.Ballot)

@@ -39,7 +39,7 @@ func (m *Member) noteFounding() {
 	}
 }
 
-// milestone is a commit index, and when it was reached or heard of.
+// milestone is a commit index or an epoch, and when it was reached or heard of.
 type milestone struct {
 	index uint64
 	at    clock.Time

@@ -29,7 +29,7 @@ func (m *Member) ReceiveStray(now clock.Time, from int, msg []byte) {
 func (m *Member) onStrayWelcome(from int, msg welcome) {
 	w, own := m.hear(from, true, &msg.Disk, &msg), m.ownSummary()
 	w.UsesVote = msg.Listed && !own.Foreign(msg.Disk.Cluster) && !msg.Disk.IsOneOf(own)
-	m.onCall(w, msg.Address)
+	m.onCall(w, &msg)
 }
 
 func (m *Member) onStraySeek(from int, msg lineage.Seek) {

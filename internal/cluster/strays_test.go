@@ -63,7 +63,7 @@ func TestCopyOfARunningServersDiskMakesNoSecondMajority(t *testing.T) {
 		third, clone := w.hosts[original.server%3], copyDisks(w.hosts...)
 		var stop func()
 		if m := leader.member; originalLeads {
-			stop = w.keepSending(third, leader.server, encode(kindWelcome, &welcome{*m.ownSummary(), "", true}))
+			stop = w.keepSending(third, leader.server, encode(kindWelcome, &welcome{Disk: *m.ownSummary(), Address: "", Listed: true}))
 			leader, original = original, leader
 		} else {
 			stop = w.keepSending(leader, original.server, encode(kindSeek, &lineage.Seek{Disk: *original.member.ownSummary()}))
@@ -86,7 +86,7 @@ func TestMovedLeaderThatHasLostItsLeadHoldsUpNoFounding(t *testing.T) {
 	w := quietWorld(t, 2)
 	moved, other := w.leader(), w.follower()
 	old := moved.member
-	stop := w.keepSending(other, moved.server, encode(kindWelcome, &welcome{*old.ownSummary(), "", true}))
+	stop := w.keepSending(other, moved.server, encode(kindWelcome, &welcome{Disk: *old.ownSummary(), Address: "", Listed: true}))
 	moved.kill()
 	moved.disk = disk.NewMemory()
 	moved.start()
@@ -106,7 +106,7 @@ func TestCopyFoundsNothingOnceTheOriginalHasChangesOfItsOwn(t *testing.T) {
 	m := original.member
 	disk := *m.ownSummary()
 	disk.History.Confirmed = lineage.Position{}
-	leading := encode(kindWelcome, &welcome{disk, "", true})
+	leading := encode(kindWelcome, &welcome{Disk: disk, Address: "", Listed: true})
 	forEach(w, (*host).kill)
 	putBack(clone, original, misled)
 	original.start()

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -15,6 +16,9 @@ import (
 
 // maxWitnesses keeps the list short enough to go in every seek.
 const maxWitnesses = 8
+
+// clockSlackMs is how far apart two wall clocks that are both right may be.
+const clockSlackMs = 1000
 
 // witnessed is what a server has learned from the field since it started, itself or through the other servers' seeks.
 type witnessed struct {
@@ -37,9 +41,13 @@ type rollback struct {
 // Witness is what the field should remember. It is zero until the seat has seen its group commit. A group's first snapshot may hold changes that only its founder's disk has.
 func (m *Member) Witness() (w lineage.Witness) {
 	if s := m.seat; m.Ready() && s.sawCommit {
-		w = lineage.Witness{Cluster: m.stored.Identity(), Epoch: s.renewal.Epoch, Last: s.history.Last(), Confirmed: s.history.Confirmed, Group: s.group}
-		if n := len(s.history.Supersedes); n > 0 {
-			w.Supersedes = s.history.Supersedes[n-1]
+		h := &s.history
+		w = lineage.Witness{
+			Cluster: m.stored.Identity(), Epoch: s.renewal.Epoch, Last: h.Last(), Confirmed: h.Confirmed, Group: s.group,
+			RolledBack: h.RolledBack, RestoredAtMs: h.RestoredAtMs, Full: true,
+		}
+		if n := len(h.Supersedes); n > 0 {
+			w.Supersedes, w.Earlier = h.Supersedes[n-1], strings.Join(h.Supersedes[:n-1], " ")
 		}
 	}
 	return w
@@ -47,6 +55,9 @@ func (m *Member) Witness() (w lineage.Witness) {
 
 // HearWitness takes one that a server of this site has made.
 func (m *Member) HearWitness(w lineage.Witness) {
+	if w.Cluster == m.stored.Identity() { // A log that went on without knowing of a rollback would seem to be what that gave up.
+		m.voidWitnessesBelow(w.RolledBack)
+	}
 	i := slices.IndexFunc(m.witnesses, func(held lineage.Witness) bool {
 		return held.Cluster == w.Cluster && held.Group == w.Group && held.Epoch == w.Epoch
 	})
@@ -75,8 +86,10 @@ func (m *Member) hearWitnessed(msg *lineage.Seek) {
 	for _, w := range msg.Witnesses {
 		m.HearWitness(w)
 	}
-	if s := m.seat; s != nil && s.applied > 0 && msg.Forsaken == s.group && m.ownSummary().Behind {
-		m.forsake()
+	if s := m.seat; s != nil && s.applied > 0 && msg.Forsaken == s.group {
+		if m.forgetRehearsals(m.stored.Identity(), m.running()); m.ownSummary().Behind {
+			m.forsake()
+		}
 	}
 }
 
@@ -104,14 +117,30 @@ func (m *Member) heedWitnesses() {
 		m.leaveSeat()
 	case m.leading():
 		m.pass(m.witnessedElsewhere())
+	case m.lead == nil && m.hasLeader() && s.elsewhere.index >= s.renewal.Epoch:
+		m.config.Network.Send(serverOf(s.leader), s.fieldNews(), false)
+	}
+}
+
+// running is the time for which this seat's group has run, in Unix milliseconds. It is measured back from now,
+// so no earlier reading of a wall clock counts. A clock that is wrong now moves the whole range, and never widens it.
+func (m *Member) running() lineage.Range {
+	now := m.unixMs()
+	return lineage.Range{Above: now - min(now, uint64(m.age().Milliseconds())), Below: now + clockSlackMs}
+}
+
+func (m *Member) age() time.Duration { return m.caller.Sub(m.seat.foundedAt) }
+
+func (m *Member) forgetRehearsals(cluster string, running lineage.Range) {
+	if kept := slices.DeleteFunc(m.witnesses, func(w lineage.Witness) bool { return w.IsOfRehearsal(cluster, running) }); len(kept) < len(m.witnesses) {
+		m.witnesses, m.summary = kept, nil
 	}
 }
 
 func (m *Member) groupIsContradicted() bool {
+	m.noteElsewhere(m.witnessedElsewhere())
+	m.forgetRehearsals(m.stored.Identity(), m.running())
 	own := m.ownSummary()
-	if kept := slices.DeleteFunc(m.witnesses, func(w lineage.Witness) bool { return w.IsOfRehearsal(own) }); len(kept) < len(m.witnesses) {
-		m.witnesses, m.summary = kept, nil
-	}
 	return slices.ContainsFunc(m.witnesses, func(w lineage.Witness) bool {
 		// A change of its own group may be on its way. The leader lacks one only if its machine was put back with its memory.
 		mayArrive := w.Last.Group == m.seat.group && (m.lead == nil || w.Last.Term > m.lead.term)
@@ -139,9 +168,9 @@ func (m *Member) runRollback() {
 	switch r := m.rollback; {
 	case r == nil || m.now < m.listenUntil:
 	case !r.begun:
-		// The wall clock covers the stations that have yet to be heard.
+		// The wall clock is a floor, for a rollback that these disks have forgotten and no station has yet told of.
 		r.begun = true
-		m.voidWitnessesBelow(max(m.unixMs(), m.stored.Stamp().Term+1))
+		m.voidWitnessesBelow(max(m.unixMs(), m.stored.Stamp().Term+1, m.rolledBack+1))
 		for _, w := range m.witnesses {
 			m.voidWitnessesBelow(w.Epoch + 1)
 		}

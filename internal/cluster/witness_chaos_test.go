@@ -23,6 +23,8 @@ type fieldProcess struct {
 	guards, guardsFrom uint64
 	// onlyConfirmed is set where confirmed changes are made, since those outrank others.
 	onlyConfirmed bool
+	// unguarded is set where the test gives changes up, and judges the outcome itself.
+	unguarded bool
 }
 
 func (w *world) addFieldProcess() *fieldProcess {
@@ -50,7 +52,7 @@ func (p *fieldProcess) talkTo(h *host) {
 		p.shown[m] = p.kept
 		h.do(func() { m.HearWitness(must(lineage.DecodeWitness(p.kept.Encode()))) })
 	}
-	if m.Ready() && m.seat.ballot > p.guardsFrom && p.guards != 0 && !slices.Contains(h.state, p.guards) {
+	if !p.unguarded && m.Ready() && m.seat.ballot > p.guardsFrom && p.guards != 0 && !slices.Contains(h.state, p.guards) {
 		p.w.fail("server %d serves without change %d, beside a station that has seen it", h.server, p.guards)
 	}
 	offer := m.Witness()

@@ -40,6 +40,8 @@ type world struct {
 	quiet   bool               // leaders propose nothing by themselves
 
 	needsPermit bool
+	// Without confirmsLate, a change that a quiet, forked world does not confirm at once is never confirmed.
+	confirmsLate bool
 }
 
 // host is one server: its process, if it has one, and its disk.
@@ -264,7 +266,11 @@ func (h *host) propose(size int, everyMember bool, done func(error)) {
 	id, epoch, floor := w.serial, h.epoch, w.committed
 	binary.BigEndian.PutUint64(data, id)
 	binary.BigEndian.PutUint64(data[8:], uint64(size))
-	h.member.Propose(data, everyMember, func(err error) {
+	propose := func(data []byte, done func(error)) { h.member.Propose(data, everyMember, done) }
+	if w.forked && w.quiet && !everyMember && !w.confirmsLate {
+		propose = h.member.ProposeUnasked
+	}
+	propose(data, func(err error) {
 		if err == nil {
 			if epoch < floor && !w.forked {
 				w.fail("server %d commits in epoch %d what was proposed after a commit in %d", h.server, epoch, floor)

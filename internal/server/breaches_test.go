@@ -144,7 +144,7 @@ func TestReadingsInTheSeventhReleasesFileMoveToTheLog(t *testing.T) {
 func TestFormat4BackupIsRestored(t *testing.T) {
 	t.Parallel()
 	s, sensors := newSite(t, 1, false), ""
-	s.do(1, "PUT /v1/backup", string(recorded("format-4", "backup.json")), nil)
+	s.do(1, "PUT /v1/backup?if_version=1", string(recorded("format-4", "backup.json")), nil)
 	if s.do(1, "GET /v1/inventory", "", &sensors); !strings.Contains(sensors, "hot") || !strings.Contains(sensors, ",90,") {
 		t.Errorf("the inventory is %s", sensors)
 	}

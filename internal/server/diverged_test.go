@@ -125,7 +125,7 @@ func (s *site) expectLostDiskToEndTheTokensOf(backup string) {
 	turnUp := s.copyDisk(3)
 	s.loseEveryDisk()
 	s.startAndAwait(1, 2, 3)
-	s.do(1, "PUT /v1/backup", backup, nil)
+	s.do(1, "PUT /v1/backup?if_version=1", backup, nil)
 	s.stops[3]()
 	turnUp()
 	s.start(3)

@@ -156,7 +156,7 @@ func TestExportsOutliveTheirCluster(t *testing.T) {
 
 	s := newSite(t, 1, false)
 	anyone := operator{s, s.admin}
-	s.do(1, "PUT /v1/backup", backup, nil)
+	s.do(1, "PUT /v1/backup?if_version=1", backup, nil)
 	anyone.isRefused(withMax(old, "b", 20), `max of sensor "a"`)
 	anyone.applies(withMax(latest, "b", 20))
 
@@ -188,7 +188,7 @@ func TestOlderBackupDoesNotUndoARestore(t *testing.T) {
 	lost.do(1, "GET /v1/backup", "", &latest)
 
 	s := newSite(t, 1, false)
-	s.do(1, "PUT /v1/backup", latest, nil)
+	s.do(1, "PUT /v1/backup?if_version=1", latest, nil)
 	restored := s.export()
 	if err := s.callServer(s.admin, 1, "PUT /v1/backup", older, nil); codeOf(err) != "conflict" || s.export() != restored {
 		t.Errorf("got %v, and\n%s", err, s.export())

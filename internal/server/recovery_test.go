@@ -37,7 +37,7 @@ func TestDamagedDiskDoesNotBringBackTheFirstInventory(t *testing.T) {
 
 func TestBackupThatAnEarlierReleaseAcceptedIsRestored(t *testing.T) {
 	s := newSite(t, 1, false)
-	s.do(1, "PUT /v1/backup", `{"bracket_backup": 1, "inventory": "id,station,quantity,min,max\na,S\u00fcd,load,0,1\nb,Su\u0308d,load,0,1\n"}`, nil)
+	s.do(1, "PUT /v1/backup?if_version=1", `{"bracket_backup": 1, "inventory": "id,station,quantity,min,max\na,S\u00fcd,load,0,1\nb,Su\u0308d,load,0,1\n"}`, nil)
 	if status := s.status(1); status.Sensors != 2 {
 		t.Errorf("got %+v", status)
 	}

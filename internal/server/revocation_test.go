@@ -65,10 +65,9 @@ func TestRestoreRevivesNoRevokedToken(t *testing.T) {
 		t.Errorf("%s came back as %s", listed, relisted)
 	}
 	restore("", "", "0 secrets, left out [], old [], new [leaked scada shedding]")
-	s.do(1, "DELETE /v1/tokens/scada", "", nil) // as when its new secret is lost
-	restore("", "", "1 secrets, left out [], old [], new [leaked scada shedding]")
-
 	s.do(1, "DELETE /v1/tokens/scada", "", nil)
+	restore("", "", "0 secrets, left out [scada], old [], new [leaked shedding]")
+
 	s.do(1, "PUT /v1/inventory", withMax(s.export(), "a", 20), nil)
 	restore("", "conflict", "0 secrets, left out [], old [], new [leaked shedding]")
 }

@@ -148,7 +148,7 @@ func TestBackupRestoresToAnotherCluster(t *testing.T) {
 
 	fresh := newSite(t, 1, true)
 	var restored admin.Applied
-	fresh.do(1, "PUT /v1/backup", backup, &restored)
+	fresh.do(1, "PUT /v1/backup?if_version=1", backup, &restored)
 	// The restart also shows that --inventory does not undo later changes.
 	fresh.stops[1]()
 	fresh.start(1)

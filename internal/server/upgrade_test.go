@@ -70,7 +70,7 @@ func TestFormat1BackupIsRestored(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, false)
 	var restored admin.Applied
-	s.do(1, "PUT /v1/backup", string(format1("backup.json")), &restored)
+	s.do(1, "PUT /v1/backup?if_version=1", string(format1("backup.json")), &restored)
 	s.expectFormat1Content(1, "", restored.NewSecrets["scada"])
 }
 

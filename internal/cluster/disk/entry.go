@@ -21,7 +21,7 @@ const (
 	EntryLastPart                   // its last piece
 	EntryMark                       // nothing for the state machine; its commit is what matters
 	EntryRenewal                    // begins a Renewal
-	EntryConfirmed                  // the position of a change that is on every server's disk
+	EntryConfirmed                  // a Remark, such as that a change is on every server's disk
 	EntryRestored                   // follows the last piece of a restore, with the identities of the clusters that it supersedes
 	EntryAside                      // a proposal that is no change in the history
 )

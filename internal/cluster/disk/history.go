@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"encoding/binary"
 	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,19 +10,17 @@ import (
 
 // AddToHistory takes the next entry of a group's log.
 func AddToHistory(h *lineage.History, group uint64, entry *raftpb.Entry) {
+	at := lineage.Position{Group: group, Term: entry.GetTerm(), Index: entry.GetIndex()}
 	switch kind, data := KindOf(entry), entry.GetData(); kind {
 	case EntryConfirmed:
-		var confirmed lineage.Position
-		if must(binary.Decode(data[1:], binary.BigEndian, &confirmed)); confirmed.Index > h.Confirmed.Index {
-			h.Confirmed = confirmed
-		}
+		decodeRemark(data[1:]).addTo(h, at)
 	case EntryWhole, EntryLastPart, EntryMark, EntryRestored:
 		if kind == EntryRestored {
 			h.Supersede(strings.Fields(string(data[1:])))
 			h.Untried = false
 		}
 		if (kind != EntryWhole || len(data) > 1) && entry.GetIndex() > h.Since {
-			h.Note(lineage.Position{Group: group, Term: entry.GetTerm(), Index: entry.GetIndex()})
+			h.Note(at)
 		}
 	case EntryOther, EntryPart, EntryAside, EntryRenewal:
 		if entry.GetType() == raftpb.EntryConfChangeV2 {

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
 		// array header, size 3
@@ -35,6 +35,19 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Untried)
 	o = msgp.AppendUint64(o, z.RolledBack)
+	o = msgp.AppendBool(o, z.ConfirmedLate)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Awaited.Group)
+	o = msgp.AppendUint64(o, z.Awaited.Term)
+	o = msgp.AppendUint64(o, z.Awaited.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaps)))
+	for za0004 := range z.Leaps {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Leaps[za0004].Above)
+		o = msgp.AppendUint64(o, z.Leaps[za0004].Below)
+	}
 	return
 }
 
@@ -210,6 +223,103 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ConfirmedLate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedLate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited")
+			return
+		}
+		for zb0007 > 0 {
+			z.Awaited.Group, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Awaited", "Group")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			z.Awaited.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Awaited", "Term")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			z.Awaited.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Awaited", "Index")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps")
+			return
+		}
+		if cap(z.Leaps) >= int(zb0008) {
+			z.Leaps = (z.Leaps)[:zb0008]
+		} else {
+			z.Leaps = make([]Range, zb0008)
+		}
+		for za0004 := range z.Leaps {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaps", za0004)
+				return
+			}
+			for zb0009 > 0 {
+				z.Leaps[za0004].Above, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leaps", za0004, "Above")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Leaps[za0004].Below, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leaps", za0004, "Below")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -228,7 +338,7 @@ func (z *History) Msgsize() (s int) {
 	for za0002 := range z.Supersedes {
 		s += msgp.StringPrefixSize + len(z.Supersedes[za0002])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Listed) * (msgp.IntSize)) + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.Listed) * (msgp.IntSize)) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Leaps) * (13 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -291,6 +401,59 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Position) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Range) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Above)
+	o = msgp.AppendUint64(o, z.Below)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Above, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Above")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Below, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Below")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Range) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -754,8 +917,8 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Witness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendString(o, z.Supersedes)
 	o = msgp.AppendUint64(o, z.Epoch)
@@ -770,6 +933,10 @@ func (z *Witness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Confirmed.Term)
 	o = msgp.AppendUint64(o, z.Confirmed.Index)
 	o = msgp.AppendUint64(o, z.Group)
+	o = msgp.AppendString(o, z.Earlier)
+	o = msgp.AppendUint64(o, z.RolledBack)
+	o = msgp.AppendUint64(o, z.RestoredAtMs)
+	o = msgp.AppendBool(o, z.Full)
 	return
 }
 
@@ -898,6 +1065,38 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Earlier, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RolledBack, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RolledBack")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RestoredAtMs, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoredAtMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Full, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Full")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -912,6 +1111,6 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Witness) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.StringPrefixSize + len(z.Supersedes) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.StringPrefixSize + len(z.Supersedes) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Earlier) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }

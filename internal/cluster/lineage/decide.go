@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -58,13 +59,25 @@ func (v *View) hasBestDisk() bool {
 	if !v.Free || !own.Voter || v.Outranker(own) != 0 || v.Excluder(func(leader *Summary) bool { return prevails(leader, own) }) != 0 {
 		return false
 	}
-	return v.Heard.First(func(w *Word) bool {
-		other := &w.Seek.Disk
-		mayFound := w.Seeks() && slices.Contains(w.Seek.Hears, v.Self) && w.Seek.Free && other.Voter && v.Outranker(other) == 0
-		ahead := cmp.Or(other.Log.Compare(own.Log), v.Self-w.Server) > 0
+	present := map[int]*Summary{v.Self: own}
+	for _, w := range v.Heard {
+		if w.Seeks() && slices.Contains(w.Seek.Hears, v.Self) && w.Seek.Free {
+			present[w.Server] = &w.Seek.Disk
+		}
+	}
+	founders := maps.Clone(present)
+	maps.DeleteFunc(founders, func(_ int, disk *Summary) bool { return !disk.Voter || v.Outranker(disk) != 0 })
+	displaced := func(disk *Summary) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(founders)), func(other *Summary) bool { return other.displaces(disk, present) })
+	}
+	for server, other := range founders {
+		ahead := cmp.Or(other.Log.Compare(own.Log), v.Self-server) > 0
 		// An empty server founds only with its own list, which may leave this one out.
-		return mayFound && ahead && (!other.Log.Empty() || slices.Contains(own.Servers, w.Server))
-	}) == 0
+		if ahead && !displaced(other) && (!other.Log.Empty() || slices.Contains(own.Servers, server)) {
+			return false
+		}
+	}
+	return !displaced(own)
 }
 
 // meetStranger stops this server if the stranger's cluster has taken the place of its own. Only a leader that lists it does so for good.

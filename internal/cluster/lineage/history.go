@@ -6,6 +6,7 @@ const (
 	// MaxRuns keeps a history short enough to go in every seek.
 	MaxRuns       = 64
 	maxSuperseded = 16
+	maxLeaps      = 8
 )
 
 // Clone returns a copy that can be added to separately.
@@ -28,6 +29,39 @@ func (h *History) Note(change Position) {
 	}
 	if h.Runs = append(h.Runs, change); len(h.Runs) > MaxRuns {
 		h.Since, h.Runs = h.Runs[0].Index, h.Runs[1:]
+	}
+}
+
+// Asked is the last change that a caller asked for.
+func (h *History) Asked() Position {
+	if h.Last() == h.Unasked {
+		return h.AskedBefore
+	}
+	return h.Last()
+}
+
+// Confirm takes a change that is on every server's disk. It is late if no caller waits to hear that.
+func (h *History) Confirm(change Position, late bool) {
+	switch {
+	case late && change.Index > h.Confirmed.Index:
+		h.Awaited = h.lastAwaited()
+		h.Confirmed, h.ConfirmedLate = change, true
+	case !late && change.Index >= h.Confirmed.Index:
+		h.Confirmed, h.ConfirmedLate, h.Awaited = change, false, Position{}
+	}
+}
+
+func (h *History) lastAwaited() Position {
+	if h.ConfirmedLate {
+		return h.Awaited
+	}
+	return h.Confirmed
+}
+
+// Leap takes the ballots between the highest that a group's founders had promised, and the group's own.
+func (h *History) Leap(skipped Range) {
+	if skipped.Has(skipped.Above + 1) {
+		h.Leaps = append(slices.Clip(h.Leaps[max(0, len(h.Leaps)+1-maxLeaps):]), skipped)
 	}
 }
 

@@ -6,11 +6,13 @@
 package lineage
 
 //go:generate go tool msgp -file lineage.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Seek Summary History Position Stamp Witness
+//msgp:vartuple Seek Summary History Range Position Stamp Witness
 
 const (
 	// EpochLimit is above every epoch. A group's epochs start from the Unix time in milliseconds.
 	EpochLimit = 1 << 46
+	// MaxWitnessed is the highest epoch that a witness is believed to show.
+	MaxWitnessed = EpochLimit / 4 * 3
 	// BallotsPerMs makes a ballot the microsecond of its founding, unless an earlier one was higher.
 	BallotsPerMs = 1000
 )
@@ -61,9 +63,28 @@ type History struct {
 	Listed []int `json:"listed,omitempty"`
 	// Untried says that one server founded the cluster alone, and that there has been no restore since, nor has another server joined.
 	Untried bool `json:"untried,omitempty"`
-	// RolledBack is the epoch below which witnesses are void, since an operator has given up what they saw.
+	// RolledBack numbers the last rollback, by which an operator gave up all that this log then lacked. It is above every epoch that was known.
 	RolledBack uint64 `json:"rolled_back,omitempty"`
+	// ConfirmedLate says that no caller waited for Confirmed. Awaited is then the last change for which one did.
+	ConfirmedLate bool     `json:"confirmed_late,omitempty"`
+	Awaited       Position `json:"awaited,omitzero"`
+	// Leaps has the latest ranges of ballots that its foundings skipped, to reach the wall clock.
+	Leaps []Range `json:"leaps,omitempty"`
+	// Unasked is the last change that the servers made by themselves, and AskedBefore the last before it that they did not.
+	Unasked     Position `json:"unasked,omitzero" msg:"-"`
+	AskedBefore Position `json:"asked_before,omitzero" msg:"-"`
+	// RestoredAtMs is when another cluster's backup was last restored, by the leader's wall clock.
+	RestoredAtMs uint64 `json:"restored_at_ms,omitempty" msg:"-"`
 }
+
+// Range is the numbers between two, without those.
+type Range struct {
+	Above uint64 `json:"above"`
+	Below uint64 `json:"below"`
+}
+
+// Has reports whether n is in the range.
+func (r Range) Has(n uint64) bool { return r.Above < n && n < r.Below }
 
 // Position names an entry among all the logs of a cluster.
 type Position struct {
@@ -87,4 +108,9 @@ type Witness struct {
 	// Last is the last committed change, and Confirmed is as in history.
 	Last, Confirmed Position
 	Group           uint64 // the one that had the epoch
+	// Earlier has the other clusters that this one has superseded, with spaces between.
+	Earlier string
+	// RolledBack and RestoredAtMs are as in History. Earlier releases tell neither, and leave Full false.
+	RolledBack, RestoredAtMs uint64
+	Full                     bool
 }

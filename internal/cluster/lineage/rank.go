@@ -10,10 +10,38 @@ func (a *Summary) IsNamed(names ...string) bool {
 	return slices.Contains(names, a.Cluster) || slices.Contains(names, Unnamed) && a.History.MayBeUnnamed()
 }
 
-// Outranks reports whether a has confirmed changes that b lacks, and not the other way round.
-// It has no cycles, since a's last confirmed change then lies deeper in the tree than b's.
+// Outranks reports whether a has confirmed changes that b lacks, and not the other way round. What a rollback gave up
+// counts for nothing, so any change is enough against it.
+// It has no cycles, since a then has the later rollback, or its last confirmed change lies deeper in the tree than b's.
 func (a *Summary) Outranks(b *Summary) bool {
+	if a.History.RolledBack != b.History.RolledBack {
+		return a.History.RolledBack > b.History.RolledBack && b.History.Lacks(a.History.Last())
+	}
 	return b.History.Lacks(a.History.Confirmed) && (a.History.Has(b.History.Confirmed) || a.History.mayHaveForgotten(b.History.Confirmed))
+}
+
+// displaces reports whether a is the better to found on, whatever the ballots say. present has the disks that would take part.
+//
+// Ballots put groups in order only while disks keep their promises. After that they compare two wall clocks.
+// It has no cycles, since a has the later rollback, or more of what a majority holds, or as much and more besides.
+func (a *Summary) displaces(b *Summary, present map[int]*Summary) bool {
+	ours, theirs := &a.History, &b.History
+	later := cmp.Compare(ours.RolledBack, theirs.RolledBack)
+	if a.Group == b.Group || !slices.Equal(a.Voters, b.Voters) || later < 0 || later == 0 && !theirs.Lacks(ours.Last()) {
+		return false
+	}
+	holders := 0
+	for _, server := range a.Voters {
+		if disk := present[server]; disk != nil && disk.History.RolledBack == ours.RolledBack && disk.History.Has(ours.Last()) {
+			holders++
+		}
+	}
+	return 2*holders > len(a.Voters) || b.leaptOver(a) && (later > 0 || ours.Has(theirs.Last()))
+}
+
+// leaptOver proves that a's higher ballot came from a wall clock, and from founders that knew nothing of b's group.
+func (a *Summary) leaptOver(b *Summary) bool {
+	return slices.ContainsFunc(a.History.Leaps, func(skipped Range) bool { return skipped.Has(b.Log.Ballot) })
 }
 
 // Beats falls back on which was founded later, and within one group on Raft's order.

@@ -12,7 +12,7 @@ type View struct {
 	Now   clock.Time
 	Own   *Summary
 	Heard Heard
-	// Witnesses are those that the field has shown. Any from below the epoch RolledBack is void.
+	// Witnesses are those that the field has shown. Any from before the rollback RolledBack is void.
 	Witnesses  []Witness
 	RolledBack uint64
 
@@ -67,6 +67,6 @@ func (v *View) Excluder(test func(*Summary) bool) int {
 // shuns reports whether a leader's group must end, as it will once it has heard this server's seek.
 func (v *View) shuns(leader *Summary) bool {
 	return v.Outranker(leader) != 0 || leader.History.RolledBack < v.RolledBack || slices.ContainsFunc(v.Witnesses, func(w Witness) bool {
-		return w.Contradicts(leader, v.RolledBack) && !w.IsOfRehearsal(leader)
+		return w.Contradicts(leader, v.RolledBack)
 	})
 }

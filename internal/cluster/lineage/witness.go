@@ -1,8 +1,10 @@
 package lineage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 )
 
 // witnessFormat begins an encoded Witness, which outlasts upgrades on the stations' disks.
@@ -19,7 +21,7 @@ func DecodeWitness(encoded []byte) (w Witness, err error) {
 	if len(encoded) == 0 || encoded[0] != witnessFormat {
 		return w, errors.New("the witness has an unknown format")
 	}
-	if _, err = w.UnmarshalMsg(encoded[1:]); err == nil && (w.Cluster == "" || w.Epoch > EpochLimit/4*3) {
+	if _, err = w.UnmarshalMsg(encoded[1:]); err == nil && (w.Cluster == "" || w.Epoch > MaxWitnessed) {
 		err = errors.New("no cluster can have made the witness")
 	}
 	return w, err
@@ -28,21 +30,30 @@ func DecodeWitness(encoded []byte) (w Witness, err error) {
 // Serial rises with each new witness of one epoch.
 func (w *Witness) Serial() uint64 { return w.Last.Index + w.Confirmed.Index }
 
-// Contradicts reports whether a log has lost what the witness saw.
+// Contradicts reports whether a log has lost what the witness saw, and no rollback has given that up.
 func (w *Witness) Contradicts(disk *Summary, rolledBack uint64) bool {
 	h := &disk.History
+	rolledBack = max(rolledBack, h.RolledBack)
 	switch {
-	case disk.Cluster == "" || w.Epoch < max(rolledBack, h.RolledBack):
+	case disk.Cluster == "" || w.Epoch < rolledBack:
 		return false
 	case w.Cluster != disk.Cluster:
-		return w.Supersedes == disk.Cluster && !slices.Contains(h.Supersedes, w.Cluster)
+		return w.supersedes(disk.Cluster) && !slices.Contains(h.Supersedes, w.Cluster)
+	case w.Full && w.RolledBack < rolledBack:
+		return false
 	}
 	// As between two disks, changes that were never confirmed yield to others that have been since.
-	outranked := h.Confirmed.Index > w.Confirmed.Index && !h.Lacks(w.Confirmed)
+	// One that was confirmed late may be older than they are.
+	outranked := h.lastAwaited().Index > w.Confirmed.Index && !h.Lacks(w.Confirmed) && h.RolledBack >= w.RolledBack
 	return h.Lacks(w.Last) && !outranked
 }
 
-// IsOfRehearsal reports whether the witness's cluster began while a running group was already there, so that no disks had been lost.
-func (w *Witness) IsOfRehearsal(running *Summary) bool {
-	return w.Cluster != running.Cluster && running.Log.Ballot/BallotsPerMs < w.Epoch
+func (w *Witness) supersedes(cluster string) bool {
+	return w.Supersedes == cluster || slices.Contains(strings.Fields(w.Earlier), cluster)
+}
+
+// IsOfRehearsal reports whether the witness's cluster was restored while a group of another was running, so that no disks had been lost.
+// The time for which it has run is in Unix milliseconds.
+func (w *Witness) IsOfRehearsal(cluster string, running Range) bool {
+	return w.Cluster != cluster && running.Has(cmp.Or(w.RestoredAtMs, w.Epoch))
 }

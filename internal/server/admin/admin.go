@@ -20,6 +20,8 @@ type Cluster interface {
 	Ready() bool
 	Status() cluster.Status
 	Propose(ctx context.Context, data []byte, everyMember bool) error
+	ProposeUnasked(ctx context.Context, data []byte) error
+	Settle(ctx context.Context) error
 	Replay(ctx context.Context, reader cluster.LogReader) error
 	Restore(ctx context.Context, data []byte, clusters []string) error
 	AddServer(ctx context.Context, n int, address string) error
@@ -100,7 +102,7 @@ type Admin struct {
 func New(parts *Parts, host Host) *Admin {
 	peers := newPeers(parts, host)
 	a := &Admin{Parts: parts, Peers: peers, host: host, trying: make(chan struct{}, 1)}
-	a.committer = &committer{Parts: parts, peers: peers, changing: make(chan struct{}, 1)}
+	a.committer = &committer{Parts: parts, peers: peers, changing: make(chan struct{}, 1), logging: make(chan struct{}, 1)}
 	a.whenLeading(ApplyInventory, a.applyInventory)
 	a.whenLeading(PatchInventory, a.patchInventory)
 	a.whenLeading(SetCells, a.setCells)

@@ -5,9 +5,9 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
@@ -78,7 +78,9 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	if err := r.parameters().Read(call.Parameters); err != nil {
 		return nil, err
 	}
+	now := a.Peers.siteClock(ctx)
 	return a.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+		r.Applied = Applied{DryRun: r.DryRun} // It is planned again if a revocation overtakes it.
 		change, err := r.toInventory(state, file, a.PartitionSize, call.Caller)
 		if err != nil {
 			return nil, err
@@ -92,17 +94,20 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		} else if r.Changes.Empty() {
 			change.Edit = nil
 		}
-		if err := r.restoreTokens(state, saved.Tokens, change); err != nil {
+		// The releases whose backups name no cluster revoked a token by dropping it, and kept no trace of that.
+		dropped := slices.Equal(saved.Clusters, []string{cluster.Unnamed}) && a.Cluster.Status().MayBeUnnamed && !state.NoneRevoked
+		ended := func(t registry.Token) bool { return dropped || state.RevokedSince(saved, t) || t.Expired(now()) }
+		if err := r.restoreTokens(state, saved.Tokens, ended, change); err != nil {
 			return nil, err
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
-		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells(), state.Site), "Keep the inventory and add any missing tokens and questions anew")
+		return change, r.refuseLoss(state, state.CheckRestorable(r.Changes), "Keep the inventory and add any missing tokens and questions anew")
 	})
 }
 
 // restoreTokens gives each a new secret, since a backup cannot say which have been revoked after it.
 // It leaves alone a name that the cluster has, and leaves out a token that has expired or is known to be revoked.
-func (r *replacement) restoreTokens(state *registry.State, saved []registry.Token, change *registry.Change) error {
+func (r *replacement) restoreTokens(state *registry.State, saved []registry.Token, ended func(registry.Token) bool, change *registry.Change) error {
 	tokens, present := slices.Clone(state.Tokens), map[string]bool{}
 	for _, token := range tokens {
 		present[token.Name] = true
@@ -113,7 +118,7 @@ func (r *replacement) restoreTokens(state *registry.State, saved []registry.Toke
 	for _, token := range saved {
 		switch {
 		case present[token.Name]:
-		case state.RevokesToken(token), token.Expired(time.Now()):
+		case ended(token):
 			r.TokensLeftOut = append(r.TokensLeftOut, token.Name)
 		default:
 			r.NewSecrets[token.Name], token.Hash = registry.NewSecret()

@@ -16,6 +16,8 @@ import (
 // majorityWait is how long a change waits for disks that have reported a fault. Those that are only slow have until its timeout.
 const majorityWait = 10 * time.Second
 
+const maxOvertakers = 100
+
 var errUnknownOutcome = rpc.Fail(http.StatusGatewayTimeout, "unknown_outcome",
 	"the registry's leader was lost, out of reach or too slow, so the change may or may not have been made: look before trying again")
 
@@ -32,7 +34,10 @@ type committer struct {
 	*Parts
 	peers *Peers
 	// changing is held from reading the registry until the change made from it is applied.
-	changing chan struct{}
+	// A revocation does without that, and so overtakes. logging is held from a change's last look at the registry until it is applied.
+	changing, logging chan struct{}
+	// overtakers has the IDs of the latest revocations, and goes with logging.
+	overtakers []uint64
 }
 
 // change makes one step in the registry. prepare sees the latest state, and returns nil if there is nothing to do.
@@ -67,25 +72,36 @@ func (c *committer) changeSensors(ctx context.Context, call *rpc.Call, prepare f
 func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*registry.State) (*registry.Change, error)) (*registry.State, int, error) {
 	ctx, cancel := c.whileDisksWork(ctx)
 	defer cancel()
-	select {
-	case c.changing <- struct{}{}:
-	case <-ctx.Done():
-		return nil, 0, c.heldUp("other changes took too long, so this one was not made")
+	var held []chan struct{}
+	letGo := func() {
+		for _, lock := range held {
+			<-lock
+		}
 	}
-	release := func() { <-c.changing }
+	release := letGo
 	defer func() { release() }()
-	before, err := c.latestState(ctx)
-	if err != nil {
-		return nil, 0, err
+	locks := []chan struct{}{c.changing, c.logging}
+	if isRevocation(call) {
+		locks = locks[1:]
 	}
-	if revokedIn(call, before) {
-		return nil, 0, ErrBadToken
-	}
-	change, err := prepare(before)
-	if err != nil || change == nil {
-		return before, 0, err
+	var before *registry.State
+	var change *registry.Change
+	for _, lock := range locks {
+		select {
+		case lock <- struct{}{}:
+			held = append(held, lock)
+		case <-ctx.Done():
+			return nil, 0, c.heldUp(errCrowdedOut.Error())
+		}
+		var err error
+		if before, change, err = c.prepared(ctx, call, prepare, before, change); err != nil || change == nil {
+			return before, 0, err
+		}
 	}
 	change.ID, change.Base = rand.Uint64(), before.Revision
+	if isRevocation(call) {
+		c.overtakers = append(c.overtakers[max(0, len(c.overtakers)+1-maxOvertakers):], change.ID)
+	}
 	entry, err := change.Encode()
 	if err != nil {
 		return nil, 0, err
@@ -101,16 +117,19 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 	var failure error
 	go func() {
 		defer ended()
-		if change.Restore != nil {
+		switch {
+		case change.Restore != nil:
 			failure = c.Cluster.Restore(proposing, entry, change.Restore.Clusters)
-		} else {
+		case call.Operation == revokeOperation || call.Operation == splitOperation:
+			failure = c.Cluster.ProposeUnasked(proposing, entry)
+		default:
 			failure = c.Cluster.Propose(proposing, entry, false)
 		}
 	}()
 	select {
 	case <-proposing.Done():
 	case <-ctx.Done():
-		release = func() { context.AfterFunc(proposing, func() { <-c.changing }) }
+		release = func() { context.AfterFunc(proposing, letGo) }
 		return nil, 0, c.leftInDoubt()
 	}
 	if failure != nil {
@@ -122,6 +141,25 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 	}
 	slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", after.Revision)
 	return after, len(entry), nil
+}
+
+// prepared returns the latest state, and the change to make to it. A draft from an earlier state stands if only revocations
+// have come since, unless it lists the tokens.
+func (c *committer) prepared(ctx context.Context, call *rpc.Call, prepare func(*registry.State) (*registry.Change, error),
+	earlier *registry.State, draft *registry.Change,
+) (state *registry.State, _ *registry.Change, err error) {
+	if state = c.Registry.State(); draft == nil {
+		if state, err = c.latestState(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	if revokedIn(call, state) {
+		return nil, nil, ErrBadToken
+	}
+	if draft == nil || state.Revision != earlier.Revision && (draft.SetTokens || !state.Follows(earlier, c.overtakers)) {
+		draft, err = prepare(state)
+	}
+	return state, draft, err
 }
 
 // whileDisksWork ends after majorityWait at the earliest, once disks are known to have failed.

@@ -14,9 +14,13 @@ import (
 
 const (
 	revisionOperation = "await revision"
-	spreadWait        = 2 * time.Second
+	// settledFirst is a parameter of that, which earlier releases skip.
+	settledFirst = "settled"
+	spreadWait   = 2 * time.Second
 	// NotFoundUnconfirmed is the code of a removal that found nothing to remove, while some server may still have it.
 	NotFoundUnconfirmed = "not_found_unconfirmed"
+	// Unconfirmed ends the message of a conflict over a version that some server may still lack.
+	Unconfirmed = "that version is not confirmed yet"
 )
 
 // patienceSince is how long the other servers get for a change that a majority has just stored. It grows when all disks are slow.
@@ -53,6 +57,11 @@ func (p *Peers) awaitRevision(ctx context.Context, call *rpc.Call) (any, error) 
 	if err != nil {
 		return nil, err
 	}
+	if call.Parameters == settledFirst {
+		if err := p.Cluster.Settle(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// Revision 0 asks only how far this server has got.
 	if !p.reaches(ctx, revision) || revision > 0 && !p.uses(ctx, p.Registry.State().InventoryVersion) {
 		return nil, ctx.Err()
@@ -80,7 +89,7 @@ func (p *Peers) uses(ctx context.Context, inventoryVersion uint64) bool {
 	return true
 }
 
-// CatchUp waits until the registry here has all that a majority had applied when it was called.
+// CatchUp waits until the registry here has every change that was committed when it was called.
 // A server whose clock has stood still has no other way to tell that its copy is old.
 func (p *Peers) CatchUp(ctx context.Context) error {
 	if !p.catchingUp.join(ctx, p.reachesMajority) {
@@ -99,7 +108,7 @@ func (p *Peers) reachesMajority() bool {
 	for _, voter := range voters {
 		go func() {
 			var theirs applied
-			if p.Read(ctx, voter.Server, &rpc.Call{Operation: revisionOperation, Name: "0"}, ReadTimeout, &theirs) == nil {
+			if p.Read(ctx, voter.Server, &rpc.Call{Operation: revisionOperation, Name: "0", Parameters: settledFirst}, ReadTimeout, &theirs) == nil {
 				revisions <- theirs.Revision
 			}
 		}()
@@ -143,4 +152,12 @@ func (c Changed) nothingToRemove(absent error) error {
 		return absent
 	}
 	return rpc.Fail(rpc.Describe(absent).Status, NotFoundUnconfirmed, "%v; if it was removed, that is not confirmed while servers %v are away", absent, c.Unconfirmed)
+}
+
+// otherVersion adds to a conflict, so that repeating a change with if_version tells whether it has been confirmed.
+func (c Changed) otherVersion(conflict error) error {
+	if len(c.Unconfirmed) == 0 {
+		return conflict
+	}
+	return rpc.Conflict("%v. Servers %v are away, so %s", conflict, c.Unconfirmed, Unconfirmed)
 }

@@ -48,11 +48,13 @@ type Peers struct {
 	host       Host
 	operations map[string]Operation
 	catchingUp rounds
+	turns      turns
 }
 
 func newPeers(parts *Parts, host Host) *Peers {
 	p := &Peers{Parts: parts, host: host, operations: map[string]Operation{}}
 	p.Handle(revisionOperation, p.awaitRevision)
+	p.Handle(clockOperation, tellClock)
 	return p
 }
 
@@ -75,6 +77,11 @@ func (p *Peers) Perform(ctx context.Context, call *rpc.Call) *rpc.Outcome {
 
 // AtLeader tries again only after outcomes that promise that nothing was changed.
 func (p *Peers) AtLeader(ctx context.Context, call *rpc.Call) *rpc.Outcome {
+	done, err := p.turns.take(ctx, call)
+	if err != nil {
+		return rpc.OutcomeOf(nil, err)
+	}
+	defer done()
 	giveUp := time.Now().Add(leaderWait)
 	for {
 		outcome := rpc.OutcomeOf(nil, ErrNoLeader)

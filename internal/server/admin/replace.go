@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
@@ -115,9 +116,15 @@ func (a *Admin) replaceInventory(ctx context.Context, call *rpc.Call, r *replace
 
 // changeInventory follows the parameters that all changes of the inventory take.
 func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacement, plan func(*registry.State) (*registry.Change, error)) (_ *Applied, err error) {
+	var repeated error
 	prepare := func(state *registry.State) (*registry.Change, error) {
 		if r.ifVersion != anyVersion && uint64(r.ifVersion) != state.InventoryVersion {
-			return nil, rpc.Conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, r.ifVersion)
+			conflict := rpc.Conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, r.ifVersion)
+			if r.DryRun || !mayRepeat(state, uint64(r.ifVersion), call.Caller) {
+				return nil, conflict
+			}
+			repeated = conflict
+			return nil, nil
 		}
 		change, err := plan(state)
 		if err == nil && !r.Changes.Empty() {
@@ -141,5 +148,14 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 	} else {
 		r.Changed, err = a.committer.changeSensors(ctx, call, prepare)
 	}
+	if err == nil && repeated != nil {
+		err = r.otherVersion(repeated)
+	}
 	return &r.Applied, err
+}
+
+// mayRepeat reports whether this caller may be the one that took the inventory on from that version.
+func mayRepeat(state *registry.State, from uint64, caller string) bool {
+	return from < state.InventoryVersion && caller != "--inventory" &&
+		!slices.ContainsFunc(state.History, func(e registry.Edit) bool { return e.Version == from+1 && e.By != caller && len(e.Cells) > 0 })
 }

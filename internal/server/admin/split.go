@@ -10,12 +10,12 @@ import (
 	"halden.example/bracket/internal/server/rpc"
 )
 
-const splitPoll = 250 * time.Millisecond
+const splitOperation, splitPoll = "split", 250 * time.Millisecond
 
 // KeepSplit has the leader split the partitions that have become too large, until ctx ends. A whole file is split as it is applied,
 // so this is for a site that was stored by an earlier release, whose size of partitions has changed, or whose sensors have moved.
 func (a *Admin) KeepSplit(ctx context.Context) {
-	call := &rpc.Call{Operation: "split", Caller: "the leader"}
+	call := &rpc.Call{Operation: splitOperation, Caller: "the leader"}
 	for settled := uint64(0); clock.Sleep(ctx, splitPoll); {
 		state := a.Registry.State()
 		if a.host.Leader() != a.Self || state.InventoryVersion == 0 || state.LastChange == settled || !state.MayNeedSplit(a.PartitionSize) || a.Cluster.Status().Withdrawn() {

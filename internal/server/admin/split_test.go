@@ -80,7 +80,7 @@ func TestLeaderSplitsAStoredSiteWithoutEditingIt(t *testing.T) {
 		if len(after.Site.Slices()) != 5 || after.Revision != before.Revision+1 {
 			t.Fatalf("%d slices at revision %d", len(after.Site.Slices()), after.Revision)
 		}
-		if !bytes.Equal(testtool.MustGet(before.Backup(nil)), testtool.MustGet(after.Backup(nil))) || after.AllEdits()[0].Everything {
+		if !bytes.Equal(testtool.MustGet(before.Backup(nil)), testtool.MustGet(after.Backup(nil))) || len(after.History) == 0 || after.History[0].Everything {
 			t.Error("the split counts as an edit")
 		}
 		mustPerform(t, a, ApplyInventory, "", strings.Replace(export.String(), ",0,10,", ",0,11,", 1))

@@ -56,11 +56,10 @@ func (a *Admin) addToken(ctx context.Context, call *rpc.Call) (any, error) {
 	}
 	call.Name = wanted.Name
 	secret, hash := registry.NewSecret()
+	now := a.Peers.siteClock(ctx)
 	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		now := time.Now()
-		token, mistake := wanted.token(state, hash, now)
-		// Expired tokens leave here, so that a name can be given out again for each shift.
-		tokens := append(slices.DeleteFunc(slices.Clone(state.Tokens), func(t registry.Token) bool { return t.Expired(now) }), token)
+		token, mistake := wanted.token(state, hash, now())
+		tokens := state.TokensWith(token, now())
 		if err := cmp.Or(mistake, registry.CheckTokens(tokens)); err != nil {
 			return nil, rpc.Mistake("bad_token", "%v", err)
 		}
@@ -80,7 +79,7 @@ func (a *Admin) revokeToken(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, nil
 		}
 		// A fingerprint, unlike a shorter list, can be merged from a log that has diverged.
-		return &registry.Change{Revoked: []string{state.Tokens[i].Fingerprint()}}, nil
+		return &registry.Change{Revoked: state.Revoking(state.Tokens[i])}, nil
 	})
 	if err != nil || found {
 		return changed, err

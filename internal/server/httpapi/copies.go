@@ -25,6 +25,9 @@ func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
 	if unready == nil && !h.Admin.AwaitLeader(r.Context()) {
 		unready = rpc.Unavailable("this server does not hear the registry's leader, or cannot keep up with it, so its copy may be behind")
 	}
+	if unready == nil { // Its readiness may be from before a pause.
+		unready = h.Admin.Peers.CatchUp(r.Context())
+	}
 	return h.stateUnless(r, unready)
 }
 

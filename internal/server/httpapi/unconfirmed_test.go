@@ -177,10 +177,10 @@ func TestAQuestionIsUnknownOnlyIfAMajorityHasNothingNewer(t *testing.T) {
 }
 
 // tokenOnItsWay returns the secret of a token that the other servers have, and what gives it to this one.
-func tokenOnItsWay(h *Handler) (secret string, hash registry.Hash, arrive func()) {
-	secret, hash = registry.NewSecret()
+func tokenOnItsWay(h *Handler) (string, func()) {
+	secret, hash := registry.NewSecret()
 	change := registry.Change{Base: h.Registry.State().Revision, SetTokens: true, Tokens: []registry.Token{{Name: "new", Role: registry.Admin, Hash: hash}}}
-	return secret, hash, sync.OnceFunc(func() { h.Registry.Apply(testtool.MustGet(change.Encode())) })
+	return secret, sync.OnceFunc(func() { h.Registry.Apply(testtool.MustGet(change.Encode())) })
 }
 
 func catalogStatus(h *Handler, secret string) int {
@@ -195,7 +195,7 @@ func TestATokenIsUnknownOnlyIfAMajorityHasNothingNewer(t *testing.T) {
 	for second, want := range map[string]int{"level": 401, "ahead": 200, "ahead for good": 503, "away": 503} {
 		h, _ := newHandler(t, nil)
 		h.Cluster, h.IsSiteAdmin = threeVoters{h.Cluster}, func(string) bool { return false }
-		secret, _, arrive := tokenOnItsWay(h)
+		secret, arrive := tokenOnItsWay(h)
 		theirs := applied{h.Registry.State().Revision}
 		if second != "level" {
 			theirs.Revision++

@@ -9,6 +9,13 @@ import (
 
 const maxEarlierChanges = 1000
 
+// Follows reports whether s is known to have come from another state by some of these changes, and no others.
+func (s *State) Follows(earlier *State, changes []uint64) bool {
+	all := append(slices.Clip(s.EarlierChanges), s.LastChange)
+	from := slices.Index(all, earlier.LastChange)
+	return from >= 0 && !slices.ContainsFunc(all[from+1:], func(id uint64) bool { return !slices.Contains(changes, id) })
+}
+
 // Covers reports whether s is known to have every change that led to another state. It is false where that cannot be told.
 func (s *State) Covers(earlier *State) bool {
 	if s.Revision == earlier.Revision && s.LastChange == earlier.LastChange || slices.Contains(s.EarlierChanges, earlier.LastChange) {

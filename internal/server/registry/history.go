@@ -150,24 +150,14 @@ func (s *State) sinceExport(from inventory.Stamp, cluster string) (History, erro
 	return h[first:], nil
 }
 
-// AllEdits is the history, after one edit that stands for any that were made before it was kept, or in another cluster.
-func (s *State) AllEdits() History {
-	for i, edit := range slices.Backward(s.History) {
-		if edit.Foreign {
-			return append(History{{Version: edit.Version, By: "others", Everything: true}}, s.History[i:]...)
-		}
+// CheckRestorable says what a restore that changes these cells may undo. A backup is not known to be later than any inventory
+// that has sensors, even a first one, so every change to such an inventory counts.
+func (s *State) CheckRestorable(changes inventory.Changes) error {
+	if changes.Empty() || s.Site.Size() == 0 {
+		return nil
 	}
-	unrecorded := s.InventoryVersion
-	if len(s.History) > 0 {
-		unrecorded = s.History[0].Version
-		if s.History[0].Everything || s.History[0].Split || len(s.History[0].Cells) > 0 {
-			unrecorded--
-		}
-	}
-	if unrecorded <= 1 {
-		return s.History
-	}
-	return append(History{{Version: unrecorded, By: "others", Everything: true}}, s.History...)
+	return cmp.Or(s.History.CheckKeptBy(changes.Cells(), s.Site),
+		fmt.Errorf("this file may undo changes, since the cluster has another inventory already: it would leave that with %v", changes))
 }
 
 // CheckKeptBy names the latest edit that changing these cells of the present inventory would undo, if there is one.

@@ -66,7 +66,7 @@ func TestForgottenEditsAreStillKept(t *testing.T) {
 
 func TestEditsFromBeforeTheHistoryCountAsEverything(t *testing.T) {
 	s := openThirdRelease(t).State()
-	if s.AllEdits().CheckKeptBy([]inventory.Edit{inventory.MarkOf("a")}, s.Site) == nil {
+	if s.CheckRestorable(inventory.Changes{Edited: []inventory.Edit{inventory.MarkOf("a")}}) == nil {
 		t.Error("the mark that made version 2 may be undone")
 	}
 }

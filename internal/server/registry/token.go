@@ -103,6 +103,22 @@ func (h *Hash) UnmarshalText(text []byte) error {
 	return err
 }
 
+// TokensWith adds a token to the list. One that has expired leaves only to give up its name or to make room,
+// since the clocks that call it expired may be wrong.
+func (s *State) TokensWith(added Token, now time.Time) []Token {
+	tokens := slices.DeleteFunc(slices.Clone(s.Tokens), func(t Token) bool { return t.Name == added.Name && t.Expired(now) })
+	oldest := -1
+	for i, t := range tokens {
+		if t.Expired(now) && (oldest < 0 || t.ExpiresAtMs < tokens[oldest].ExpiresAtMs) {
+			oldest = i
+		}
+	}
+	if len(tokens) >= maxTokens && oldest >= 0 {
+		tokens = slices.Delete(tokens, oldest, oldest+1)
+	}
+	return append(tokens, added)
+}
+
 // CheckTokens says what is wrong with a list of tokens.
 func CheckTokens(tokens []Token) error {
 	if len(tokens) > maxTokens {

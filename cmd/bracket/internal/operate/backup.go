@@ -101,7 +101,7 @@ func printRestored(a *admin.Applied) error {
 		lines = append(lines, name+" "+a.NewSecrets[name])
 	}
 	if _, err := fmt.Println(strings.Join(lines, "\n")); err != nil {
-		return fmt.Errorf("the backup was restored, but the new secrets are lost, so revoke %s and restore again: %w", strings.Join(a.TokensRestored, ", "), err)
+		return fmt.Errorf("the backup was restored, but the new secrets are lost, so revoke %s and add them again: %w", strings.Join(a.TokensRestored, ", "), err)
 	}
 	return nil
 }

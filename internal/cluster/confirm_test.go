@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+)
+
+func TestChangeThatNobodyAskedForIsNotConfirmedLate(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.change(w.leader(), false)
+	forEach(w, (*host).kill)
+	forEach(w, (*host).start)
+	w.run(3 * time.Second)
+	if confirmed := w.leader().member.Witness().Confirmed; confirmed.Index != 0 {
+		w.fail("%v is confirmed", confirmed)
+	}
+}
+
+func TestLateConfirmationDoesNotOutrankALaterWitness(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.confirmsLate = true
+	p := w.addFieldProcess()
+	w.follower().kill()
+	w.change(w.leader(), false)
+	w.run(time.Second)
+	between := copyDisks(w.hosts...)
+	w.change(w.leader(), false)
+	w.run(time.Second)
+	p.setCut(true, w.hosts...)
+	putBack(between, w.hosts...)
+	forEach(w, (*host).start)
+	w.run(3 * time.Second)
+	p.setCut(false, w.hosts...)
+	w.run(time.Second)
+	w.expectStopped()
+}
+
+func TestLateConfirmationWaitsForRoom(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.confirmsLate = true
+	w.change(w.leader(), false)
+	w.run(50 * ms)
+	forEach(w, func(h *host) { h.disk.SetFull(true) })
+	w.run(time.Second)
+	w.follower().rejoin()
+	w.settle(time.Second)
+	forEach(w, func(h *host) { h.disk.SetFull(false); h.disk.Sync() })
+	w.expect("a confirmation", time.Second, func() bool { return w.leader().member.Witness().Confirmed.Index != 0 })
+}

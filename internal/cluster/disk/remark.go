@@ -1,0 +1,41 @@
+package disk
+
+import (
+	"encoding/binary"
+	"encoding/json"
+
+	"halden.example/bracket/internal/cluster/lineage"
+)
+
+// Remark is what an EntryConfirmed adds to a log's history. Earlier releases read only Confirmed.
+type Remark struct {
+	// Confirmed, unless zero, is a change that is on every server's disk. Late says that no caller waits for that.
+	Confirmed lineage.Position `json:"-"`
+	Late      bool             `json:"late,omitempty"`
+	// Unasked says that the next entry is a change that the servers make by themselves.
+	Unasked      bool   `json:"unasked,omitempty"`
+	RestoredAtMs uint64 `json:"restored_at_ms,omitempty"`
+}
+
+// Encode gives the entry's data.
+func (r Remark) Encode() []byte {
+	return append(must(binary.Append(nil, binary.BigEndian, r.Confirmed)), must(json.Marshal(r))...)
+}
+
+func decodeRemark(data []byte) (r Remark) {
+	if rest := data[must(binary.Decode(data, binary.BigEndian, &r.Confirmed)):]; len(rest) > 0 {
+		check(json.Unmarshal(rest, &r))
+	}
+	return r
+}
+
+func (r Remark) addTo(h *lineage.History, at lineage.Position) {
+	h.Confirm(r.Confirmed, r.Late)
+	if r.Unasked {
+		h.AskedBefore = h.Asked()
+		h.Unasked = lineage.Position{Group: at.Group, Term: at.Term, Index: at.Index + 1}
+	}
+	if r.RestoredAtMs != 0 {
+		h.RestoredAtMs = r.RestoredAtMs
+	}
+}

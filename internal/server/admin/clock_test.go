@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+func noTrouble(context.Context, []byte, bool) error { return nil }
+
+func TestOneWrongClockNeitherDeletesNorDatesAToken(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	// Each has the true time and the followers' clocks, against the leader's.
+	for _, leads := range [][3]time.Duration{{}, {-year, -year, -year}, {year, year, year}, {0, year, 0}, {0, 0, -year}} {
+		inTrouble(t, noTrouble, func(t *testing.T, a *Admin, _ *stubHost) {
+			a.CallPeer = func(ctx context.Context, server int, call *rpc.Call) (*rpc.Outcome, error) {
+				if call.Operation == "wall clock" {
+					return rpc.OutcomeOf(time.Now().Add(leads[server-1]).UnixMilli(), nil), nil
+				}
+				return a.Peers.Perform(ctx, call), nil
+			}
+			now := time.Now().Add(leads[0]).UnixMilli()
+			token := func(name string, lasts int64) registry.Token {
+				return registry.Token{Name: name, Role: registry.Reader, Priority: registry.Low, Hash: registry.Hash{name[0]}, ExpiresAtMs: now + lasts}
+			}
+			setTokens(a, token("good", 1000), token("shift", -1000))
+			if a.Peers.Perform(t.Context(), &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"good"}`)}).Into(new(Changed)) == nil {
+				t.Errorf("with clocks %v, a good token gave up its name", leads)
+			}
+			perform(t, a, &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"shift","expires_in_ms":2000}`)})
+			if tokens := a.Registry.State().Tokens; len(tokens) != 2 || tokens[1].ExpiresAtMs != now+2000 {
+				t.Errorf("with clocks %v, the tokens are %v", leads, tokens)
+			}
+		})
+	}
+}

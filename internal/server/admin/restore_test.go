@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+func backupOf(a *Admin) []byte { return testtool.MustGet(a.Registry.State().Backup([]string{"lost"})) }
+
+func perform(t *testing.T, a *Admin, call *rpc.Call) {
+	t.Helper()
+	testtool.Must(t, a.Peers.Perform(t.Context(), call).Into(new(Changed)))
+}
+
+func TestRestoreAsksBeforeItChangesAFirstInventory(t *testing.T) {
+	const head = "id,quantity,min,max\na,load,0,10\n"
+	for rows, changes := range map[string]bool{"": true, "b,load,0,30\n": true, "b,load,0,20\nc,load,0,1\n": true, "b,load,0,20\n": false} {
+		lost, _ := newAdmin(t)
+		parameters := map[bool]string{true: "retire=1"}[rows == ""]
+		perform(t, lost, &rpc.Call{Operation: ApplyInventory, Parameters: parameters, Body: []byte(head + rows)})
+		a, _ := newAdmin(t)
+		got := a.Peers.Perform(t.Context(), &rpc.Call{Operation: Restore, Body: backupOf(lost)})
+		if asked := got.Status == http.StatusConflict && strings.Contains(string(got.Body), "--if-version 1"); asked != changes || a.Registry.State().InventoryVersion != 1 {
+			t.Errorf("with %q: %d %s", rows, got.Status, got.Body)
+		}
+		perform(t, a, &rpc.Call{Operation: Restore, Parameters: "if_version=1", Body: backupOf(lost)})
+	}
+}
+
+func TestTokenThatIsRevokedUnderAnotherSecretStaysOut(t *testing.T) {
+	add, revoke := &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"vendor"}`)}, &rpc.Call{Operation: RevokeToken, Name: "vendor"}
+	restores := func(a *Admin, backup []byte) bool {
+		perform(t, a, &rpc.Call{Operation: Restore, Body: backup})
+		return len(a.Registry.State().Tokens) == 1
+	}
+	lost, _ := newAdmin(t)
+	perform(t, lost, add)
+	a, _ := newAdmin(t)
+	if !restores(a, backupOf(lost)) {
+		t.Fatal("the token was not restored")
+	}
+	if perform(t, a, revoke); restores(a, backupOf(lost)) {
+		t.Fatal("the revoked token is back")
+	}
+	without := backupOf(a)
+	perform(t, a, add)
+	if third, _ := newAdmin(t); restores(third, without) || !restores(third, backupOf(a)) {
+		t.Error("a token that was added again under that name was left out")
+	}
+}
+
+// upgradedCluster ran a release whose backups name no cluster.
+type upgradedCluster struct{ soloCluster }
+
+func (upgradedCluster) Status() cluster.Status { return cluster.Status{MayBeUnnamed: true} }
+
+func TestTokenThatAnEarlyReleaseDroppedStaysOut(t *testing.T) {
+	backup := `{"bracket_backup":1,"inventory":"id,quantity,min,max\na,load,0,10\nb,load,0,20\n",` +
+		`"tokens":[{"name":"vendor","role":"admin","priority":"low","sha256":"` + strings.Repeat("1", 64) + `"}]}`
+	for _, dropped := range []bool{false, true} {
+		a, _ := newAdmin(t)
+		if a.Cluster = (upgradedCluster{soloCluster{state: a.Registry}}); dropped {
+			setTokens(a, registry.Token{Name: "vendor"})
+			setTokens(a)
+		}
+		perform(t, a, &rpc.Call{Operation: Restore, Body: []byte(backup)})
+		if tokens := a.Registry.State().Tokens; len(tokens) == 0 != dropped {
+			t.Errorf("dropped: %v, and the tokens are %v", dropped, tokens)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+# Epochs were taken for times of day, and witnesses forgot
+
+The checks of wall clocks, of open leads and of the journal's admissions found these. `TestChaosWithDisksAndClocks` takes a cluster through rollbacks, rebuilds, late servers and diverged logs, while every wall clock steps at random.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Lost disks served beside the new cluster's station. | A ballot was compared with an epoch, to tell a rehearsal. | A witness has the time of the restore. It is of a rehearsal only if that lies within the group's own age, measured back from now. |
+| The first of two lost clusters served. | A witness named only the last. | It names them all. |
+| An absent station undid a rollback. | The rollback voided epochs below the wall clock. | A witness names its last rollback, and is void if the log has had a later one. |
+| A fast clock chose between two logs. | Ballots decided. | A change on a majority of disks wins first. Logs also record the ballots that they leapt over, which proves that two groups did not know each other. One with no changes of its own then loses. |
+| `version` fell after stations had met a spare. | Each claim multiplied the epoch's lead. | A claim that is witnessed, or past, is passed by just enough. Followers pass witnessed epochs to the leader. |
+| Two clusters ran 1,000 years ahead. | Each multiplied the other's step. | The same, and an unproven claim waits 5 s for its witness while another cluster gives those out. |
+
+The last two have `TestClaimsOfPastTimesLeaveTheEpochBehindTheClock` and `TestTwoClustersThatShareAStationDoNotRunAway`.
+
+## What failed
+
+Four short steps on top of the long ones gave a lying station eight elections, where four are promised. They now share one count.
+
+## Where a clock still counts
+
+**A rehearsal.** Take a backup in one group, found another, and restore elsewhere. If the founding came first it is a rehearsal, and otherwise the disks were lost. Every log and witness is the same in both.
+Stopping for both would let any station from a rehearsal stop a sound site. So time is still used, but a wrong clock now errs towards stopping. It fools the rule only if its error puts the restore inside the time for which the lost disks have run.
+
+**Two logs that each have unconfirmed changes, with neither on a majority of the disks present.** One must be set aside, and only the ballots are left to choose by.
+
+## Still open: report numbers repeat
+
+`old-disks-repeat-report-numbers` founds twice on the same disks, whose epoch is ahead of the clock, and the station has no witness. The two foundings differ only in the time of day. Three ways were worked through, and none was built:
+
+- A random gap ends the repeat, but falls half of the time.
+- Adding a fixed lead to the wall clock orders the two. But the site then stays ahead for good, so `version` falls after any later loss of all disks. Today that heals once the clock has passed the epoch.
+- Adding a fraction of the wall clock passes this case, but fails it with one more restart before the disks are put back.
