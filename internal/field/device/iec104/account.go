@@ -40,6 +40,8 @@ type account struct {
 	declared source.Habits
 	// unconfirmed has our interrogations on this connection that await their confirmation.
 	unconfirmed ledger.Ledger[debt]
+	// latest has the subjects of our latest requests, the newest first.
+	latest [4]subject
 	// running is the subject of ours that was confirmed last, until a termination.
 	running subject
 	// sending is the subject of the latest interrogated data, until a termination.
@@ -54,8 +56,10 @@ type account struct {
 	silences uint64
 	// listenedLast says that the last reading ended by listening after a numbered reply, so that the next should not.
 	listenedLast bool
-	numbers      numbers
-	reading      reading
+	// hasTime says that the line could carry twice its requests.
+	hasTime bool
+	numbers numbers
+	reading reading
 }
 
 func newAccount(firstNumber uint8) *account {
@@ -108,7 +112,8 @@ func (b *books) forgetHabits(now time.Time) {
 }
 
 // hear takes each frame from the RTU, in order, also between readings. It reports whether f is data to keep for the reading.
-func (a *account) hear(f frame, now time.Time) (keep bool) {
+// crossed is how many of our latest requests had yet to reach the RTU when f left it.
+func (a *account) hear(f frame, crossed uint64, now time.Time) (keep bool) {
 	if !a.heard {
 		a.heard, a.repeatable = true, a.Unacknowledged
 	}
@@ -122,6 +127,8 @@ func (a *account) hear(f frame, now time.Time) (keep bool) {
 	stray, foreign := a.judgeNumber(f, latest)
 	a.trimUnconfirmed(f.subject)
 	switch {
+	case f.role == confirmation && a.precedesAll(f, crossed, a.unconfirmed.Count(f.fits)):
+		a.confirmAnothers(f)
 	case f.role == confirmation:
 		a.confirm(f, latest, foreign)
 	case f.role == refusal:
@@ -129,7 +136,7 @@ func (a *account) hear(f frame, now time.Time) (keep bool) {
 	case f.role == termination:
 		a.terminate(f, latest, now)
 	case f.byRead:
-		keep = a.answerRead(f, latest, stray, foreign, now)
+		keep = a.answerRead(f, latest, stray, foreign || a.precedesAll(f, crossed, a.owed(f.subject)), now)
 	default:
 		keep = a.gather(f, latest, stray)
 	}

@@ -31,8 +31,8 @@ func FuzzRTUFrame(f *testing.F) {
 		station.unsure = false
 		station.begin(wholeStation, source.Habits{}, time.Time{})
 		station.next()
-		station.hear(frame{role: confirmation, subject: wholeStation}, time.Time{})
-		if station.hear(heard, time.Time{}) && (a.Cause != asdu.CauseInterrogatedStation || a.Type.InControlDirection()) {
+		station.hear(frame{role: confirmation, subject: wholeStation}, 0, time.Time{})
+		if station.hear(heard, 0, time.Time{}) && (a.Cause != asdu.CauseInterrogatedStation || a.Type.InControlDirection()) {
 			t.Errorf("%v was taken for interrogated data", a)
 		}
 		for _, object := range a.Objects {

@@ -14,6 +14,9 @@
 // is of the reading in hand. With k owed, asking k+1 times is therefore always safe. But the debts then stay, and so a reading
 // in doubt first sends a marker: the interrogation of another group, whose termination ends every earlier debt.
 //
+// Another master's reply may be on its way unseen. So an RTU that serves a group and numbers nothing gets a marker before each interrogation,
+// if its line has the time. With any RTU, a frame that does not acknowledge our request is no reply to it.
+//
 // An RTU that serves no group needs two assumptions more. What no ledger lists on a new connection comes within Options.Wait.
 // And a reply's number is true unless a second reply has it within that time.
 //
@@ -27,6 +30,7 @@
 package iec104
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,11 +63,14 @@ type outstation struct {
 	address string
 	guard   *masterGuard
 	parts   *line.Parts[part]
-	rtus    *rtus
+	// wholes rests an RTU that is dead, however many parts it has.
+	wholes *line.Parts[int]
+	rtus   *rtus
 
 	client *client.Client
 	// frames has those that reply to some request.
-	frames     chan *asdu.ASDU
+	frames     chan arrival
+	crossing   crossing
 	overflowed atomic.Bool
 	// open ends with the connection, and has the cause.
 	open context.Context
@@ -92,7 +99,8 @@ func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
 	lock := line.NewLock(n, o.Address)
 	return &outstation{
 		network: n, address: o.Address, guard: newMasterGuard(o, n),
-		parts: line.NewParts[part](interrogationWaits * n.Options.Wait), rtus: newRTUs(line.NewRecord(n, lock, o.Address)),
+		parts: line.NewParts[part](interrogationWaits * n.Options.Wait), wholes: line.NewParts[int](interrogationWaits * n.Options.Wait),
+		rtus: newRTUs(line.NewRecord(n, lock, o.Address)),
 	}, lock
 }
 
@@ -115,7 +123,7 @@ func (o *outstation) Connect(ctx context.Context) error {
 	}
 	o.hearHeld()
 	o.rtus.endTurn()
-	frames := make(chan *asdu.ASDU, framesHeld)
+	frames, received := make(chan arrival, framesHeld), new(counts)
 	open, lose := context.WithCancelCause(context.Background())
 	c, err := client.New(o.address,
 		client.WithDialer(dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
@@ -126,13 +134,15 @@ func (o *outstation) Connect(ctx context.Context) error {
 			return conn, err
 		})),
 		client.WithParams(rtuParams(o.network.Options.Wait, o.guard.testAfter())),
+		client.WithMetrics(received),
 		client.WithHandler(client.HandlerFunc(func(a *asdu.ASDU) {
+			next := arrival{a, received.next()}
 			switch _, replies := frameOf(a); {
 			case !replies:
 			case len(frames) == cap(frames):
 				o.overflowed.Store(true)
 			case !o.overflowed.Load():
-				frames <- a
+				frames <- next
 			}
 		})),
 		client.WithStateHandler(func(state iec104.State, cause error) {
@@ -157,7 +167,7 @@ func (o *outstation) Connect(ctx context.Context) error {
 		_ = c.Close()
 		return err
 	}
-	o.client, o.frames, o.open, o.answeredAt = c, frames, open, time.Now()
+	o.client, o.frames, o.open, o.answeredAt, o.crossing = c, frames, open, time.Now(), crossing{}
 	o.rtus.missedFrames()
 	go o.guard.watchApproval(open, func() { _ = c.Close() })
 	return nil
@@ -168,6 +178,8 @@ func (o *outstation) HangUp() { _ = o.client.Close() }
 // Follow keeps a check and a station from taking each other for a SCADA. Within a redundancy group, each ends the other's connection.
 // The frames that came meanwhile are dropped, since the other process may have put the same ones in the record.
 func (o *outstation) Follow(visit bool) bool {
+	o.parts.Shared()
+	o.wholes.Shared()
 	if len(o.frames) > 0 || o.rtus.anyOwes() {
 		o.rtus.missedFrames()
 	}
@@ -192,8 +204,8 @@ func (o *outstation) hearHeld() {
 }
 
 // hear reports whether an ASDU is data to keep for the reading in hand.
-func (o *outstation) hear(a *asdu.ASDU) (keep bool) {
-	f, _ := frameOf(a)
+func (o *outstation) hear(a arrival) (keep bool) {
+	f, _ := frameOf(a.ASDU)
 	p := o.parts.ByID[partOf(a.CommonAddr, f.subject)]
 	if p == nil && f.byRead {
 		return false
@@ -201,12 +213,15 @@ func (o *outstation) hear(a *asdu.ASDU) (keep bool) {
 	if p != nil && p.Failure != nil && f.role != refusal {
 		p.RepliedLate()
 	}
+	if whole := o.wholes.ByID[int(a.CommonAddr)]; whole != nil && whole.Failure != nil && f.role == termination {
+		whole.RepliedLate()
+	}
 	r := o.rtus.get(a.CommonAddr)
 	if f.role == data || f.role == termination { // A gateway may confirm and refuse by itself.
 		r.silence = silence{}
 	}
-	sure := !r.unsure
-	if keep = r.hear(f, time.Now()); sure && r.unsure {
+	sure, crossed := !r.unsure, o.crossing.crossed(a, r.reading.mayBeginWith(f))
+	if keep = r.hear(f, crossed, time.Now()); sure && r.unsure {
 		r.unsureSince = time.Now()
 	}
 	return keep
@@ -219,7 +234,7 @@ func (o *outstation) Prepare(request *source.Request) line.Asker {
 		declared = declared.Or(object.Habits)
 	}
 	return func(ctx context.Context, readings []line.Reading) error {
-		got, err := o.requestUnlessResting(ctx, objects[0], declared)
+		got, err := o.requestUnlessResting(ctx, objects[0], declared, request.Period)
 		if err != nil {
 			return err
 		}
@@ -248,12 +263,12 @@ func (o *outstation) Prepare(request *source.Request) line.Asker {
 var errTwoTypes = errors.New("the RTU gives points of two types at this address")
 
 // requestUnlessResting keeps the connection after a timeout while any RTU answers on it.
-func (o *outstation) requestUnlessResting(ctx context.Context, object source.Object, declared source.Habits) (reply, error) {
-	p, began := o.parts.Get(partFor(object)), time.Now()
-	if err := p.Resting(); err != nil {
+func (o *outstation) requestUnlessResting(ctx context.Context, object source.Object, declared source.Habits, period time.Duration) (reply, error) {
+	p, whole, began := o.parts.Get(partFor(object)), o.wholes.Get(object.Common), time.Now()
+	if err := cmp.Or(p.Resting(), whole.Resting()); err != nil {
 		return reply{}, err
 	}
-	got, err := o.request(ctx, object, declared)
+	got, err := o.request(ctx, object, declared, period)
 	if errors.Is(err, errLeftAlone) {
 		return got, err
 	}
@@ -265,8 +280,13 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 	case !errors.Is(err, line.ErrLate):
 		o.answeredAt = time.Now()
 		o.parts.Answered(p, began)
+		o.wholes.Answered(whole, began)
 	default:
-		o.parts.Failed(p, err, began)
+		if o.rtus.byCommon[asdu.CommonAddr(object.Common)].missedMarker() {
+			o.wholes.Failed(whole, err, began)
+		} else {
+			o.parts.Failed(p, err, began)
+		}
 		if time.Since(o.answeredAt) > (interrogationWaits+1)*o.network.Options.Wait {
 			err = line.Broken{Cause: err}
 		}

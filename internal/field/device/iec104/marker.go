@@ -70,6 +70,16 @@ func (m *marker) passedOver(a attempt) attempt {
 
 func (a *account) probing() bool { return a.silences > 0 && a.Markers[groupMarker].Answered }
 
+// marksEach reports whether every reading begins with a marker, since no number tells our reply from another master's that was held up.
+func (a *account) marksEach() bool {
+	return a.hasTime && a.Markers[groupMarker].Served && a.Echoes.of(frame{role: confirmation}).Left == 0
+}
+
+// missedMarker reports whether the last reading ended for want of a marker's reply, which is the fault of no one point.
+func (a *account) missedMarker() bool {
+	return a.reading.state == silent && a.reading.last.subject != a.reading.subject
+}
+
 func (a *account) mayMark(kind int) bool {
 	r := &a.reading
 	// A refusal costs little, so an RTU that gives one is also asked on each new connection.

@@ -52,6 +52,8 @@ type job struct {
 	frame
 	// old says that its values were taken before the reading in hand began.
 	old, foreign, repeated bool
+	// crossed counts our requests that have reached the RTU while this frame was held.
+	crossed uint64
 }
 
 // world is an RTU, the process that reads it, and that process's device folder.
@@ -61,7 +63,10 @@ type world struct {
 	station *account
 	disk    books
 
-	jobs   []job
+	jobs []job
+	// held has the frames that have left the RTU on a link that has stalled. stalls says that the next one begins that.
+	held   []job
+	stalls bool
 	latest uint8
 	// unacknowledged is the last reply, until our next request shows that it came.
 	unacknowledged []job
@@ -89,7 +94,7 @@ func (b books) clone() books {
 func (w world) clone() *world {
 	a := *w.station
 	a.books, a.unconfirmed, a.numbers.trials = a.clone(), a.unconfirmed.Clone(), maps.Clone(a.numbers.trials)
-	w.station, w.jobs, w.kept = &a, slices.Clone(w.jobs), slices.Clone(w.kept)
+	w.station, w.jobs, w.held, w.kept = &a, slices.Clone(w.jobs), slices.Clone(w.held), slices.Clone(w.kept)
 	return &w
 }
 
@@ -107,6 +112,9 @@ func (w *world) settle() step {
 			w.wrong = w.wrong || w.station.reading.state == taken && slices.Contains(w.kept, true)
 			return next
 		}
+		for i := range w.held {
+			w.held[i].crossed++
+		}
 		w.unacknowledged = nil
 		w.receive(job{frame: w.station.reading.last})
 	}
@@ -116,6 +124,9 @@ func (w *world) settle() step {
 func (w *world) begin() {
 	for i := range w.jobs {
 		w.jobs[i].old = true
+	}
+	for i := range w.held {
+		w.held[i].old = true
 	}
 	w.kept = nil
 	w.station.begin(w.asked, source.Habits{Restarts: w.overlap == "declared", QueuesRefusals: w.groups == "queues"}, epoch)
@@ -167,7 +178,21 @@ func (w *world) send(j job) {
 	case w.numbers == "none", w.numbers == "control" && f.role == data, w.numbers == "data" && f.role != data:
 		f.number = 0
 	}
-	if w.station.hear(f, epoch) {
+	if j.frame = f; w.stalls || len(w.held) > 0 {
+		w.held, w.stalls = append(w.held, j), false
+	} else {
+		w.arrive(j)
+	}
+}
+
+func (w *world) release() {
+	j := w.held[0]
+	w.held = w.held[1:]
+	w.arrive(j)
+}
+
+func (w *world) arrive(j job) {
+	if w.station.hear(j.frame, j.crossed, epoch) {
 		w.kept = append(w.kept, j.old)
 	}
 	w.kept = w.kept[len(w.kept)-w.station.reading.kept:]
@@ -204,7 +229,7 @@ func (w *world) reconnect(repeat bool) {
 		w.jobs = slices.Concat(w.unacknowledged, w.jobs)
 	}
 	w.unlisted = w.unlisted || slices.ContainsFunc(w.jobs, func(j job) bool { return j.foreign || j.repeated })
-	w.kept, w.unacknowledged = nil, nil
+	w.kept, w.unacknowledged, w.held = nil, nil, nil
 }
 
 // handOver is a restart, or the turn of a check. The other process knows only what was saved.
@@ -217,7 +242,7 @@ func (w *world) handOver(repeat bool) {
 
 // mayStopListening is the two assumptions that the package comment makes. An RTU that has served a marker gets neither.
 func (w *world) mayStopListening() bool {
-	return len(w.jobs) == 0 || !w.unlisted && w.numbers != "latest" || w.seasoned && w.groups == "serves" && w.rule == byProof
+	return len(w.jobs)+len(w.held) == 0 || !w.unlisted && w.numbers != "latest" || w.seasoned && w.groups == "serves" && w.rule == byProof
 }
 
 func (w *world) stopListening() {
@@ -247,9 +272,9 @@ func (w *world) events(waits step) (events []event) {
 	}
 	switch {
 	case waits == await:
-		add("the wait ends", len(w.jobs) > 0, func(w *world) { w.station.timedOut(); w.rule.afterTimeout(w.station) })
+		add("the wait ends", len(w.jobs)+len(w.held) > 0, func(w *world) { w.station.timedOut(); w.rule.afterTimeout(w.station) })
 	case waits == listen && w.mayStopListening():
-		add("the listening ends", len(w.jobs) > 0, (*world).stopListening)
+		add("the listening ends", len(w.jobs)+len(w.held) > 0, (*world).stopListening)
 	}
 	if !w.busy {
 		add("the RTU gets busy", true, func(w *world) { w.busy = true })
@@ -264,6 +289,11 @@ func (w *world) events(waits step) (events []event) {
 	if w.confirmsAtOnce {
 		add("the SCADA interrogates", true, scada(wholeStation))
 	}
+	if len(w.held) > 0 {
+		add("a held frame comes", false, (*world).release)
+	} else if w.confirmsAtOnce {
+		add("the SCADA interrogates as the link stalls", true, func(w *world) { w.stalls = true; scada(wholeStation)(w) })
+	}
 	// Another master's first read of the point is byte for byte ours, unless it has a true number.
 	if w.asked.byRead && (w.met || w.seasoned && (w.numbers == "all" || w.numbers == "data")) {
 		add("the SCADA reads the point", true, scada(w.asked))
@@ -275,6 +305,8 @@ func (w *world) events(waits step) (events []event) {
 func (w *world) readInPeace() state {
 	for w.begin(); ; {
 		switch waits := w.settle(); {
+		case len(w.held) > 0:
+			w.release()
 		case len(w.jobs) > 0:
 			w.deliver(0)
 		case waits == await:

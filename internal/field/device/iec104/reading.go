@@ -85,6 +85,12 @@ func (a *account) begin(s subject, declared source.Habits, now time.Time) {
 		a.reading.attempts[groupMarker] = ignored
 	}
 	a.forgetHabits(now)
+	a.unsure = a.unsure || a.marksEach()
+}
+
+// mayBeginWith reports whether the reply to the latest request could begin with f.
+func (r *reading) mayBeginWith(f frame) bool {
+	return r.waiting && f.subject == r.last.subject && (f.role == confirmation || f.byRead && f.role == data)
 }
 
 // next tries the ways out of doubt from the best to the worst: a group as a marker, the reply's number,
@@ -144,6 +150,8 @@ func (a *account) request(s subject) step {
 	r := &a.reading
 	a.trimUnconfirmed(s)
 	r.last = frame{subject: s, number: a.numberFor(s)}
+	copy(a.latest[1:], a.latest[:])
+	a.latest[0] = s
 	r.numbers = append(slices.Clip(r.numbers), r.last.number)
 	r.waiting, r.unique, r.numbered, r.dataNumbered = true, !a.lists(r.last), false, false
 	r.overtaken, r.acknowledges = false, a.Unacknowledged

@@ -25,8 +25,8 @@ var (
 // exchange carries out one reading on the connection: it sends what the account asks for, and keeps the time.
 type exchange struct {
 	*outstation
-	rtu  *rtu
-	part *line.Part
+	rtu         *rtu
+	part, whole *line.Part
 	// sentAt is when the latest request left, and confirmed says that a frame about its subject has come since.
 	began, sentAt time.Time
 	confirmed     bool
@@ -37,18 +37,19 @@ type exchange struct {
 // reply is data that was asked for after its reading began.
 type reply struct {
 	data []*asdu.ASDU
-	// takes is how long the next reading should hold the line. It leaves out markers, which only follow a fault or a new connection.
+	// takes is how long the next reading should hold the line. It leaves out markers, which follow a fault or a new connection, or use spare time.
 	takes time.Duration
 }
 
-func (o *outstation) request(ctx context.Context, object source.Object, declared source.Habits) (reply, error) {
+func (o *outstation) request(ctx context.Context, object source.Object, declared source.Habits, period time.Duration) (reply, error) {
 	defer o.rtus.endTurn()
 	o.hearHeld()
 	if o.client.State() != iec104.StateStarted {
 		return reply{}, line.Broken{Cause: errClosedByRTU}
 	}
-	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), began: time.Now()}
+	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), began: time.Now()}
 	r, s, options := x.rtu, subjectFor(object), o.network.Options
+	r.hasTime = !s.byRead && o.parts.Round() <= period/2
 	if r.begin(s, declared, x.began); !r.owesForGood(s) || options.Visitor {
 		return x.run(ctx)
 	}
@@ -69,6 +70,7 @@ func (x *exchange) run(ctx context.Context) (reply, error) {
 		var err error
 		switch x.rtu.next() {
 		case finish:
+			x.crossing.endReading(x.rtu.reading.state)
 			return x.outcome()
 		case send:
 			err = x.send(ctx)
@@ -97,6 +99,7 @@ func (x *exchange) send(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, rtuParams(wait, 0).T1)
 	defer cancel()
 	x.network.Requests.Add(1)
+	x.crossing.send(x.rtu.common)
 	x.sentAt, x.confirmed = time.Now(), false
 	if err := x.client.Send(ctx, x.rtu.reading.last.commandTo(x.rtu.common)); err != nil {
 		return line.Broken{Cause: err}
@@ -126,6 +129,9 @@ func (x *exchange) replyDue() time.Time {
 	if x.part.Failure != nil && !x.confirmed {
 		within = min(within, x.parts.WaitFor(x.part))
 	}
+	if x.whole.Failure != nil && r.last.subject != r.subject { // A gateway may confirm for a dead RTU.
+		within = min(within, x.wholes.WaitFor(x.whole))
+	}
 	return x.sentAt.Add(within)
 }
 
@@ -152,13 +158,13 @@ func (x *exchange) hearOne(ctx context.Context, until time.Time, otherwise func(
 	return nil
 }
 
-func (x *exchange) hear(a *asdu.ASDU) {
+func (x *exchange) hear(a arrival) {
 	r := &x.rtu.reading
-	if x.last = a; x.outstation.hear(a) {
-		x.data = append(x.data, a)
+	if x.last = a.ASDU; x.outstation.hear(a) {
+		x.data = append(x.data, a.ASDU)
 	}
 	x.data = x.data[len(x.data)-r.kept:]
-	f, _ := frameOf(a)
+	f, _ := frameOf(a.ASDU)
 	x.confirmed = x.confirmed || a.CommonAddr == x.rtu.common && f.subject == r.last.subject
 	if r.state == open && !r.waiting && time.Since(x.began) > 2*interrogationWaits*x.network.Options.Wait {
 		r.state = tooManyOwed

@@ -24,6 +24,8 @@ type rtu struct {
 	// asked says that this process reads it, so that it has a record.
 	asked   bool
 	repeats uint64
+	// secured is the count of silences at the end of its last turn.
+	secured uint64
 	silence silence
 }
 
@@ -131,6 +133,10 @@ func (s *rtus) save(r *rtu) error {
 func (s *rtus) endTurn() {
 	for r := range s.inUse {
 		_ = s.save(r) // It fails only if the line was taken, which the line finds for itself.
+		if r.reading.state == silent && r.silences != r.secured {
+			s.record.Secure(r.key(), int(r.silences))
+		}
+		r.secured = r.silences
 	}
 	clear(s.inUse)
 }

@@ -137,7 +137,7 @@ func (s *search) visit(w *world, faults, readings int) (failure string) {
 		next := w.clone()
 		e.do(next)
 		if failure = s.visit(next, faults, readings); failure != "" {
-			s.history = slices.Insert(s.history, 0, fmt.Sprintf("with %v under way, %s", w.jobs, e.name))
+			s.history = slices.Insert(s.history, 0, fmt.Sprintf("with %v under way, %v held and %v owed, %s", w.jobs, w.held, w.station.Interrogations, e.name))
 			return failure
 		}
 	}
@@ -168,6 +168,11 @@ func searchKind(k kind, r rule, faults, readings int) (states int, failure strin
 	}
 	seasoned.seasoned = true
 	starts := []*world{cold, seasoned}
+	if k.groups == "serves" {
+		idle := seasoned.clone()
+		idle.station.hasTime = true
+		starts = append(starts, idle)
+	}
 	if k.asked.byRead {
 		met := seasoned.clone()
 		met.receive(job{frame: frame{subject: k.asked, number: scadaNumber}, foreign: true})

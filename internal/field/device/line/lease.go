@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	leasePoll  = 10 * time.Millisecond
-	leaseTouch = 500 * time.Millisecond
-	// stillPolls are counted, not timed, so that a pause of the whole machine evicts nobody.
-	stillPolls = int(4 * leaseTouch / leasePoll)
+	// A waiter looks less often as it waits, since most turns on a quick line take a millisecond or two.
+	firstPoll, longestPoll = 250 * time.Microsecond, 10 * time.Millisecond
+	leaseTouch             = 500 * time.Millisecond
+	// evictAfter is added up from the pauses between looks, not timed, so that a pause of the whole machine evicts nobody.
+	evictAfter = 4 * leaseTouch
 )
 
 // lease is a lock on a file that a suspended process cannot keep. Its holder touches the file, and a waiter evicts one
@@ -29,7 +30,8 @@ func NewLease(path string) lease { return lease{flock.New(path), func() {}} }
 
 func (l *lease) Take(ctx context.Context, evict bool) error {
 	var seen os.FileInfo
-	for still := 0; ; still++ {
+	var waited, still time.Duration
+	for {
 		taken, err := l.TryLock()
 		if err != nil {
 			return err
@@ -40,12 +42,13 @@ func (l *lease) Take(ctx context.Context, evict bool) error {
 		l.Give()
 		if now, _ := os.Stat(l.Path()); !os.SameFile(seen, now) || !seen.ModTime().Equal(now.ModTime()) {
 			seen, still = now, 0
-		} else if evict && still >= stillPolls {
+		} else if evict && still >= evictAfter {
 			if err := os.Remove(l.Path()); err != nil && !errors.Is(err, os.ErrNotExist) {
 				return err
 			}
 		}
-		if !clock.Sleep(ctx, leasePoll) {
+		pause := min(max(waited/8, firstPoll), longestPoll)
+		if waited, still = waited+pause, still+pause; !clock.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}

@@ -36,8 +36,9 @@ type Lock struct {
 	// A process holds queue while it waits for held, so that a busy holder cannot take two turns in a row.
 	// The file of held names its last holder.
 	queue, Held lease
-	name        string
-	used        bool
+	// unerased is the last holder's name, if this process could not write over it.
+	name, unerased string
+	used           bool
 	// Signed says that the name was written, which a full disk prevents.
 	Signed bool
 	// placed says that the files are named by what the address has resolved to since the last connection was made.
@@ -88,7 +89,7 @@ func (l *Lock) take(ctx context.Context) (other string, err error) {
 		return "", err
 	}
 	last, err := os.ReadFile(l.Held.Path())
-	if err != nil || string(last) == l.name {
+	if err != nil || string(last) == l.name || len(last) > 0 && string(last) == l.unerased {
 		return "", err
 	}
 	if l.used {
@@ -98,7 +99,9 @@ func (l *Lock) take(ctx context.Context) (other string, err error) {
 		other = visitorMark
 	}
 	err = l.network.WriteFile(l.Held.Path(), os.O_TRUNC, []byte(l.name))
-	l.used, l.Signed = true, err == nil
+	if l.used, l.Signed, l.unerased = true, err == nil, ""; err != nil {
+		l.unerased = string(last)
+	}
 	return other, err
 }
 

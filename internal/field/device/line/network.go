@@ -147,8 +147,9 @@ type Network struct {
 	Options Options
 	speak   Speaker
 	Dialer  dialer
-	// Write is for the files of lines.
+	// Write and Sync are for the files of lines.
 	Write func(*os.File, []byte) (int, error)
+	Sync  func(*os.File) error
 
 	Requests, Bytes atomic.Int64
 	// peers has the IP address and port that each plain HOST:PORT last led to.
@@ -170,7 +171,8 @@ func NewNetwork(o Options, speak Speaker) *Network {
 	return &Network{
 		Options: o, speak: speak, Dialer: newDialer(o.Wait), lines: map[source.Line]*line{},
 		descriptors: newDescriptors(cmp.Or(o.OpenFiles, socket.OpenFileLimit())),
-		Write:       (*os.File).Write, twins: twins{byRow: map[row]*claim{}, byOrigin: map[source.Origin][]*claim{}},
+		Write:       (*os.File).Write, Sync: (*os.File).Sync,
+		twins: twins{byRow: map[row]*claim{}, byOrigin: map[source.Origin][]*claim{}},
 	}
 }
 

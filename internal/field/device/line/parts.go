@@ -17,6 +17,8 @@ type Parts[K comparable] struct {
 	// answeredAt and took are of the latest answer from any part.
 	answeredAt time.Time
 	took       time.Duration
+	// sharedAt is when another process was last seen to have had the line.
+	sharedAt time.Time
 }
 
 type Part struct {
@@ -41,9 +43,22 @@ func (s *Parts[K]) Get(id K) *Part {
 	return s.ByID[id]
 }
 
+// Shared notes another process's turn. Its parts cannot be seen, so they are taken to answer.
+func (s *Parts[K]) Shared() { s.sharedAt = time.Now() }
+
+func (s *Parts[K]) IsShared() bool { return time.Since(s.sharedAt) < LongestRest }
+
+// Round adds up the latest answer of each part.
+func (s *Parts[K]) Round() (took time.Duration) {
+	for _, p := range s.ByID {
+		took += p.Took
+	}
+	return took
+}
+
 // WaitFor is short on a fast line, where waiting in full for a dead part would silence its neighbours.
 func (s *Parts[K]) WaitFor(p *Part) time.Duration {
-	if p.slow || len(s.ByID) == 1 || s.answeredAt.IsZero() {
+	if p.slow || (len(s.ByID) == 1 || s.answeredAt.IsZero()) && (!s.IsShared() || p.Failure == nil) {
 		return s.longestWait
 	}
 	return min(max(LeastWait, 4*max(p.Took, s.took)), s.longestWait)
@@ -58,7 +73,7 @@ func (s *Parts[K]) Answered(p *Part, began time.Time) {
 // or an outage of the whole line, does not delay its return.
 func (s *Parts[K]) Failed(p *Part, cause error, began time.Time) (rests bool) {
 	now := time.Now()
-	if rests = !p.failedAt.IsZero() && s.answeredAt.After(p.failedAt); rests {
+	if rests = !p.failedAt.IsZero() && (s.answeredAt.After(p.failedAt) || s.sharedAt.After(p.failedAt)); rests {
 		var rest time.Duration
 		for _, other := range s.ByID {
 			if other.Failure != nil {

@@ -18,7 +18,7 @@ const mostCounted = 1e8
 //
 // Each device has a file beside the line's lock. A full disk still takes an empty file, whose time then says how many
 // replies are owed, though not to what. If that fails too, the debts last as long as the Network.
-// Nothing is synced, since only the machine's own crash would lose a write.
+// A file is synced only as its device falls silent, so a crash of the machine may lose the one request that was under way.
 //
 // Its methods need the line's turn.
 type Record struct {
@@ -31,7 +31,10 @@ type Record struct {
 type recordKey struct{ address, device string }
 
 // remembered is a device's debts as this process last knew them, and what its files then said.
-type remembered struct{ debts, files stored }
+type remembered struct {
+	debts, files stored
+	saved        bool
+}
 
 type stored struct {
 	text string
@@ -58,7 +61,7 @@ func (r *Record) Load(device string, debts any) (unlisted uint64, found bool) {
 	known := r.recall(device)
 	if path := r.Path(device); path != "" {
 		if files, err := readStored(path); err == nil && (files.text != known.files.text || !files.count.Equal(known.files.count)) {
-			known = remembered{files, files}
+			known.debts, known.files = files, files
 			r.network.records.Store(recordKey{r.address, device}, known)
 		}
 	}
@@ -66,6 +69,24 @@ func (r *Record) Load(device string, debts any) (unlisted uint64, found bool) {
 		return uint64(known.debts.count.Unix()), true
 	}
 	return 0, json.Unmarshal([]byte(known.debts.text), debts) == nil
+}
+
+// IsInherited reports whether what was loaded is another process's, and this one has yet to save anything.
+func (r *Record) IsInherited(device string) bool {
+	known := r.recall(device)
+	return !known.saved && known.debts != stored{}
+}
+
+// Secure syncs a device's file after each of the first few requests in a row that it has left unanswered.
+// A device that stays dead must not wear out the disk.
+func (r *Record) Secure(device string, unanswered int) {
+	const mostSynced = 16
+	if unanswered == 0 || unanswered > mostSynced {
+		return
+	}
+	if file, err := os.Open(r.Path(device)); err == nil { // Save has told of a folder that fails.
+		_ = errors.Join(r.network.Sync(file), file.Close())
+	}
 }
 
 func (r *Record) recall(device string) remembered {
@@ -99,7 +120,7 @@ func (r *Record) Save(device string, debts any, count uint64) error {
 		panic(err)
 	}
 	known := r.recall(device)
-	known.debts = stored{text: string(text)}
+	known.debts, known.saved = stored{text: string(text)}, true
 	if path := r.Path(device); path != "" {
 		if known.files, err = r.write(path, text, count, !known.files.count.IsZero()); err != nil && !r.failed {
 			slog.Warn("the next process on this line may take this one's replies for its own; mend --device-dir", "cause", err)

@@ -77,7 +77,13 @@ func (a *account) explains(reply frame) bool {
 	return ok
 }
 
-// turnedAway takes a "busy", which says that some request will get no other reply. It may be late or out of turn,
+// endsDebts reports whether a debt that is only feared would soon be ended, leaving aside the latest few.
+// A unit that ignores markers is spared such debts, which would add up. It has never ended its first, and that stands in for them.
+func (a *account) endsDebts(latest int) bool {
+	return a.MarkerAnswered || a.Owed.Len() <= uint64(latest)
+}
+
+// turnedAway takes a "busy" that says that some request will get no other reply. It may be late or out of turn,
 // so it ends a debt only if all are alike.
 func (a *account) turnedAway(latest shape) {
 	if a.Owed.Count(func(s shape) bool { return s != latest }) == 0 {

@@ -67,10 +67,8 @@ func (c *connection) Connect(ctx context.Context) error {
 
 func (c *connection) HangUp() { c.conn.Close() }
 
-func (c *connection) Follow(bool) bool {
-	c.followed = true
-	return false
-}
+// listensFirst reports whether something may be waiting before a request: a frame with no number, or the connection's end.
+func (c *connection) listensFirst() bool { return c.gateway.RTU || c.drops }
 
 // isUsedUp reports whether the device serves one request on each connection, so that another would only make debts.
 func (c *connection) isUsedUp() bool { return c.sent > 0 && c.dropsAtSecond >= 3 }

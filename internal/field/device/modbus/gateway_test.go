@@ -262,7 +262,7 @@ func TestOnlyMasterReadsAChangeOnce(t *testing.T) {
 			s := g.open(t, "0?masters=one")
 			for value = range 10 {
 				got := s.Read()
-				if devicetest.Expect(t, got, float64(value)); got[0].Takes.Round(time.Millisecond) != 60*time.Millisecond {
+				if devicetest.Expect(t, got, float64(value)); got[0].Takes.Round(time.Millisecond) != 60*time.Millisecond+map[bool]time.Duration{true: lookFor}[rtu] {
 					t.Errorf("a request of 60 ms is said to take %v", got[0].Takes)
 				}
 			}

@@ -2,6 +2,7 @@ package modbus
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -56,18 +57,21 @@ func TestUnitIsReadHoweverItTurnsAMarkerAway(t *testing.T) {
 
 // pausing is a meter that ignores a request which comes too soon after its last reply.
 type pausing struct {
+	// The gateway's lock guards needs and value.
+	*gateway
 	needs     time.Duration
 	value     int
 	repliedAt time.Time
 }
 
 func (p *pausing) serve(q query) []byte {
-	if time.Since(p.repliedAt) < p.needs {
+	var now pausing
+	if p.locked(func() { now = *p }); time.Since(p.repliedAt) < now.needs {
 		return nil
 	}
 	time.Sleep(20 * time.Millisecond)
 	p.repliedAt = time.Now()
-	return q.give(p.value)
+	return q.give(now.value)
 }
 
 func TestMeterThatNeedsAPauseIsReadEachSecond(t *testing.T) {
@@ -79,13 +83,13 @@ func TestMeterThatNeedsAPauseIsReadEachSecond(t *testing.T) {
 			for _, fromTheStart := range []bool{true, false} {
 				t.Run(fmt.Sprint(c, rtu, fromTheStart), func(t *testing.T) {
 					withGateway(t, func(t *testing.T, g *gateway) {
-						meter := &pausing{}
+						meter := &pausing{gateway: g}
 						g.rtu, g.serve = rtu, meter.serve
 						s, inTime := g.open(t, "0?"+c.option), 0
 						if !fromTheStart {
 							g.settleIn(t, s, 0.0)
 						}
-						meter.needs = time.Duration(c.ms) * time.Millisecond
+						g.locked(func() { meter.needs = time.Duration(c.ms) * time.Millisecond })
 						for start := time.Now(); time.Since(start) < 11*time.Minute; {
 							due := time.Now().Add(time.Second)
 							g.locked(func() { meter.value += c.step })
@@ -107,7 +111,7 @@ func TestMeterThatNeedsAPauseIsReadEachSecond(t *testing.T) {
 
 func TestPauseEndsOnceItIsNotNeeded(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
-		meter := &pausing{needs: 700 * time.Millisecond}
+		meter := &pausing{gateway: g, needs: 700 * time.Millisecond}
 		g.serve = meter.serve
 		s := g.open(t, "10?unit=1", "20?unit=1")
 		for range 2 {
@@ -158,6 +162,35 @@ func TestDeviceThatClosesAtEveryOtherRequestOfAnyConnectionIsRead(t *testing.T) 
 		s := g.open(t, "10?unit=1", "20?unit=1")
 		for range 10 {
 			devicetest.Expect(t, s.Read(), 10.0, 20.0)
+		}
+	})
+}
+
+func TestNoisySpellLeavesNoPause(t *testing.T) {
+	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+		start, spell := time.Now(), millis(random, 60_000, 900_000)
+		g.serve = func(q query) []byte {
+			if time.Sleep(10 * time.Millisecond); time.Since(start) < spell && random.IntN(3) == 0 {
+				return nil
+			}
+			return q.give(int(time.Since(start).Seconds()))
+		}
+		s := g.open(t, "10?unit=1", "20?unit=1")
+		for ; time.Since(start) < spell+time.Minute; time.Sleep(time.Second - time.Since(start)%time.Second) {
+			s.Read()
+		}
+		began := time.Now()
+		if s.Read(); time.Since(began) > 500*time.Millisecond {
+			t.Errorf("a minute after the repair, a round took %v", time.Since(began))
+		}
+	})
+}
+
+func TestTimeThatARequestTakesIncludesItsPause(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.serve = (&pausing{gateway: g, needs: 100 * time.Millisecond}).serve
+		if got := devicetest.Eventually(t, g.open(t, "10?unit=1"))[0]; got.Takes < 240*time.Millisecond {
+			t.Errorf("two requests of 20 ms, each with a pause of 100 ms, are said to take %v", got.Takes)
 		}
 	})
 }

@@ -141,3 +141,52 @@ func TestDeadUnitOnAFullDiskHoldsUpNoOtherStation(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherProcessesDeadUnitTakesLittleOfTheLine(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.toAll, g.network.Options.Dir = true, t.TempDir()
+		mendedAt := time.Now().Add(10 * time.Minute)
+		g.serve = func(q query) []byte {
+			if q.unit == 2 && time.Now().Before(mendedAt) {
+				return nil
+			}
+			return q.give(0)
+		}
+		sound, dead := g.open(t, "7?unit=1"), devicetest.Open(t, g.process(false), "modbus://gateway/holding/8?type=uint16&unit=2")
+		var other sync.WaitGroup
+		other.Go(func() {
+			for ; time.Since(mendedAt) < line.LongestRest; time.Sleep(time.Second) {
+				dead.Read()
+			}
+			devicetest.Expect(t, dead.Read(), 8.0)
+		})
+		samples := 0
+		for ; time.Now().Before(mendedAt); time.Sleep(time.Second) {
+			devicetest.Expect(t, sound.Read(), 7.0)
+			samples++
+		}
+		if other.Wait(); samples < 510 {
+			t.Errorf("the sound unit gave %d samples in 600 s", samples)
+		}
+	})
+}
+
+func TestProcessesShareAQuickLineWithLittleLoss(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.toAll, g.network.Options.Dir = true, t.TempDir()
+		g.serve = func(q query) []byte { time.Sleep(time.Millisecond); return q.give(0) }
+		var both sync.WaitGroup
+		began := time.Now()
+		for range 2 {
+			s := devicetest.Open(t, g.process(false), "modbus://gateway/holding/8?type=uint16")
+			both.Go(func() {
+				for range 100 {
+					devicetest.Expect(t, s.Read(), 8.0)
+				}
+			})
+		}
+		if both.Wait(); time.Since(began) > 400*time.Millisecond {
+			t.Errorf("200 requests of 1 ms took %v", time.Since(began))
+		}
+	})
+}

@@ -13,9 +13,11 @@
 //     Only "busy" and "acknowledge" may overtake, and a refusal after an "acknowledge" that was heard.
 //   - Data has the length that its request asked for.
 //   - A gateway repeats a request only after a timeout, at most source.Path.Retries times, and not once it has replied.
-//     Its timeout is no shorter than timeoutsWithin takes it to be.
+//     Its timeout is no shorter than timeoutsWithin takes it to be, or else a reply that follows one stands out as slow.
 //   - Exceptions 1 to 3 under the unit's number are the unit's, and so is a 4 that comes before any timeout.
-//   - Exception 6 is the last word on some request.
+//     That is not assumed of the first for a block that was given last time.
+//   - Exception 6 is the last word on some request, if it comes through a serial server or the unit ignores markers.
+//   - A reply under another unit's number comes alone, and within two waits.
 //   - Every master shares the device folder. Another is looked for, but cannot always be seen.
 //
 // The decisions are in account, unit and read, which the tests search exhaustively against that model.
@@ -25,8 +27,9 @@
 // A changed value is read twice, since the first reply may have been another master's. A block that differs in three replies in a row
 // moves faster than its line, so the third is taken, and so is each of the next 30 for as long as it keeps changing.
 //
-// A unit that is new to the device folder gets one marker. After a lost or slow reply, it gets one if it answers markers,
+// A unit that is new to the process gets one marker. After a lost or slow reply, it gets one if it answers markers,
 // or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.
+// So is one that takes 25 ms longer than the link's usual spread explains.
 // That margin is small because a slow unit looks like a distant gateway with a short timeout.
 // A unit that returns after a day thus takes 20 to 30 requests, or up to four times that if it refuses markers and the gateway retries three times.
 //
@@ -58,22 +61,6 @@ type modbus struct {
 	heldUp time.Duration
 }
 
-// served is a unit, and what is known of it that depends on time.
-type served struct {
-	*unit
-	pace pace
-	// heardAt is when its latest reply came, and lastTook is how long its latest data took.
-	heardAt  time.Time
-	lastTook time.Duration
-	// caughtUpAt is when it should have sent the replies that it is behind with. They stay owed all the same.
-	caughtUpAt time.Time
-	// rests is for the blocks that the unit ignores while it gives others.
-	rests *line.Parts[block]
-	// strangers is of the replies that no request explains. suspect says that one has come since the unit was last asked.
-	strangers line.Refusal
-	suspect   bool
-}
-
 // Speak is the line.Speaker of this protocol.
 func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
 	gateway := to.(source.Gateway)
@@ -82,6 +69,21 @@ func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
 		connection: newConnection(n, gateway), lock: lock, record: line.NewRecord(n, lock, gateway.Address),
 		units: map[uint8]*served{}, rests: line.NewParts[uint8](n.Options.Wait),
 	}, lock
+}
+
+func (m *modbus) Follow(bool) bool {
+	m.followed = true
+	m.rests.Shared()
+	return false
+}
+
+// tripTo is how long the latest request held the line, with the pause that the next one needs.
+func (m *modbus) tripTo(id uint8) time.Duration {
+	trip := time.Since(m.sentAt) + m.units[id].pace.gap.duration()
+	if m.listensFirst() {
+		trip += lookFor
+	}
+	return trip
 }
 
 // read returns one word for each address of the block.
@@ -98,13 +100,14 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 		return nil, err
 	}
 	words, err := m.readNow(ctx, u, want, path)
+	silentBesideAnother := errors.Is(err, line.ErrLate) && m.rests.IsShared()
 	switch {
 	case err == nil || concernsSpan(err):
 		m.rests.Answered(ofUnit, m.sentAt)
 		u.rests.Answered(ofBlock, m.sentAt)
 	case errors.Is(err, errNoMarker):
 		err = fmt.Errorf("%w; restart the unit and its gateway, and then delete %s", err, cmp.Or(m.record.Path(recordName(id)), "its debts by restarting the station"))
-	case errors.Is(err, errBehind), errors.Is(err, errSecondMaster), errors.Is(err, line.ErrLineInUse), isBroken(err):
+	case errors.Is(err, errBehind), errors.Is(err, errSecondMaster), errors.Is(err, line.ErrLineInUse), isBroken(err) && !silentBesideAnother:
 		// The unit has not failed, and needs no rest.
 	case !u.rests.Failed(ofBlock, err, began):
 		m.rests.Failed(ofUnit, err, began)
@@ -118,12 +121,7 @@ func isBroken(err error) bool {
 }
 
 func (m *modbus) readNow(ctx context.Context, u *served, want block, path source.Path) ([]uint16, error) {
-	stored := m.load(u.id)
-	// A serial server may have given this connection copies of replies that another process has counted.
-	m.spoilt = m.spoilt || m.gateway.RTU && u.differs(stored)
-	if u.account = stored; u.heardAt.IsZero() {
-		u.pace.gap = min(stored.Gap, longestGap)
-	}
+	m.resume(u)
 	defer func() { _ = m.save(u.unit) }() // The line sees for itself whether its turn was lost.
 	if err := m.clearLine(ctx, u); err != nil {
 		return nil, err
@@ -151,6 +149,8 @@ func (m *modbus) step(ctx context.Context, u *served, r *read) error {
 		return line.Broken{Cause: ctx.Err()}
 	}
 	paced := u.unheard == 0 && time.Since(u.heardAt) < gap.duration()+gapSlack
+	// A trial that leaves late can fail, though it cannot succeed.
+	early := paced || u.unheard == 0 && time.Since(u.heardAt) < u.pace.gap.duration()
 	if r.requests > 0 || gap > 0 {
 		if err := m.clearLine(ctx, u); err != nil {
 			return err
@@ -161,29 +161,39 @@ func (m *modbus) step(ctx context.Context, u *served, r *read) error {
 		return err
 	}
 	began := clock.Now()
-	reply, err := m.exchange(ctx, u, asked, m.waitFor(u, paced && u.pace.doubts(gap)))
+	reply, err := m.exchange(ctx, u, asked, m.waitFor(u, early && u.pace.doubts(gap)))
 	if err == nil {
 		u.repliedAfter(clock.Now().Sub(began), r, reply)
-	} else if r.failed(err); isBroken(err) {
+	} else {
+		r.failed(err)
+	}
+	if m.record.Secure(recordName(u.id), u.unheard); u.unheard > 0 && !r.marking() {
+		u.missedAt = time.Now()
+	}
+	if isBroken(err) {
 		return err
 	}
-	if u.unheard == 0 {
+	// Further trials would add debts for good to a unit that ignores markers.
+	switch byChance := answerable && u.ignored == 0; {
+	case u.unheard == 0:
 		if u.heardAt = time.Now(); paced {
 			u.pace.heardAfter(gap, len(u.blocks)-1)
 		}
-	} else if paced {
-		u.pace.ignoredAfter(gap)
+	case early:
+		u.pace.ignoredAfter(gap, byChance)
+	case byChance:
+		u.pace.lost()
 	}
 	u.Gap = u.pace.gap
 	return nil
 }
 
-// waitFor is short for a request that may well be too soon.
+// waitFor is short for a request that may well be too soon, and for a unit that holds replies back until the next request.
 func (m *modbus) waitFor(u *served, hurried bool) time.Duration {
 	switch wait := m.network.Options.Wait; {
-	case !m.heard:
+	case !m.heard && (m.rests.Get(u.id).Failure == nil || !m.rests.IsShared()):
 		return wait
-	case hurried:
+	case hurried, u.unheard == 0 && time.Since(u.outwaitedAt) < line.LongestRest:
 		return min(max(line.LeastWait, 4*u.lastTook), wait)
 	}
 	return m.rests.WaitFor(m.rests.Get(u.id))
@@ -212,5 +222,8 @@ func (m *modbus) exchange(ctx context.Context, u *served, asked block, wait time
 		u.settle(reply)
 		err = conn.SetDeadline(m.sentAt.Add(m.network.Options.Wait)) // The reply itself may follow.
 	}
-	return frame{}, m.explain(err)
+	if err = m.explain(err); errors.Is(err, line.ErrLate) {
+		u.givenUp, u.givenUpSentAt = &request, m.sentAt
+	}
+	return frame{}, err
 }

@@ -7,6 +7,8 @@ const (
 	lossesInARow = 2
 	// A request that leaves this much later than its gap says nothing about that gap.
 	gapSlack = 20 * time.Millisecond
+	// noisyFor is for how many replies after a loss by chance a failed trial may be another.
+	noisyFor = 16
 )
 
 var (
@@ -32,6 +34,8 @@ type pace struct {
 	excused int
 	// replies counts those since the gap grew or a trial failed.
 	replies, failedTrials int
+	// noisy counts down from noisyFor.
+	noisy int
 }
 
 // next is the gap, or now and then a trial of a shorter one, since the silences may have had another cause.
@@ -52,14 +56,22 @@ func (p *pace) heardAfter(g gap, others int) {
 		p.gap, p.failedTrials = g, 0
 	}
 	p.replies, p.excused = min(p.replies+1, trialAfter[p.failedTrials]), lossesInARow+others
+	p.noisy = max(0, p.noisy-1)
 }
 
-func (p *pace) ignoredAfter(g gap) {
+// lost is for a silence that no gap explains. Trials on a line that loses requests anyway prove nothing.
+func (p *pace) lost() { p.noisy, p.failedTrials = noisyFor, 0 }
+
+func (p *pace) ignoredAfter(g gap, byChance bool) {
 	switch {
+	case g < p.gap && p.noisy > 0:
+		p.replies = 0
 	case g < p.gap:
 		p.replies, p.failedTrials = 0, min(p.failedTrials+1, len(trialAfter)-1)
 	case p.excused > 0:
-		p.excused--
+		if p.excused--; byChance {
+			p.lost()
+		}
 	default:
 		p.gap, p.replies = min(p.gap+1, longestGap), 0
 	}

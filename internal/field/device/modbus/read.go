@@ -18,6 +18,8 @@ const (
 	restlessAfter = 3
 	// restlessReads is how many reads it is then taken at its word, unless it comes to rest.
 	restlessReads = 30
+	// fewTimeouts is as many as a link's varying delay can seem to hold.
+	fewTimeouts = 3
 )
 
 var (
@@ -119,7 +121,8 @@ func (r *read) replied(timeouts int, reply frame) {
 			return
 		}
 	}
-	if code == deviceBusy {
+	// A gateway may say "busy" and pass the request on. But a unit that ignores markers could never end such debts.
+	if code == deviceBusy && (r.rtu || r.ignored > 0) {
 		r.turnedAway(r.shapeOf(r.asked))
 	}
 	switch {
@@ -127,6 +130,9 @@ func (r *read) replied(timeouts int, reply frame) {
 		r.failed(errWrongLength)
 	case reply.isUnitsRefusal() && r.isWorking() && r.marking(): // It ends no debt, but the unit is there.
 		r.settled(reply, false)
+	case code == deviceFailure && r.marking() && timeouts <= max(r.path.Retries, fewTimeouts) && r.mayHaveRefused():
+		r.retries = 0
+		r.endIfLong()
 	default:
 		r.failed(code)
 	}
@@ -148,12 +154,21 @@ func (r *read) settled(reply frame, own bool) {
 	case refused:
 		// While a marker is owed, the refusal is more likely the marker's.
 		if r.refusals++; r.Owed.Len() == 0 || r.refusals == mostRefusals {
-			r.end(nil, code)
+			r.refused(code)
 		}
 	case reply.hasBytes(r.want.bytes()):
 		r.weigh(wordsOf(reply, r.want), own)
 	}
 	r.endIfLong()
+}
+
+// refused goes on owing a block that was given last time, since a gateway may have refused it and passed it on.
+func (r *read) refused(code exception) {
+	if r.blocks[r.want].words != nil && !r.rtu && r.endsDebts(0) {
+		r.Owed.Owe(r.shapeOf(r.want))
+		r.blocks[r.want] = history{}
+	}
+	r.end(nil, code)
 }
 
 func (r *read) weigh(words []uint16, own bool) {

@@ -159,7 +159,7 @@ func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
 	if err != nil {
 		return 0, fmt.Errorf("reading its heartbeat: %w", err)
 	}
-	q.takes += time.Since(q.sentAt)
+	q.takes += q.tripTo(r.Unit)
 	return words[0], nil
 }
 
@@ -173,23 +173,23 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []li
 		span = span.Join(r.Span())
 	}
 	if !divisible || !q.refusals[span].Stands() {
-		words, err := q.read(ctx, registers[0].Unit, block{registers[0].Table, span}, registers[0].Path)
+		replies, err := q.readToOutvote(ctx, registers[0].Unit, block{registers[0].Table, span}, registers[0].Path)
 		switch {
 		case err == nil:
-			trip := time.Since(q.sentAt)
+			trip := q.tripTo(registers[0].Unit)
 			if q.takes += trip; !registers[0].Path.OneMaster {
 				q.takes += trip
 			}
 			for i, r := range registers {
-				readings[i] = line.ReadingOf(r.Decode(span.First, words))
-				readings[i].Step = r.Step(span.First, words)
+				var words []uint16
+				readings[i], words = middleOf(r, span, replies)
 				if q.cache == nil { // Otherwise the heartbeat's read dates it.
 					readings[i].HeldUp = q.heldUp
 				} else if q.cache[from+i].see(r, span, words, q.seen.asked) {
 					q.turnedBlank = true
 				}
 			}
-			if q.blank = q.blank || isBlank(registers[0].Table, words...); q.failing[span] {
+			if q.blank = q.blank || isBlank(registers[0].Table, replies[len(replies)/2]...); q.failing[span] {
 				// What was refused along with it has probably passed too.
 				clear(q.failing)
 				clear(q.refusals)

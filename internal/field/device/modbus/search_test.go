@@ -162,6 +162,7 @@ func (w *world) eachFrame(visit func(next *world, reply frame, to pending)) {
 					continue
 				case code == acknowledge:
 					next.queue[i].aside = true
+				case code == deviceBusy && !w.rtu && w.read.ignored == 0: // The gateway has passed it on all the same.
 				case code == deviceBusy, code != 0 && working, w.reorders:
 					next.queue = slices.Delete(next.queue, i, i+1)
 				default:

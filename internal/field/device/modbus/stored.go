@@ -29,6 +29,19 @@ func (m *modbus) load(id uint8) account {
 	return a
 }
 
+// resume begins a read. A record that an earlier process left may lack its last request, if the machine crashed.
+func (m *modbus) resume(u *served) {
+	stored := m.load(u.id)
+	// A serial server may have given this connection copies of replies that another process has counted.
+	m.spoilt = m.spoilt || m.gateway.RTU && u.differs(stored)
+	if u.account = stored; u.heardAt.IsZero() {
+		u.pace.gap = min(stored.Gap, longestGap)
+	}
+	if m.record.IsInherited(recordName(u.id)) && u.endsDebts(0) {
+		u.Owed.Owe(shape{})
+	}
+}
+
 func (m *modbus) save(u *unit) error {
 	return m.record.Save(recordName(u.id), &u.account, u.Owed.Len())
 }

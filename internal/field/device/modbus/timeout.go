@@ -3,7 +3,7 @@ package modbus
 import "time"
 
 const (
-	// shortestTimeout is the least that a gateway is assumed to wait for a unit.
+	// shortestTimeout is the least that most gateways wait for a unit. One that waits less is known by a reply that stalls.
 	shortestTimeout = 200 * time.Millisecond
 	// slowestServed is the slowest unit that such a gateway may have, since it waits a quarter longer than its unit needs at best.
 	slowestServed  = shortestTimeout * 4 / 5
@@ -25,7 +25,12 @@ func (u *served) repliedAfter(took time.Duration, r *read, reply frame) {
 	if _, refused := reply.exception(); !refused && !reply.damaged {
 		u.timeData(max(took, time.Nanosecond), r)
 	}
-	if r.replied(u.timeoutsWithin(took), reply); r.isLagging(reply) {
+	timeouts := u.timeoutsWithin(took)
+	if u.rhythm.stalled(took, reply, r.marking()) && !u.rtu && u.endsDebts(1+r.path.Retries) {
+		timeouts = max(timeouts, r.path.Retries, 1)
+	}
+	if r.replied(timeouts, reply); r.isLagging(reply) {
+		u.rhythm.spread = 0 // Its slow replies were not the link's.
 		// A unit that gets a new request for each old reply never catches up.
 		u.caughtUpAt = time.Now().Add(min(time.Duration(u.Owed.Len()+1)*u.Quickest, longestCatchUp))
 	}

@@ -15,7 +15,7 @@ var errSecondMaster = errors.New("another master reads this unit, and its replie
 // clearLine comes before each request. It takes the frames that are waiting, which cannot be that request's reply,
 // and replaces a connection on which the request would only make a debt.
 func (m *modbus) clearLine(ctx context.Context, u *served) error {
-	if !m.spoilt && (m.gateway.RTU || m.drops) {
+	if !m.spoilt && m.listensFirst() {
 		m.takeWaitingFrames(u)
 	}
 	if m.spoilt || m.isUsedUp() {
@@ -50,18 +50,21 @@ func (m *modbus) takeWaitingFrames(u *served) {
 }
 
 // overhear takes a frame that is not the reply which the current read awaits.
-// On Modbus TCP that has another request's number, perhaps another master's, and so proves nothing.
+// On Modbus TCP that may be another master's, and so proves nothing, unless it has the number of the request that was last given up.
 func (m *modbus) overhear(current *served, reply frame) {
 	u := m.units[reply.unit]
 	if u == nil || reply.damaged {
 		return
 	}
 	m.rests.Get(u.id).RepliedLate()
-	if !m.gateway.RTU || u != current && u.differs(m.load(u.id)) {
+	if !m.gateway.RTU && (u.givenUp == nil || !reply.answers(*u.givenUp)) || u != current && u.differs(m.load(u.id)) {
 		return
 	}
+	if u.givenUp = nil; !m.gateway.RTU && m.sentAt.Sub(u.givenUpSentAt) >= m.network.Options.Wait {
+		u.outwaitedAt = time.Now()
+	}
 	_, refused := reply.exception()
-	if _, owed := u.settle(reply); !owed && !refused {
+	if _, owed := u.settle(reply); !owed && !refused && m.gateway.RTU {
 		u.strangers, u.suspect = u.strangers.Repeated(), true
 	}
 	_ = m.save(u.unit) // The line sees for itself whether its turn was lost.

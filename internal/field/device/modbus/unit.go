@@ -5,6 +5,8 @@ const (
 	varyMarkersAfter = 16
 	// A unit that ignores every marker is sent one in at most 2 to the power of this many reads.
 	longestMarkerRest = 10
+	// mostSlowRefusals is how many in a row may be chance. It is twice as many once the unit has answered a marker.
+	mostSlowRefusals = 16
 )
 
 // unit is what a process knows of one unit. Only its account decides whose a reply is. The rest chooses what to ask,
@@ -26,6 +28,7 @@ type unit struct {
 	markerMissed bool
 	// ignored counts the kinds of marker in a row that the live unit ignored. markerRest is the reads until it is sent another.
 	ignored, markerRest int
+	slowRefusals        int
 }
 
 func newUnit(id uint8, rtu bool) *unit {
@@ -49,7 +52,7 @@ func (u *unit) marker(near block) block {
 func (u *unit) heard(marker bool) {
 	switch {
 	case marker:
-		u.Marker, u.MarkerAnswered, u.ignored, u.markerRest = u.markerKind(), true, 0, 0
+		u.Marker, u.MarkerAnswered, u.ignored, u.markerRest, u.slowRefusals = u.markerKind(), true, 0, 0, 0
 	case !u.markerMissed:
 	case u.MarkerAnswered: // It may only have been lost.
 		u.MarkerAnswered = false
@@ -60,6 +63,13 @@ func (u *unit) heard(marker bool) {
 		}
 	}
 	u.unheard, u.due, u.markerMissed = 0, 0, false
+}
+
+// mayHaveRefused takes a marker's exception 4 that came late enough to be a gateway's timeout.
+// It ends no debt, but if it was the unit's, then the next may be quicker.
+func (u *unit) mayHaveRefused() bool {
+	u.slowRefusals++
+	return u.unheard == 0 && (u.slowRefusals <= mostSlowRefusals || u.MarkerAnswered && u.slowRefusals <= 2*mostSlowRefusals)
 }
 
 // notHeard follows any other request, unless it is simply to be repeated.

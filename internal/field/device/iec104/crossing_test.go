@@ -1,0 +1,92 @@
+package iec104
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/otfabric/go-iec104/asdu"
+
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/field/device/line"
+)
+
+// stallingConn keeps what the RTU sends from the station, for as long as anything is in its gate.
+type stallingConn struct {
+	net.Conn
+	gate chan struct{}
+	held chan []byte
+}
+
+func (c stallingConn) Write(b []byte) (int, error) {
+	c.held <- append([]byte(nil), b...)
+	return len(b), nil
+}
+
+func (c stallingConn) relay(done <-chan struct{}) {
+	for {
+		select {
+		case b := <-c.held:
+			c.gate <- struct{}{}
+			<-c.gate
+			_, _ = c.Conn.Write(b)
+		case <-done:
+			return
+		}
+	}
+}
+
+func TestAnotherMastersReplyThatTheLinkHeldUpIsNotTaken(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		gate, load := make(chan struct{}, 1), float32(100)
+		g.admit = func(c net.Conn) net.Conn {
+			stalling := stallingConn{c, gate, make(chan []byte, 100)}
+			go stalling.relay(t.Context().Done())
+			return stalling
+		}
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU { return replyTo(request, 0, float(1, load)) }
+		s := g.open(t, line.Options{}, "/1/1")
+		devicetest.Expect(t, s.Read(), 100.0)
+		for range 100 {
+			time.Sleep(time.Second)
+			gate <- struct{}{}
+			g.send(t, g.serve(frame{subject: wholeStation}.commandTo(1))...)
+			load += 50
+			time.Sleep(3 * time.Second)
+			time.AfterFunc(time.Second, func() { <-gate })
+			devicetest.Expect(t, s.Read(), float64(load))
+		}
+	})
+}
+
+func TestDeadRTUWithManyPointsTakesLittleOfTheLine(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		dies := time.Now().Add(time.Minute)
+		mended := dies.Add(10 * time.Minute)
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			switch frames := replyTo(request, request.Originator, float(request.First().Address(), 7)); {
+			case request.CommonAddr == 1 || time.Now().Before(dies) || time.Now().After(mended):
+				return frames
+			case isMarker(request):
+				return frames[:1] // The gateway confirms it by itself.
+			}
+			return nil
+		}
+		points := []string{"/1/1?ask=read"}
+		for i := range 30 {
+			points = append(points, fmt.Sprintf("/2/%d?ask=read", i+1))
+		}
+		s, samples := g.open(t, line.Options{}, points...), 0
+		s.Read()
+		for time.Sleep(time.Until(dies)); time.Now().Before(mended); time.Sleep(time.Second) {
+			devicetest.Expect(t, s.Read()[:1], 7.0)
+			samples++
+		}
+		if samples < 450 {
+			t.Errorf("the sound RTU gave %d samples in 600 s", samples)
+		}
+		time.Sleep(line.LongestRest)
+		devicetest.Expect(t, s.Read()[30:], 7.0)
+	})
+}

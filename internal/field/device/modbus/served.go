@@ -1,0 +1,30 @@
+package modbus
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/field/device/line"
+)
+
+// served is a unit, and what is known of it that depends on time.
+type served struct {
+	*unit
+	pace pace
+	// heardAt is when its latest reply came, and lastTook is how long its latest data took.
+	heardAt  time.Time
+	lastTook time.Duration
+	rhythm   rhythm
+	// missedAt is when it last left a request for a block unanswered.
+	missedAt time.Time
+	// givenUp is the latest request that got no frame, until one comes.
+	givenUp *frame
+	// outwaitedAt is when a reply last came that even the full wait had not brought.
+	outwaitedAt, givenUpSentAt time.Time
+	// caughtUpAt is when it should have sent the replies that it is behind with. They stay owed all the same.
+	caughtUpAt time.Time
+	// rests is for the blocks that the unit ignores while it gives others.
+	rests *line.Parts[block]
+	// strangers is of the replies that no request explains. suspect says that one has come since the unit was last asked.
+	strangers line.Refusal
+	suspect   bool
+}

@@ -1,0 +1,23 @@
+# Another master's reply was held up, and passed for ours
+
+**Found by** the check of the polled connectors.
+
+**How it showed.** The link to an RTU stalled, or the station was paused, while the SCADA interrogated. The SCADA's reply then arrived just after the station's request, and a load from seconds before was answered as new.
+
+**Cause.** The model had no link: a frame was heard when it was sent. So any confirmation after our request could stand for ours.
+
+**Fix.** Each frame says how many of our frames the RTU had received. One that does not count our request is another master's (`iec104/crossing.go`). That costs nothing, and needs no group.
+It is used once the RTU's replies have been seen to acknowledge their requests.
+Frames that wait inside the RTU, or behind a converter, get that count too late. So an RTU that serves group 16 and numbers nothing also gets a marker before each interrogation, if its line has the time.
+
+**Tests.** The model now has a link that stalls, and the old account fails for 54 kinds of RTU. `TestAnotherMastersReplyThatTheLinkHeldUpIsNotTaken` has real frames.
+
+**Cost.** Twice the requests for such an RTU.
+
+| what failed | why |
+| --- | --- |
+| Only the marker | It does nothing for RTUs that ignore groups. One that takes 500 ms over each request fell to 45% of its samples. |
+| A test frame before each request (argued) | It costs a round trip, and shows no more than the count. |
+| Compare with the latest request only | The search found confirmations that cross two requests, and a marker that is left from the last reading. |
+
+**Left.** A reply that waits inside an RTU which serves no group, or whose line is over half full.

@@ -1,0 +1,15 @@
+# A noisy spell left meters paced
+
+**Found by** the check of the polled connectors.
+
+**How it showed.** Meters lost a third of their replies for a minute. Minutes after the repair, some were still read too slowly to be answered.
+
+**Cause.** A trial of a shorter pause that was lost by chance put off the next for 512 replies, and then for 32,768.
+
+**Fix.** A needed pause loses nothing once it is kept. So a loss at the full pause shows noise, and failed trials do not count for 16 replies after one.
+
+**Test.** `TestNoisySpellLeavesNoPause`, which is seeded.
+
+**Wrong guess.** I first counted a trial that left late as noise. A meter that needs 800 ms then lost 40% of its samples to trials.
+
+`bracket check` also left the pause out of the period that it asks for, and now adds it (`TestTimeThatARequestTakesIncludesItsPause`).
