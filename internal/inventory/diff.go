@@ -31,7 +31,10 @@ func (e Edit) Undoes(earlier Edit, present *Site) bool {
 		s := present.Sensor(e.ID)
 		return s == nil || s.OutOfService == "" || !slices.Equal(earlier.Columns, MarkOf(e.ID).Columns)
 	}
-	return len(earlier.Columns) == 0 || slices.ContainsFunc(e.Columns, func(name string) bool { return slices.Contains(earlier.Columns, name) })
+	return len(earlier.Columns) == 0 || slices.ContainsFunc(e.Columns, func(name string) bool {
+		// An edit that an earlier release logged names a label without its mark.
+		return slices.Contains(earlier.Columns, name) || slices.Contains(earlier.Columns, strings.TrimPrefix(name, LabelMark))
+	})
 }
 
 func (e Edit) String() string {
@@ -143,12 +146,23 @@ func (c *Changes) compare(before, after Row, labels []string) {
 	}
 	for _, name := range labels {
 		if before.In.labelOrBlank(name).Of(before.Index) != after.In.labelOrBlank(name).Of(after.Index) {
-			columns = append(columns, name)
+			columns = append(columns, headingOf(name))
 		}
 	}
 	if len(columns) > 0 {
 		c.Edited = append(c.Edited, Edit{ID: after.ID, Columns: columns})
 	}
+}
+
+// LabelMark begins a heading that is a label whatever it looks like.
+const LabelMark = "label:"
+
+// headingOf keeps a label apart from a field of the same name.
+func headingOf(label string) string {
+	if FieldNamed(label) != nil {
+		return LabelMark + label
+	}
+	return label
 }
 
 func editedFields(before, after *Sensor) []string {

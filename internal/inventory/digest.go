@@ -131,3 +131,8 @@ type Stamp struct {
 
 // ExportedFrom is the stamp that an export left in the file that v was read from.
 func (v *Inventory) ExportedFrom() Stamp { return v.exportedFrom }
+
+// IsAsExported reports whether v was read from an export, and has just the content that its stamp names.
+func (v *Inventory) IsAsExported() bool {
+	return v.exportedFrom != Stamp{} && v.HasDigest(v.exportedFrom.Digest)
+}

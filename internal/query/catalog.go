@@ -138,6 +138,9 @@ func (q *Question) bytes() int {
 
 // question also returns the entry of its selection.
 func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q *Question, base *entry, err error) {
+	if err := c.refuseArithmetic(st); err != nil {
+		return nil, nil, err
+	}
 	var sums []*selection
 	var units []string
 	for i := range st.operands {

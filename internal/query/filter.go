@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"regexp/syntax"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ type filter struct {
 	// prepare sets pattern, or else listed: the values that the matcher names and some sensor has, ascending.
 	pattern *automaton
 	listed  []string
+	// nearMisses are mistakes only if they bear on the sensors that the whole selector takes.
+	nearMisses []nearMiss
 }
 
 func newFilter(m matcher, column *inventory.SiteColumn) filter {
@@ -31,8 +34,13 @@ func newFilter(m matcher, column *inventory.SiteColumn) filter {
 	return filter{matcher: m, column: column}
 }
 
-// find looks a value up however its accents were typed.
+// find looks a value up however its accents were typed, and a number however many zeros it has.
 func find(column *inventory.SiteColumn, value string) (string, bool) {
+	if inventory.IsNumberColumn(column.Name()) {
+		if cell, err := inventory.NumberCell(column.Name(), inventory.NumberIn(value)); err == nil {
+			return cell, column.Has(cell)
+		}
+	}
 	spelled, ok := column.LookAlike(value)
 	return spelled, ok && norm.NFC.String(spelled) == norm.NFC.String(value)
 }
@@ -63,7 +71,7 @@ func (f *filter) compile(tree *syntax.Regexp, m *meter) (err error) {
 	return err
 }
 
-// list allows names that no sensor has, since a script's list may outlive a sensor. It refuses those that plainly
+// list allows names that no sensor has, since a script's list may outlive a sensor. It notes those that plainly
 // mean a value that some do have: the selector would quietly take or leave the wrong ones.
 func (f *filter) list(values []string, m *meter) error {
 	var absent []string
@@ -79,19 +87,27 @@ func (f *filter) list(values []string, m *meter) error {
 	}
 	slices.Sort(f.listed)
 	f.listed = slices.Compact(f.listed)
+	var unexplained []rune
 	for _, value := range absent {
 		if err := m.spend(stepsToLookUp(value)); err != nil {
 			return err
 		}
 		if meant, ok := f.meantBy(value); ok && !f.lists(meant) {
-			return mistake(CodeNoMatch, "no sensor has %s=%+.80q; did you mean %.80q?", f.column.Name(), value, meant)
+			f.nearMisses = append(f.nearMisses, nearMiss{value, meant})
+		} else if inventory.IsNumberColumn(f.column.Name()) && strings.ContainsAny(value, "0123456789") && math.IsNaN(inventory.NumberIn(value)) {
+			return misspelt("%s cannot be %.80q; write a plain number, such as 2.5", f.column.Name(), value)
+		} else {
+			unexplained = append(unexplained, []rune(value)...)
 		}
 	}
-	if err := f.checkVisible([]rune(strings.Join(absent, "")), m); err != nil || len(absent) == 0 || f.isPattern() {
+	if f.nearMisses != nil && f.listed == nil && !f.negated() {
+		return f.errNearMiss(f.nearMisses[0]) // It takes no sensor, whatever the other filters do.
+	}
+	if err := f.checkVisible(unexplained, m); err != nil || len(absent) == 0 || f.isPattern() {
 		return err
 	}
 	if strings.Contains(f.value, "|") || strings.Contains(f.value, ".*") {
-		return mistake(CodeNoMatch, "no sensor has %s=%.80q; a pattern takes =~ or !~", f.column.Name(), f.value)
+		return misspelt("no sensor has %s=%.80q; a pattern takes =~ or !~", f.column.Name(), f.value)
 	}
 	if !f.negated() {
 		return mistake(CodeNoMatch, "no sensor has %s=%.80q%s", f.column.Name(), f.value, hint(f.value, f.column.Values(mostCompared)))

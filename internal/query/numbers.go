@@ -3,6 +3,7 @@ package query
 import (
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"unsafe"
 
@@ -59,6 +60,19 @@ func (c *Catalog) number(name string, sets []*Set, divides bool, m *meter) (*num
 		}
 	}
 	return n, nil
+}
+
+// refuseArithmetic keeps rating/2 from being read as the name rating_2, as a heading would be.
+func (c *Catalog) refuseArithmetic(st *statement) error {
+	for _, word := range st.numbersAsWritten {
+		for at, r := range word {
+			if strings.ContainsRune("/+-", r) && c.numberColumn(word[:at]) != nil {
+				return mistake(CodeMissingNumber, "%.80s looks like arithmetic, but a number can only have a factor, as in 0.5 * %.80s; if you mean a column, write %.80s",
+					word, word[:at], inventory.ColumnName(word))
+			}
+		}
+	}
+	return nil
 }
 
 // numberColumn is nil only if no slice has it.

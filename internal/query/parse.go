@@ -34,6 +34,8 @@ type statement struct {
 	operands []operand
 	by       []string
 	decision *written
+	// numbersAsWritten has each name of a number, before it was given its plain spelling.
+	numbersAsWritten []string
 }
 
 // operand is one aggregate. Only a combination has several, or a factor other than 1.

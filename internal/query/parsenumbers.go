@@ -26,12 +26,6 @@ type scaling struct {
 	divides bool
 }
 
-// UsesNumbers reports whether a query names any of its sensors' own numbers.
-func UsesNumbers(text string) bool {
-	st, err := parse(text)
-	return err == nil && (st.isScaled() || st.operands[0].hasOwnTest() || st.decision != nil && st.decision.number != "")
-}
-
 func (st *statement) isScaled() bool {
 	return slices.ContainsFunc(st.operands, func(o operand) bool { return o.scaling.number != "" })
 }
@@ -94,6 +88,7 @@ func (p *parser) readScaling() {
 // numberName gives the plain spelling, with no mark.
 func (p *parser) numberName() string {
 	word := p.word("a name")
+	p.numbersAsWritten = append(p.numbersAsWritten, strings.TrimPrefix(word, inventory.NumberMark))
 	return cmp.Or(inventory.ColumnName(strings.TrimPrefix(word, inventory.NumberMark)), word)
 }
 

@@ -32,19 +32,14 @@ type SiteScope struct{ filters []filter }
 // In looks the names up. As in a query, a label or value that no sensor has is a mistake.
 func (s Scope) In(site *inventory.Site) (bound SiteScope, err error) {
 	defer contain.Panic("resolving the selector", &err)
-	work := &meter{pause: neverPause}
 	for _, m := range s.matchers {
 		column, err := findLabel(site, m.label)
 		if err != nil {
 			return bound, err
 		}
-		f := newFilter(m, column)
-		if err := f.prepare(work); err != nil {
-			return bound, err
-		}
-		bound.filters = append(bound.filters, f)
+		bound.filters = append(bound.filters, newFilter(m, column))
 	}
-	return bound, nil
+	return bound, prepareAll(bound.filters, &meter{pause: neverPause})
 }
 
 // Keep filters sensors of one partition in place.

@@ -12,8 +12,9 @@ import (
 
 // selector is the part of a statement that picks sensors, with its names looked up.
 type selector struct {
-	quantity string
-	filters  []filter
+	quantity   string
+	quantities *inventory.SiteColumn
+	filters    []filter
 	// by is nil without a by clause.
 	by []*inventory.SiteColumn
 	// prepared is empty until prepare has succeeded. It is then equal for selectors that take the same sensors
@@ -24,7 +25,7 @@ type selector struct {
 }
 
 func bind(site *inventory.Site, st *operand, by []string, skip bool) (*selector, error) {
-	s := &selector{skip: skip}
+	s := &selector{quantities: site.Quantities(), skip: skip}
 	var err error
 	if s.quantity, err = findQuantity(site, st.quantity); err != nil {
 		return nil, err
@@ -95,11 +96,13 @@ func (s *selector) prepare(m *meter) error {
 	if s.prepared != "" {
 		return nil
 	}
+	all := append(slices.Clip(s.filters), filter{matcher: matcher{symbol: "=", value: s.quantity}, column: s.quantities})
+	if err := prepareAll(all, m); err != nil {
+		return err
+	}
+	s.filters = all[:len(s.filters)]
 	var listed []string
 	for i := range s.filters {
-		if err := s.filters[i].prepare(m); err != nil {
-			return err
-		}
 		// Which spelling a name in a pattern stands for depends on the whole site.
 		if f := &s.filters[i]; f.isPattern() {
 			listed = append(listed, fmt.Sprintf(" %s%q", condition(f.column.Name(), f.symbol, f.value), f.listed))

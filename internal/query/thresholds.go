@@ -99,7 +99,7 @@ func (t *Thresholds) Table() (codes []int32, first int32, byCode []Cuts) {
 // Term is [0,0], [0,1] or [1,1].
 func (t *Thresholds) Term(sensor int32, v interval.Interval) (term interval.Interval) {
 	cuts := t.cuts.of(sensor)
-	if v.Lo > cuts.Upper || v.Hi <= cuts.Lower {
+	if v.Lo > cuts.Upper || v.Hi <= cuts.Lower || cuts.Lower == cuts.Upper { // The last leaves no reading that fails.
 		term.Lo = 1
 	}
 	if v.Hi > cuts.Upper || v.Lo <= cuts.Lower {

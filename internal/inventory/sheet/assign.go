@@ -16,7 +16,7 @@ func Assign(site *inventory.Site, ids []string, cells map[string]string) (_ *inv
 	if len(cells) == 0 {
 		return nil, nil, errors.New("there is no column to set")
 	}
-	t := &table{header: header{stamp: -1, columns: []heading{readHeading(inventory.FieldID)}}, numbers: numberReader{commaSeparated: true}, sensor: inventory.Defaults}
+	t := &table{header: header{stamp: -1, columns: []heading{readHeading(inventory.FieldID)}}, sensor: inventory.Defaults}
 	for _, written := range slices.Sorted(maps.Keys(cells)) {
 		c := readHeading(written)
 		if c.name == "" || c.name == inventory.FieldID || stampHeading.MatchString(c.name) {

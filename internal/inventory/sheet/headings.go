@@ -14,8 +14,7 @@ import (
 // A heading that is not a known column is a label. This file finds those that were plainly meant as something else,
 // and would leave a unit, a period or a scale at its default without a word.
 
-// labelMark begins a heading that is a label whatever it looks like.
-const labelMark = "label:"
+const labelMark = inventory.LabelMark
 
 // whole matches from start to end. Headings are matched with their underscores removed.
 func whole(pattern string) *regexp.Regexp { return regexp.MustCompile(`^(` + pattern + `)$`) }

@@ -58,8 +58,10 @@ func (n notation) parse(cell string) (float64, bool) {
 type numberReader struct {
 	// line is being read; doubtedLine is the last that had a number with two readings.
 	line, doubtedLine int
-	// commaSeparated files use a decimal point unless they show otherwise.
-	commaSeparated bool
+	// stored, unless it is nil, gives what the row being read has in the inventory. A cell that repeats that is in no doubt.
+	stored func(column string) float64
+	// padded says that a number with two readings ends in a zero.
+	padded bool
 	// proven says that some number could be read in that notation only.
 	proven [len(notations)]bool
 	// doubts holds the complaint about the first number that was assumed to be in that notation.
@@ -95,6 +97,12 @@ func (r *numberReader) read(column, cell string) (float64, error) {
 }
 
 func (r *numberReader) doubt(assumed int, column, cell string, decimal, thousands float64) {
+	// A stored 1.25 does not bear out 1.250, which a spreadsheet would write only for 1250.
+	if strings.HasSuffix(cell, "0") {
+		r.padded = true
+	} else if r.stored != nil && r.stored(column) == decimal {
+		return
+	}
 	r.doubtedLine = r.line
 	if r.doubts[assumed] == nil {
 		r.doubts[assumed] = atLine(r.line, fmt.Errorf("%s is %q, which could mean %v or %v; write %s0 or %v",
@@ -104,7 +112,7 @@ func (r *numberReader) doubt(assumed int, column, cell string, decimal, thousand
 
 // settle is called after the last row.
 func (r *numberReader) settle() error {
-	point, comma := r.proven[decimalPoint] || r.commaSeparated, r.proven[decimalComma]
+	point, comma := r.proven[decimalPoint], r.proven[decimalComma]
 	if err := r.doubts[decimalPoint]; err != nil && (!point || comma) {
 		return err
 	}

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"halden.example/bracket/internal/inventory"
@@ -15,6 +16,18 @@ var unaskable = whole(`\d.*|inf|infinity|nan|sum`)
 func (c heading) checkNumberName() error {
 	if name, isNumber := strings.CutPrefix(c.name, inventory.NumberMark); isNumber && unaskable.MatchString(name) {
 		return fmt.Errorf("no query could name the column %s; begin its name with another word, %s", c.name, orKeepAsLabel(c.name))
+	}
+	return nil
+}
+
+// checkNamesApart refuses a label and a number of one name, since a query's matchers could mean either.
+// A stored site, which may be nil, keeps any such pair that it has.
+func checkNamesApart(names []string, stored *inventory.Site) error {
+	for _, label := range names {
+		number := inventory.NumberMark + label
+		if slices.Contains(names, number) && (stored == nil || stored.Column(label) == nil || stored.Column(number) == nil) {
+			return fmt.Errorf("%s would name both a label and the column %s, so a query could mean either; give one of them another name, or keep only one in an export and apply that", label, number)
+		}
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 const ratedFile = "id;station;quantity;min;max;Number: Rating;rating\na;n;load;0;9;1.250,5;big\nb;s;load;0;9;-9,8750;big\nc;w;load;0;9;;\nd;w;load;0;9;4e2;\n"
 
 func TestNumbersSurviveEveryForm(t *testing.T) {
-	v := testtool.MustGet(Read(strings.NewReader(ratedFile)))
+	v := testtool.MustGet(ReadSaved(strings.NewReader(ratedFile))) // Only a stored inventory can have a label and a number of one name.
 	for id, want := range map[string]string{"a": "1250.5", "b": "-9.875", "c": "", "d": "400"} {
 		if got := inventory.SiteOf(v).Row(id).Label("number:rating"); got != want {
 			t.Errorf("%s has the rating %q, want %q", id, got, want)

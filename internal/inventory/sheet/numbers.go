@@ -1,12 +1,7 @@
 package sheet
 
-// Numbers reads the numbers of another kind of CSV file by the inventory's rules.
+// Numbers reads the numbers of another kind of CSV file by the inventory's rules. The zero value is ready to use.
 type Numbers struct{ reader numberReader }
-
-// NewNumbers takes the file's separator.
-func NewNumbers(separator rune) *Numbers {
-	return &Numbers{numberReader{commaSeparated: separator == ','}}
-}
 
 // Read takes a decimal point or a decimal comma. The line and the column are for Settle's message.
 func (n *Numbers) Read(line int, column, cell string) (float64, error) {

@@ -3,6 +3,7 @@ package sheet
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -61,4 +62,27 @@ func checkPoint(column string, stored, read float64) error {
 		}
 	}
 	return nil
+}
+
+// storedNumber is what the row being read has in the inventory, or NaN.
+func (t *table) storedNumber(column string) float64 {
+	switch row, f := t.storedRow(unguard(t.id)), inventory.FieldNamed(column); {
+	case row.In == nil:
+		return math.NaN()
+	case f != nil:
+		return f.Value(&row.Sensor)
+	default:
+		return inventory.NumberIn(row.Label(column))
+	}
+}
+
+// settleNumbers refuses a file that leaves in doubt what a number such as 1.234 means.
+// The first release's exports have such decimals, and no stamp. They are told by their columns, and never pad with a zero.
+func (t *table) settleNumbers() error {
+	first := slices.DeleteFunc(slices.Clone(inventory.Fields), func(f *inventory.Field) bool { return f.Name == inventory.FieldRead })
+	if t.stamp < 0 && t.separator == ',' && !t.numbers.padded && !slices.ContainsFunc(t.columns, heading.isNumber) &&
+		slices.EqualFunc(first, t.columns[:min(len(first), len(t.columns))], func(f *inventory.Field, c heading) bool { return c.field == f }) {
+		t.numbers.proven[decimalPoint] = true
+	}
+	return t.numbers.settle()
 }

@@ -30,13 +30,17 @@ func read(r io.Reader, stored *inventory.Site) (_ *inventory.Inventory, err erro
 	t.stored = stored
 	t.keepExportedLabels()
 	v, err := build(t, newReview(t.labels()).row)
-	if err != nil || t.stamp < 0 {
-		return v, err
+	if err != nil {
+		return nil, err
 	}
-	if t.unguarded && v.HasDigest(t.exportedFrom.Digest) {
-		return v, nil
+	if t.stamp >= 0 && (!t.unguarded || !v.IsAsExported()) {
+		v = cmp.Or(t.unedited(false), t.unedited(true), v)
 	}
-	return cmp.Or(t.unedited(false), t.unedited(true), v), nil
+	// What a stamp proves to be an inventory that was once in force leaves no doubt.
+	if doubt := cmp.Or(t.settleNumbers(), checkNamesApart(v.LabelNames(), stored)); doubt != nil && !v.IsAsExported() {
+		return nil, doubt
+	}
+	return v, nil
 }
 
 // keepExportedLabels lets an earlier release's export keep a label that it had no reason to mark. One that is new is judged.

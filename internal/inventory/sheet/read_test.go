@@ -115,7 +115,7 @@ func TestSavedFormsReadLikeTheCleanFile(t *testing.T) {
 
 func TestDoubtfulNumberFollowsTheRestOfTheFile(t *testing.T) {
 	for _, text := range []string{
-		"id,quantity,min,max\na,q,0,1.234",
+		"id,quantity,min,max\na,q,0,1.234\nb,q,0,2.5",
 		"id;quantity;min;max\na;q;0;1,234\nb;q;0;2,5",
 		"id;quantity;min;max\na;q;0;1.234\nb;q;0;2.5",
 	} {

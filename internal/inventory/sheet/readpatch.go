@@ -20,7 +20,7 @@ func ReadPatch(v *inventory.Site, r io.Reader) (_ *inventory.Patch, _ *inventory
 	if err != nil {
 		return nil, nil, err
 	}
-	t.stored = v
+	t.stored, t.isPatch = v, true
 	d, err := newDraft(v, &t.header)
 	if err != nil {
 		return nil, nil, atLine(t.line, err)
@@ -28,7 +28,7 @@ func ReadPatch(v *inventory.Site, r io.Reader) (_ *inventory.Patch, _ *inventory
 	if err := t.checkLength(); err != nil {
 		return nil, nil, err
 	}
-	if err := t.scan(d.add); err != nil {
+	if err := cmp.Or(t.scan(d.add), t.settleNumbers()); err != nil {
 		return nil, nil, err
 	}
 	return d.finish()
@@ -91,12 +91,15 @@ func newPatch(v *inventory.Site, h *header) (*inventory.Patch, error) {
 	if h.width() == 1 {
 		return nil, fmt.Errorf("the header has no column but %s, so there is nothing to change", inventory.FieldID)
 	}
-	return p, h.check()
+	return p, cmp.Or(h.check(), checkNamesApart(append(v.LabelNames(), h.labelNames()...), v))
 }
 
 // checkNewLabel keeps a misspelt heading from adding a label and leaving the one that was meant as it is.
 func checkNewLabel(v *inventory.Site, name string) error {
 	for _, number := range v.NumberNames() {
+		if name == number {
+			return fmt.Errorf("column %s looks like %s%[1]s; head it so, or give it another name", name, inventory.NumberMark)
+		}
 		if levenshtein.ComputeDistance(strings.TrimPrefix(name, "number_"), number) <= min(len(number)/3, 2) {
 			return errLooksLike(name, inventory.NumberMark+number)
 		}

@@ -10,15 +10,18 @@ import (
 )
 
 // A sound row may lack its cell under no heading, or under the stamp of an earlier release. So the length of a row
-// that has one cannot show that its text was cut at a separator. Without an endMark, only its content can.
+// that has one cannot show that its text was cut at a separator. Nor can an endMark, if the row also lacks a cell. Only its content can.
 
 // checkSplit refuses a row that shows signs of such a cut.
 func (t *table) checkSplit(rows rowReader, cells []string) error {
-	if len(cells) <= t.width() || t.saved || t.ended || t.hasNote(cells) {
+	if len(cells) <= t.width() || t.saved || t.hasNote(cells) {
 		return nil
 	}
 	if i := t.cutAtSpace(rows, cells); i > 0 && !t.isFamiliar(cells) {
 		return fmt.Errorf("%.80q may be one cell or two; quote it, or remove the space after the separator", cells[i-1]+string(t.separator)+" "+cells[i])
+	}
+	if t.ended {
+		return t.checkMovedLabels(cells)
 	}
 	i := t.cutByLabels(rows, cells)
 	if i == 0 {
@@ -29,6 +32,28 @@ func (t *table) checkSplit(rows rowReader, cells []string) error {
 		otherwise = "write " + asIsMark + " in the row's " + stampPrefix + " column"
 	}
 	return fmt.Errorf("%.80q may be one cell, since the labels after it look shifted; quote it, or if the row is right, %s", cells[i-1]+string(t.separator)+cells[i], otherwise)
+}
+
+// checkMovedLabels refuses a stored sensor's row in which a label has moved to a column that has never held that value.
+func (t *table) checkMovedLabels(cells []string) error {
+	row := t.storedRow(textOf(cells[t.idColumn()]))
+	if row.In == nil {
+		return nil
+	}
+	var changed []int
+	for i, c := range t.columns[:t.width()] {
+		if (c.field == nil || c.field.Text != nil) && c.name != "" && !repeats(row, c, cells[i]) && textOf(cells[i]) != storedText(row, c) {
+			changed = append(changed, i)
+		}
+	}
+	for _, to := range changed {
+		value, column := textOf(cells[to]), t.stored.Column(t.columns[to].name)
+		from := slices.IndexFunc(changed, func(i int) bool { return storedText(row, t.columns[i]) == value })
+		if from >= 0 && value != "" && (column != nil && !column.Has(value) || t.nameOf(to) == inventory.FieldOutOfService) {
+			return errRewritten(fmt.Sprintf("the stored %s %.80q is now under %s,", t.columns[changed[from]].name, value, t.columns[to].name), "so the row looks shifted")
+		}
+	}
+	return nil
 }
 
 // isFamiliar reports whether the row is a stored sensor's, and has only labels that stored sensors have.

@@ -23,6 +23,8 @@ type table struct {
 	length int
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
+	// isPatch says that the file has only the cells that are to change.
+	isPatch bool
 	// stored is the inventory that the file changes, if that is known.
 	stored *inventory.Site
 	// reinterpreted says that a cell was read as something other than it holds.
@@ -36,6 +38,8 @@ type table struct {
 	// valueIDs keeps the result of expectsValueIDs.
 	valueIDs *bool
 
+	// These are of the row being read. id is its cell, which may come after those that need it.
+	id     string
 	sensor inventory.Sensor
 	cells  []string
 }
@@ -43,16 +47,18 @@ type table struct {
 func openTable(r io.Reader, required ...*inventory.Field) (*table, error) {
 	in := Text(r)
 	h, err := findHeader(in, required)
-	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*inventory.SiteColumn]bool{}, storedPairs: map[int]map[numberPair]bool{}}, err
+	t := &table{header: h, body: in, numbersOnly: map[*inventory.SiteColumn]bool{}, storedPairs: map[int]map[numberPair]bool{}}
+	t.numbers.stored = t.storedNumber
+	return t, err
 }
 
-// scan gives each row to take, which must not keep its arguments. Call checkLength first.
+// scan gives each row to take, which must not keep its arguments. Call checkLength first, and settleNumbers after.
 func (t *table) scan(take func(line int, s *inventory.Sensor, labels []string) error) error {
 	rows := t.rows(t.body)
 	for {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {
-			return t.numbers.settle()
+			return nil
 		}
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return atLine(t.line+bad.StartLine, fmt.Errorf("%w; a cell with a quote in it goes in quotes, with that quote doubled", bad.Err))
@@ -67,14 +73,14 @@ func (t *table) scan(take func(line int, s *inventory.Sensor, labels []string) e
 		if err := cmp.Or(t.takeEnd(cells), t.checkLastRow(rows, cells)); err != nil {
 			return atLine(line, err)
 		}
-		split, rewritten, vouched := t.checkSplit(rows, cells), t.checkRewrites(cells), t.isVouchedFor(cells)
+		split, rewritten, cut, vouched := t.checkSplit(rows, cells), t.checkRewrites(cells), t.checkLastCell(rows, cells), t.isVouchedFor(cells)
 		blank, err := t.parseRow(line, cells)
 		err = cmp.Or(err, split)
 		if err == nil && !blank && !vouched {
 			err = cmp.Or(rewritten, t.checkPoints())
 		}
 		if err == nil && !blank {
-			err = take(line, &t.sensor, t.cells)
+			err = cmp.Or(take(line, &t.sensor, t.cells), cut)
 		}
 		if err != nil {
 			return t.numbers.blame(atLine(line, err))
@@ -131,7 +137,7 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 	if len(cells) < t.width() {
 		return false, fmt.Errorf("the header has %d columns but this row has %d", t.width(), len(cells))
 	}
-	t.sensor, t.cells, t.numbers.line = inventory.Defaults, t.cells[:0], line
+	t.id, t.sensor, t.cells, t.numbers.line = cells[t.idColumn()], inventory.Defaults, t.cells[:0], line
 	for i, cell := range cells {
 		if err := t.parseCell(i, cell); err != nil {
 			return false, err

@@ -69,7 +69,7 @@ func ReadExport(file io.Reader, v *inventory.Inventory) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.numbers = sheet.NewNumbers(r.separator)
+	r.numbers = new(sheet.Numbers)
 	for rows := r.rows(r.chooseNames(in, r.sensors)); ; {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {

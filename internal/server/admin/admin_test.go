@@ -40,7 +40,9 @@ func (s *stubHost) Leader() int { return int(s.leader.Load()) }
 func (*stubHost) Secured() bool { return false }
 
 // Catalog is never behind.
-func (*stubHost) Catalog() *query.Catalog { return &query.Catalog{Version: math.MaxUint64} }
+func (*stubHost) Catalog() *query.Catalog {
+	return query.NewSiteCatalog(inventory.SiteOf(testtool.MustGet(inventory.New(nil, nil))), math.MaxUint64, nil)
+}
 
 func newAdmin(t testing.TB) (*Admin, *stubHost) {
 	t.Helper()

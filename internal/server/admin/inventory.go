@@ -22,9 +22,12 @@ type OutOfService struct {
 	Reason string `json:"reason"`
 }
 
+// seeder is the caller for a server's own first inventory.
+const seeder = "--inventory"
+
 // SeedInventory gives the cluster its first inventory, unless it has had one. It returns an error only if the CSV is at fault.
 func (a *Admin) SeedInventory(ctx context.Context, csv []byte) error {
-	outcome := a.Peers.AtLeader(ctx, &rpc.Call{Operation: ApplyInventory, Parameters: "if_version=0", Caller: "--inventory", Body: csv})
+	outcome := a.Peers.AtLeader(ctx, &rpc.Call{Operation: ApplyInventory, Parameters: "if_version=0", Caller: seeder, Body: csv})
 	if outcome.Status == http.StatusBadRequest {
 		return outcome.Into(nil)
 	}
@@ -47,6 +50,9 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 				return nil, rpc.Mistake("bad_inventory", "%v", err)
 			}
 		}
+		if err := r.checkFirstExport(state, file, call.Caller); err != nil {
+			return nil, err
+		}
 		change, err := r.toInventory(state, file.WithMarksOf(state.Site), a.PartitionSize, call.Caller)
 		if err != nil || change.Edit == nil {
 			return change, err
@@ -62,6 +68,16 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 		loss := cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells(), state.Site))
 		return change, cmp.Or(r.refuseLoss(state, loss, "Make your edit in a new export"), r.confirmRetiring(state, retire))
 	})
+}
+
+// checkFirstExport refuses an export that no longer fits its stamp, where no stored inventory can show whether it was edited or damaged.
+func (r *replacement) checkFirstExport(state *registry.State, file *inventory.Inventory, by string) error {
+	confirmed := r.ifVersion != anyVersion && by != seeder
+	if state.InventoryVersion > 0 || confirmed || file.ExportedFrom() == (inventory.Stamp{}) || file.IsAsExported() {
+		return nil
+	}
+	return rpc.Mistake("bad_inventory", "this export of %d sensors no longer fits its stamp, so it was edited, cut short, or rewritten by a spreadsheet, and an empty cluster cannot tell which. "+
+		"Nothing was changed. Apply the unedited export first, or check this one and apply it with --if-version 0 (if_version=0)", file.Len())
 }
 
 const unconfirmed = -1

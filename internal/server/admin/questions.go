@@ -1,11 +1,11 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/standing"
@@ -39,13 +39,19 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, rpc.Mistake("bad_question", "%v", err)
 		}
 		// The inventory may have changed since the question was checked.
-		return change, cmp.Or(a.numberMistakesIn(state.Site).of(&wanted), a.checkGroupsInAll(state, &wanted))
+		catalog := a.host.Catalog()
+		if catalog.Site() != state.Site {
+			catalog = query.NewSiteCatalog(state.Site, 0, catalog)
+		}
+		if _, err := catalog.Check(&wanted.Request); err != nil {
+			return nil, err
+		}
+		return change, checkGroupsInAll(catalog, state, &wanted)
 	})
 }
 
 // checkGroupsInAll bounds what every server keeps and is sent. A question that adds nothing to that always passes.
-func (a *Admin) checkGroupsInAll(state *registry.State, wanted *api.Standing) error {
-	catalog := a.host.Catalog()
+func checkGroupsInAll(catalog *query.Catalog, state *registry.State, wanted *api.Standing) error {
 	load := func(q *api.Standing) (groups, perS float64) {
 		if question, err := catalog.Resolve(q.Query, q.SkipOutOfService); err == nil && question.Grouped {
 			groups = float64(len(question.Sets))

@@ -1,0 +1,20 @@
+# Files were still misread
+
+**Who found it.** The check of users' reports, and that of what this journal admits.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A German spreadsheet's `1.250` became 1.25. | Commas between cells counted as proof of a decimal point. | They do not. Proof is a clear decimal, the stored value, or a stamp that fits. `inventory set` and `estimate` follow the same rule. |
+| An export that had lost a row or its points founded a site. | An empty cluster ignored the stamp's digest. | It refuses an export that does not fit, unless `--if-version 0` confirms it. `--inventory` cannot confirm. |
+| Feeder `17` was cut to `1`. | Only exports were checked for a final line break. | Any file that lacks one is refused if its last cell begins the stored one, or is a new value that begins another sensor's. |
+| A row with a cell too many and another too few applied. | Rows with `end` skipped the checks of content. | They get the check of spaces, and are refused if a stored label has moved to a column that never had that value. |
+
+**What failed.** The first release's exports have three decimals and no stamp, so no digest can vouch for them. They are told by their columns, and pass unless a number ends in a zero, which that release never wrote.
+The old guess from likeness would refuse sound new rows that have `end`, so those get the exact rule above instead.
+[An earlier entry](bug-cut-and-shifted-files.md) rejected the rule about prefixes because a patch from 100 to 10 is sound. That still passes, since a patch of one column would hardly repeat the stored value.
+
+**Tests.** Those of `misread_test.go`, one of which cuts four files at every byte, and `TestEmptyClusterTakesAChangedExportOnlyOnceConfirmed`.
+
+**Cost.** Some sound files are refused, each with its cure: an English one whose only decimals are like `9.875`, and one with no final line break whose last cell begins another.
+
+**Left.** With no stamp, a first file or a patch that is cut between rows, or inside a value like no other, has the very bytes of a sound one. So has a new row of an export with two slips and no space after the separator.
