@@ -53,6 +53,14 @@ func NewSiteCatalog(site *inventory.Site, version uint64, last *Catalog) *Catalo
 	return &whole
 }
 
+// For returns c, which may be nil, if it is the catalog of that site. Otherwise it makes one with no version.
+func (c *Catalog) For(site *inventory.Site) *Catalog {
+	if c != nil && c.site == site {
+		return c
+	}
+	return NewSiteCatalog(site, 0, c)
+}
+
 // Site returns all the slices, even from the catalog of one.
 func (c *Catalog) Site() *inventory.Site { return c.site }
 

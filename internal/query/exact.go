@@ -32,6 +32,9 @@ func shortProduct(x, y float64) (product float64, ok bool) {
 // scalingError is more than the share by which a reading's product with a number, or its quotient, can differ from that of their decimals.
 const scalingError = 0x1p-51
 
+// A term under leastPrecise may have been scaled from a reading so small that its float has few digits. It errs as much as one of that size.
+const leastPrecise = 1e-280
+
 // Rounded returns the decimal of about a dozen digits that a product or a quotient most likely stands for, if it is that near to one.
 func Rounded(v float64) (float64, bool) {
 	_, exponent := math.Frexp(v)

@@ -78,3 +78,27 @@ func FuzzResolveWithNumbers(f *testing.F) {
 		}
 	})
 }
+
+func TestQuantileBetweenOppositeSignsIsNotLostInTheirRounding(t *testing.T) {
+	catalog := NewSiteCatalog(siteWith(map[string][]string{"number:rating": {"3", "3"}}), 1, nil)
+	for _, c := range []struct {
+		text       string
+		a, b, want float64
+	}{{"quantile(0.5, load)", -5000.1, 5000.2, 0.05}, {"quantile(0.25, load)", -0.1, 0.3, 0}, {"quantile(0.5, load * rating)", -5000.1, 5000.2, 0.15}} {
+		q := mustResolve(t, catalog, c.text)
+		if got := q.Of([]float64{q.TermOf(0, interval.Point(c.a)).Lo, q.TermOf(1, interval.Point(c.b)).Lo}); got != c.want {
+			t.Errorf("%s of %v and %v is %v, want %v", c.text, c.a, c.b, got, c.want)
+		}
+	}
+}
+
+func TestTermThatUnderflowsKeepsItsSign(t *testing.T) {
+	catalog := NewSiteCatalog(extremeSite(), 1, nil)
+	for _, text := range []string{"sum(load / rating) > 0", "avg(load / rating) > 0", "0.001 * sum(load) > 0", "-0.1 * sum(load / rating) < 0"} {
+		q := mustResolve(t, catalog, text)
+		term := q.TermOf(0, interval.Point(5e-324))
+		if q.Decision.Decide(q.Total(term, math.Abs(term.Lo), 1)) == api.No {
+			t.Errorf("%s says no for the least reading above zero", text)
+		}
+	}
+}

@@ -29,14 +29,22 @@ func product(v interval.Interval, by float64) interval.Interval {
 	if by < 0 {
 		v.Lo, v.Hi = v.Hi, v.Lo
 	}
-	return interval.Interval{Lo: v.Lo * by, Hi: v.Hi * by}
+	return interval.Interval{Lo: offZero(v.Lo*by, v.Lo, by), Hi: offZero(v.Hi*by, v.Hi, by)}
 }
 
 func quotient(v interval.Interval, by float64) interval.Interval {
 	if by < 0 {
 		v.Lo, v.Hi = v.Hi, v.Lo
 	}
-	return interval.Interval{Lo: v.Lo / by, Hi: v.Hi / by}
+	return interval.Interval{Lo: offZero(v.Lo/by, v.Lo, by), Hi: offZero(v.Hi/by, v.Hi, by)}
+}
+
+// offZero keeps a term from underflowing to zero, which would pass for exact.
+func offZero(term, reading, by float64) float64 {
+	if term == 0 && reading != 0 && by != 0 {
+		return math.Copysign(math.SmallestNonzeroFloat64, term)
+	}
+	return term
 }
 
 // ownWeights is the weights of a question that has some quantity multiplied or divided by each sensor's own number. A weight may be zero.
@@ -143,7 +151,7 @@ func (w *ownWeights) apply(sensor int32, v interval.Interval) (term interval.Int
 		v.Lo, v.Hi = v.Hi, v.Lo
 	}
 	d := w.decision.of(sensor)
-	near := 2 * scalingError * math.Abs(d.Limit)
+	near := 2 * scalingError * max(math.Abs(d.Limit), leastPrecise)
 	if math.Abs(term.Lo-d.Limit) <= near {
 		term.Lo = w.besideLimit(sensor, v.Lo, term.Lo, d)
 	}
@@ -211,6 +219,15 @@ func (q *Question) Outward(v interval.Interval) interval.Interval {
 		return outward(v)
 	}
 	return interval.Interval{Lo: v.Lo + 0, Hi: v.Hi + 0} // not -0
+}
+
+// Blurred widens a term by as much as scaling may have moved it, so that it can be compared with another sensor's.
+func (q *Question) Blurred(term interval.Interval) interval.Interval {
+	if q.Scaling == "" || !q.Aggregate.picks() {
+		return term
+	}
+	const share = 2 * scalingError // A term near a decision's limit is moved as well.
+	return interval.Interval{Lo: term.Lo * (1 - math.Copysign(share, term.Lo)), Hi: term.Hi * (1 + math.Copysign(share, term.Hi))}
 }
 
 func (q *Question) bytesOfNumbers() (total int) {

@@ -19,7 +19,7 @@ type Proposal struct {
 
 // Propose does no work yet.
 func Propose(before, after *inventory.Site, inUse *Catalog) *Proposal {
-	return &Proposal{before, after, map[*inventory.Site]*Catalog{inUse.site: inUse}, inUse}
+	return &Proposal{before, after, map[*inventory.Site]*Catalog{}, inUse}
 }
 
 // CheckQuestion returns the mistake that the change would make of a sound query, or says how it would change its meaning.
@@ -49,7 +49,7 @@ func spoils(err error) bool {
 
 func (p *Proposal) mistakeIn(site *inventory.Site, text string, skipOutOfService bool) error {
 	if p.catalogs[site] == nil {
-		p.catalogs[site] = NewSiteCatalog(site, 0, p.inUse)
+		p.catalogs[site] = p.inUse.For(site)
 	}
 	_, err := p.catalogs[site].Resolve(text, skipOutOfService)
 	return err

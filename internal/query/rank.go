@@ -98,7 +98,9 @@ func (q *Question) AtRank(numbers rank.Lists) float64 { return q.atRank(numbers,
 
 // RankBounds is AtRank for the lower and the upper ends of some terms.
 func (q *Question) RankBounds(lows, highs rank.Lists) interval.Interval {
-	return interval.Interval{Lo: q.atRank(lows, -1), Hi: q.atRank(highs, 1)}
+	// They can cross by a rounding, if only one was worked out exactly.
+	lo, hi := q.atRank(lows, -1), q.atRank(highs, 1)
+	return interval.Interval{Lo: min(lo, hi), Hi: max(lo, hi)}
 }
 
 // atRank goes in a direction past the limit if the side cannot be told, as it cannot between two terms that a factor has rounded.
@@ -106,11 +108,19 @@ func (q *Question) atRank(numbers rank.Lists, direction float64) float64 {
 	place := q.Place(numbers.Len())
 	around := place.Around(numbers)
 	v, d := place.Between(around), q.Decision
-	slack := sumSlack(math.Abs(around.Lo)+math.Abs(around.Hi), 2+productRoundings)
-	if d == nil || around.Lo == around.Hi || math.Abs(v-d.Limit) > slack {
+	size := math.Abs(around.Lo) + math.Abs(around.Hi)
+	slack := sumSlack(size, 2+productRoundings)
+	nearLimit := d != nil && math.Abs(v-d.Limit) <= slack
+	// Between numbers of opposite signs, a bound may be far smaller than their rounding allows for.
+	cancels := direction != 0 && around.Lo < 0 && around.Hi > 0 && math.Abs(v) < size/256
+	switch {
+	case around.Lo == around.Hi || !nearLimit && !cancels:
 		return v
-	} else if q.Scaling != "" {
+	case q.Scaling != "" && nearLimit:
 		return d.Limit + direction*2*slack
+	case q.Scaling != "":
+		around.Lo, _ = Rounded(around.Lo)
+		around.Hi, _ = Rounded(around.Hi)
 	}
 	exact := place.Exactly(decimalOf(around.Lo), decimalOf(around.Hi))
 	v, _ = exact.Float64()

@@ -49,7 +49,7 @@ func (c Contender) Listed() api.Listed {
 // Contends reports whether a term may be listed. whole joins the terms of its set, or of any share of that.
 func (a Arithmetic) Contends(term, whole interval.Interval) bool {
 	if a.Extreme {
-		return term.Lo <= whole.Hi
+		return a.Question.Blurred(term).Lo <= a.Question.Blurred(whole).Hi
 	}
 	return term.Hi == 1
 }
@@ -125,7 +125,7 @@ func (l *Lists) Add(set int, contenders []Contender, whole interval.Interval) {
 	}
 	for _, c := range contenders {
 		switch {
-		case a.Extreme && c.Term.Hi <= whole.Lo, !a.Extreme && c.Term.Lo == 1:
+		case a.Extreme && a.Question.Blurred(c.Term).Hi <= a.Question.Blurred(whole).Lo, !a.Extreme && c.Term.Lo == 1:
 			reply.Certain = append(reply.Certain, c.Sensor)
 		case a.Contends(c.Term, whole):
 			reply.Possible = append(reply.Possible, c.Sensor)

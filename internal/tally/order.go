@@ -204,11 +204,13 @@ func (g Goal) AddList(reply *api.Reply, t *Total) {
 func (l *Lists) addLeaders(contenders []Contender) {
 	lows, highs := make([]float64, len(contenders)), make([]float64, len(contenders))
 	for i, c := range contenders {
+		c.Term = l.Question.Blurred(c.Term)
 		lows[i], highs[i] = c.Term.Lo, c.Term.Hi
 	}
 	slices.Sort(lows)
 	slices.Sort(highs)
 	for _, c := range contenders {
+		c.Term = l.Question.Blurred(c.Term)
 		mayBeat, _ := slices.BinarySearch(lows, c.Term.Hi)
 		if c.Term.Lo < c.Term.Hi {
 			mayBeat--

@@ -39,10 +39,7 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, rpc.Mistake("bad_question", "%v", err)
 		}
 		// The inventory may have changed since the question was checked.
-		catalog := a.host.Catalog()
-		if catalog.Site() != state.Site {
-			catalog = query.NewSiteCatalog(state.Site, 0, catalog)
-		}
+		catalog := a.host.Catalog().For(state.Site)
 		if _, err := catalog.Check(&wanted.Request); err != nil {
 			return nil, err
 		}
