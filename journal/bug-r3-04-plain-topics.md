@@ -19,6 +19,14 @@ The tests are `TestFieldGivesOnlyItsOwnGoodValue`, the first three of `mqtt/brok
 - A retained topic with no `time`, whose value is steady and which is published less often than its heartbeat, is never answered. The log says what to change.
 - A busy broker gets a second connection, with about two subscriptions a second.
 
+## What the search found in the fix
+
+`TestGatewaysPassOffNoBadOrStoredValue` fails 27 of its first 40 seeds on the old code. It and the other searches also found three faults in our first version:
+
+- A sampled message that was only lost made every value seem old for good, once no unstamped topic was left to sample.
+- A live message could come between a second subscription and the unmarked retained one, which then passed for live.
+- The second connection took an unmarked retained message for a sample.
+
 ## Options that we rejected for the backlog
 
 We built none of these. Sending an unsubscription in place of a ping would satisfy the mock, but we expect a broker that answers pings ahead of its queue to answer that so too.

@@ -289,7 +289,7 @@ func (b *broker) askForWhatIsMissing(now clock.Time, wall time.Time) {
 	}
 	for i, to := range b.nodes {
 		if n := to.listener.(*node); to.state == granted && n.birthIsDue(now) {
-			s.publish(n.askForBirth(now, wall))
+			s.publish(n.commands, n.births.ask(now, wall))
 			room--
 		}
 		if room == 0 {

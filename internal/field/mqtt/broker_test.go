@@ -62,7 +62,7 @@ func (b *oddBroker) Send(id uint64, data []byte) {
 func (b *oddBroker) publish(topic, payload string) {
 	for _, l := range b.links {
 		if l.filters[topic] {
-			l.queue = append(l.queue, publication(withoutDots(topic), []byte(payload)))
+			l.queue = append(l.queue, publication(strings.ReplaceAll(topic, ".", "/"), []byte(payload)))
 		}
 	}
 }
@@ -155,6 +155,22 @@ func TestBacklogThatPingsOvertakeCountsInAges(t *testing.T) {
 	}
 }
 
+func TestMarkThatIsLostAgesValuesOnlyBriefly(t *testing.T) {
+	for _, varying := range []int{0, 1} {
+		b := newOddBroker("mqtt://b/t")
+		b.run(2 * time.Second)
+		for i := range 2000 {
+			if b.publish("t", fmt.Sprint(min(i, 200)+varying*i)); 100 < i && i < 200 {
+				b.links[0].queue = [][]byte{publication("t", []byte("-1"))}
+			}
+			b.run(2 * oddStep)
+		}
+		if v := b.values[source.FedOf("mqtt://b/t").Address()]; b.now.Sub(v.After) > 300*time.Millisecond {
+			t.Errorf("a value seems %v old", b.now.Sub(v.After))
+		}
+	}
+}
+
 func TestForbiddenTopicCostsNoOtherAndReturnsOnceAllowed(t *testing.T) {
 	b := newOddBroker("mqtt://b/1.8.0", "mqtt://b/private", "mqtt://b/z")
 	b.private = "private"
@@ -182,7 +198,7 @@ func TestSilentNodesLeaveATurnForOthers(t *testing.T) {
 	}
 	y.Enrol(y.now, 0, specs)
 	y.pass(time.Minute)
-	if slices.ContainsFunc(y.brokers[0].nodes, func(s *subscription) bool { return s.listener.(*node).birthGap == 0 }) {
+	if slices.ContainsFunc(y.brokers[0].nodes, func(s *subscription) bool { return s.listener.(*node).births.gap == 0 }) {
 		t.Error("a node was never asked for a birth")
 	}
 }

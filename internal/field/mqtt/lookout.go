@@ -27,17 +27,24 @@ const (
 type lookout struct {
 	aside
 	rest time.Duration
-	// busy counts those answers. candidate is a filter that has had a message since the last, which only pings could date.
+	// busy counts those answers. candidate is a filter that has had a message since the last, and is worth watching.
 	busy      int
 	spoke     bool
 	candidate string
-	// watched has the filters that are subscribed to, and since when. seen has the digests of their messages on the main connection.
-	watched  map[string]clock.Time
+	// watched has the filters that are subscribed to. seen has the digests of their messages on the main connection.
+	watched  map[string]*watch
 	seen     []uint32
 	markedAt clock.Time
 	// marks have yet to come on the main connection. Whatever comes next reached the broker after proven.
 	marks  []mark
 	proven clock.Time
+}
+
+// watch has the digest of its filter's last message before it began.
+type watch struct {
+	since     clock.Time
+	digest    uint32
+	hasSpoken bool
 }
 
 // mark is a message that reached the broker from after to by.
@@ -56,7 +63,7 @@ func (l *lookout) date(after clock.Time) clock.Time {
 
 // follow is given each message of the main connection, once it has been dated.
 func (l *lookout) follow(filter string, to *subscription, m *message) {
-	if l.spoke, to.digest = true, m.digest; l.candidate == "" && to.restsOnPings() {
+	if l.spoke, to.digest = true, m.digest; l.candidate == "" && (to.restsOnPings() || len(l.marks) > 0) {
 		l.candidate = filter
 	}
 	if _, watched := l.watched[filter]; watched {
@@ -79,7 +86,7 @@ func (l *lookout) answered(now, after clock.Time, subscriptions map[string]*subs
 	}
 	_, watched := l.watched[l.candidate]
 	if to := subscriptions[l.candidate]; to != nil && l.busy >= busyAnswers && l.need(now) && !watched && now.Sub(l.markedAt) >= markEvery {
-		l.watched[l.candidate], l.seen = now, append(l.seen, to.digest)
+		l.watched[l.candidate] = &watch{since: now, digest: to.digest}
 		l.session.changed = append(l.session.changed, l.candidate)
 	}
 	l.spoke, l.candidate = false, ""
@@ -87,16 +94,24 @@ func (l *lookout) answered(now, after clock.Time, subscriptions map[string]*subs
 
 // take is given each message of the second connection.
 func (l *lookout) take(filter string, m *message) {
-	since, watched := l.watched[filter]
-	if !watched || m.retained {
+	before, watched := l.watched[filter]
+	switch {
+	case !watched:
 		return
+	case m.retained || !before.hasSpoken && m.by.Sub(before.since) < l.session.dating.usualTrip+retainedTakes:
+		before.hasSpoken = true // Some brokers do not mark a retained message.
+		return
+	case m.digest == before.digest:
+		// A repeat shows nothing. But if there are only repeats, a mark that was lost must not stand for good.
+		if len(l.marks) > 0 && m.by.Sub(l.marks[len(l.marks)-1].by) > 2*longestPingGap {
+			l.marks = nil
+		}
+	case slices.Contains(l.seen, m.digest):
+		l.proven, l.marks = max(l.proven, before.since), nil
+	default:
+		l.marks = append(l.marks[max(0, len(l.marks)-maxMarks):], mark{m.digest, before.since, m.by})
 	}
-	if slices.Contains(l.seen, m.digest) {
-		l.proven, l.marks = max(l.proven, since), nil
-	} else {
-		l.marks = append(l.marks[max(0, len(l.marks)-maxMarks):], mark{m.digest, since, m.by})
-	}
-	l.markedAt = since
+	l.markedAt = before.since
 	l.unwatch()
 }
 
@@ -104,7 +119,7 @@ func (l *lookout) unwatch() {
 	if l.session != nil {
 		l.session.changed = append(l.session.changed, slices.Sorted(maps.Keys(l.watched))...)
 	}
-	l.watched, l.seen = map[string]clock.Time{}, nil
+	l.watched, l.seen = map[string]*watch{}, nil
 }
 
 func (l *lookout) wants(filter string) bool {
@@ -139,6 +154,8 @@ func (b *broker) restLookout(now clock.Time) {
 		l.rest = 0
 	}
 	l.rest = min(max(time.Second, 4*l.rest), lookoutRest)
-	l.restUntil = now.Add(l.rest)
+	if l.restUntil = now.Add(l.rest); l.rest > longestRetry {
+		l.marks = nil // Nothing could show that they were only lost.
+	}
 	l.close()
 }

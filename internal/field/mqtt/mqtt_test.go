@@ -50,7 +50,9 @@ func newYard(sources ...string) *yard {
 			return feed.Sampled
 		},
 	})
+	y.sinceNoon = -time.Hour
 	y.enrol(0, sources...)
+	y.sinceNoon = 0
 	return y
 }
 
@@ -233,39 +235,50 @@ func nodeCases() map[string]struct {
 	deflater := zlib.NewWriter(&bomb)
 	_, _ = deflater.Write(bytes.Repeat(whole(3, 0), MaxMessageBytes))
 	_ = deflater.Close()
-	birth := fromNode("NBIRTH", 255, ago(1, 5), int16Metric("bdSeq", 0, 3), int16Metric("m", 1, 10))
+	birth := fromNode("NBIRTH", 255, ago(1, 5), int16Metric("bdSeq", 0, 3), int16Metric("m", 1, 10), int16Metric("other", 2, 1))
 	then := func(more ...[]byte) []byte { return slices.Concat(birth, slices.Concat(more...)) }
 	return map[string]struct {
 		data []byte
 		want string
 	}{
-		"a birth":                {birth, "10 of 5s"},
-		"a retained birth":       {append([]byte{0x31}, birth[1:]...), "nothing"},
-		"data with no birth":     {fromNode("NDATA", 0, int16Metric("m", 1, 10)), "nothing"},
-		"another metric's data":  {then(fromNode("NDATA", 0, ago(1, 2), int16Metric("", 2, 20))), "10 of 2s"},
-		"another's queued data":  {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 2, 20, ago(3, 3)))), "10 of 3s"},
-		"a queue with no stamp":  {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3)))), "10 of 3s"},
-		"a death in a queue":     {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3))), publication("spBv1.0/g/DDEATH/n/d", whole(3, 1))), "10 of 3s"},
-		"a birth sent late":      {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, 60)), int16Metric("up", 2, 1, ago(3, 4))), "10 of 4s"},
-		"a birth sent again":     {then(fromNode("NDATA", 0, int16Metric("", 1, 20, ago(3, 1))), fromNode("NBIRTH", 0, int16Metric("m", 1, 10, ago(3, 5)))), "a copy"},
-		"a metric that is ahead": {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, -3600)))), "ahead"},
-		"one that is born ahead": {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, -3600))), "ahead"},
-		"another that is ahead":  {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 2, 20, ago(3, -3600)))), "10 of 5s"},
-		"a short sign":           {then(fromNode("NDATA", 0, int16Metric("", 1, 0xffff))), "-1 of 0s"},
-		"too many bits":          {then(fromNode("NDATA", 0, int16Metric("", 1, 70000))), "too large for"},
-		"an earlier measurement": {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, 3)))), "20 of 3s"},
-		"a queued measurement":   {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, 9)))), "backwards"},
-		"later history":          {then(fromNode("NDATA", 0, int16Metric("", 1, 20, ago(3, 3), whole(5, 1)))), "historical"},
-		"a queued birth":         {then(fromNode("NBIRTH", 0, ago(1, 9), int16Metric("m", 1, 20))), "backwards"},
-		"a clock that is ahead":  {then(fromNode("NDATA", 0, ago(1, -2))), "ahead"},
-		"data after a gap":       {then(fromNode("NDATA", 1), fromNode("NDATA", 2, int16Metric("m", 1, 20))), "out of sequence"},
-		"a command":              {then(fromNode("NCMD", 9, int16Metric("m", 1, 20))), "10 of 5s"},
-		"an earlier will":        {then(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 2))), "10 of 5s"},
-		"a will":                 {then(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 3)), fromNode("NDATA", 0)), "died"},
-		"a will in words":        {then(publication("spBv1.0/g/NDEATH/n", []byte("offline"))), "died"},
-		"a shared alias":         {fromNode("NBIRTH", 0, int16Metric("other", 1, 5), int16Metric("m", 1, 10)), "another metric"},
-		"rubbish":                {then(publication("spBv1.0/g/NDATA/n", []byte("{}"))), "not Sparkplug"},
-		"a bomb":                 {then(fromNode("NDATA", 0, sized(4<<3|2, []byte("SPBV1.0_COMPRESSED")), sized(5<<3|2, bomb.Bytes()))), "too large"},
+		"a birth":                 {birth, "10 of 5s"},
+		"a retained birth":        {append([]byte{0x31}, birth[1:]...), "nothing"},
+		"data with no birth":      {fromNode("NDATA", 0, int16Metric("m", 1, 10)), "nothing"},
+		"another metric's data":   {then(fromNode("NDATA", 0, ago(1, 2), int16Metric("", 2, 20))), "10 of 2s"},
+		"another's queued data":   {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 2, 20, ago(3, 3)))), "10 of 3s"},
+		"a queue with no stamp":   {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3)))), "10 of 3s"},
+		"a death in a queue":      {then(fromNode("NDATA", 0, int16Metric("", 2, 20, ago(3, 3))), publication("spBv1.0/g/DDEATH/n/d", whole(3, 1))), "10 of 3s"},
+		"a birth sent late":       {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, 60)), int16Metric("up", 2, 1, ago(3, 4))), "10 of 4s"},
+		"a birth sent again":      {then(fromNode("NDATA", 0, int16Metric("", 1, 20, ago(3, 1))), fromNode("NBIRTH", 0, int16Metric("m", 1, 10, ago(3, 5)))), "a copy"},
+		"a metric that is ahead":  {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, -3600)))), "ahead"},
+		"one that is born ahead":  {fromNode("NBIRTH", 0, ago(1, 0), int16Metric("m", 1, 10, ago(3, -3600))), "ahead"},
+		"another that is ahead":   {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 2, 20, ago(3, -3600)))), "10 of 5s"},
+		"a short sign":            {then(fromNode("NDATA", 0, int16Metric("", 1, 0xffff))), "-1 of 0s"},
+		"too many unsigned bits":  {then(fromNode("NDATA", 0, int16Metric("", 1, 1<<32-1, whole(4, 6)))), "too large for"},
+		"history in a birth":      {fromNode("NBIRTH", 0, int16Metric("m", 1, 5, whole(5, 1)), int16Metric("m", 1, 10), int16Metric("m", 1, 6, whole(5, 1))), "10 of 0s"},
+		"only history in a birth": {fromNode("NBIRTH", 0, int16Metric("m", 1, 5, whole(5, 1))), "historical"},
+		"too many bits":           {then(fromNode("NDATA", 0, int16Metric("", 1, 70000))), "too large for"},
+		"an earlier measurement":  {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, 3)))), "20 of 3s"},
+		"a queued measurement":    {then(fromNode("NDATA", 0, ago(1, 0), int16Metric("", 1, 20, ago(3, 9)))), "backwards"},
+		"later history":           {then(fromNode("NDATA", 0, int16Metric("", 1, 20, ago(3, 3), whole(5, 1)))), "historical"},
+		"a queued birth":          {then(fromNode("NBIRTH", 0, ago(1, 9), int16Metric("m", 1, 20))), "backwards"},
+		"a clock that is ahead":   {then(fromNode("NDATA", 0, ago(1, -2))), "ahead"},
+		"data after a gap":        {then(fromNode("NDATA", 1), fromNode("NDATA", 2, int16Metric("m", 1, 20))), "out of sequence"},
+		"a command":               {then(fromNode("NCMD", 9, int16Metric("m", 1, 20))), "10 of 5s"},
+		"an earlier will":         {then(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 2))), "died"},
+		"a later will":            {then(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 4))), "died"},
+		"an outlived will":        {then(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 2)), fromNode("NDATA", 0, ago(1, 0))), "10 of 0s"},
+		"a will ahead of data":    {then(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 2)), fromNode("NDATA", 0, ago(1, 3))), "died"},
+		"a will ahead of a birth": {append(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 3)), birth...), "nothing"},
+		"a strange alias":         {then(fromNode("NDATA", 0, int16Metric("", 7, 20))), "did not declare"},
+		"a birth of long ago":     {fromNode("NBIRTH", 0, ago(1, 3601), int16Metric("m", 1, 10)), "nothing"},
+		"an omitted zero":         {publication("spBv1.0/g/NBIRTH/n", int16Metric("m", 1, 10)), "10 of 0s"},
+		"a renamed topic":         {publication("spBv1/0/g/NBIRTH/n", int16Metric("m", 1, 10)), "10 of 0s"},
+		"a will":                  {then(fromNode("NDEATH", 0, int16Metric("bdSeq", 0, 3)), fromNode("NDATA", 0)), "died"},
+		"a will in words":         {then(publication("spBv1.0/g/NDEATH/n", []byte("offline"))), "died"},
+		"a shared alias":          {fromNode("NBIRTH", 0, int16Metric("other", 1, 5), int16Metric("m", 1, 10)), "another metric"},
+		"rubbish":                 {then(publication("spBv1.0/g/NDATA/n", []byte("{}"))), "not Sparkplug"},
+		"a bomb":                  {then(fromNode("NDATA", 0, sized(4<<3|2, []byte("SPBV1.0_COMPRESSED")), sized(5<<3|2, bomb.Bytes()))), "too large"},
 	}
 }
 
@@ -321,6 +334,19 @@ func TestSubscriptionsFollowTheSensorListsAndOutlastARefusal(t *testing.T) {
 	y.enrol(0, "feed://a")
 	if y.enrol(1, "feed://b"); y.connection != 0 {
 		t.Error("a connection outlasted its last sensor")
+	}
+}
+
+func TestStationWithNoSensorsLeavesItsBrokerInTheEnd(t *testing.T) {
+	y := newYard("mqtt://b/t")
+	y.enrol(0)
+	y.enrol(0, "mqtt://b/t")
+	y.pass(emptyListWaits)
+	if y.enrol(0); y.connection != 1 {
+		t.Error("a brief break ended the connection")
+	}
+	if y.pass(emptyListWaits); y.connection != 0 {
+		t.Error("the connection outlasted its sensors")
 	}
 }
 

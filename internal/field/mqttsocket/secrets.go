@@ -1,6 +1,7 @@
 package mqttsocket
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -48,7 +49,8 @@ func ifPresent(path string, use func([]byte) error) error {
 	} else if err != nil {
 		return err
 	}
-	if err := use(text); err != nil {
+	// An editor may have put a byte-order mark before each file that was joined into this one.
+	if err := use(bytes.ReplaceAll(text, []byte("\ufeff"), nil)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -62,6 +64,9 @@ func (s *secrets) trust(text []byte) error {
 }
 
 func (s *secrets) identify(text []byte) error {
+	if bytes.Contains(text, []byte("ENCRYPTED")) {
+		return errors.New("its key is encrypted; take the passphrase off with openssl pkey")
+	}
 	pair, err := tls.X509KeyPair(text, text)
 	s.tls.Certificates = []tls.Certificate{pair}
 	return err

@@ -28,8 +28,8 @@ type Broker struct {
 	Plain bool
 	// User is empty for an anonymous session. The password stays on the station.
 	User string
-	// Untimed ignores the timestamps of Sparkplug's nodes. Passive never asks them for a birth.
-	Untimed, Passive bool
+	// Untimed ignores the timestamps of Sparkplug's nodes. Passive never asks them for a birth, and Unaudited only when one is needed.
+	Untimed, Passive, Unaudited bool
 }
 
 // Published is a Topic or a Metric.
@@ -129,8 +129,8 @@ func parseMetric(place string, o options) (Source, error) {
 		return nil, errors.New("a Sparkplug node reports only changes, so give both deadband, the largest change that it leaves out (which may be 0), and heartbeat_ms, the longest that it may be silent")
 	}
 	stamps, stampsErr := o.choice("stamps", "use", "ignore")
-	rebirth, rebirthErr := o.choice("rebirth", "ask", "wait")
-	broker.Untimed, broker.Passive, ids = stamps == 1, rebirth == 1, append(ids, "")
+	rebirth, rebirthErr := o.choice("rebirth", "ask", "wait", "needed")
+	broker.Untimed, broker.Passive, broker.Unaudited, ids = stamps == 1, rebirth == 1, rebirth == 2, append(ids, "")
 	feeding, feedingErr := o.feeding()
 	conversion, conversionErr := o.conversion()
 	return Metric{broker, ids[0], ids[1], ids[2], o["metric"], feeding, conversion}, cmp.Or(stampsErr, rebirthErr, feedingErr, conversionErr)

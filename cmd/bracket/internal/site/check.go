@@ -53,6 +53,9 @@ so give Sparkplug's groups and nodes names without dots. Otherwise check the top
 `}, {mqtt.ErrNoBirth, `
 A Sparkplug node gave no birth. Check its group and its name, in which letter case counts, and that it is online.
 This user must be allowed to read the node's topics, and to publish to its NCMD topic.
+`}, {mqtt.ErrOldMetrics, `
+A Sparkplug node gives no metric a recent timestamp, so its messages look like a backlog. Some clients stamp every metric with the time
+at which they started. Have the node stamp each value when it is measured. If it never queues messages, you can add stamps=ignore instead.
 `}, {errBeyondHeartbeat, `
 A published value is older than its source allows. Check that its publisher is running, and that its clock and this machine's are right.
 If it is published only so often, lengthen heartbeat_ms.

@@ -87,7 +87,7 @@ func (c *brokerCheck) giveUp(all bool) {
 			continue
 		}
 		for _, a := range sensors {
-			if r := &c.results[a.sensor]; r.took == 0 {
+			if r := &c.results[a.sensor]; r.took == 0 || errors.Is(cause, mqtt.ErrOldMetrics) {
 				r.Err, r.took = cause, clock.Now().Sub(c.began)
 			}
 		}

@@ -45,6 +45,8 @@ const (
 	typeBoolean
 )
 
+var errTooLarge = errors.New("it is too large for its data type")
+
 // Metric is one value of a payload.
 type Metric struct {
 	// Name is empty if only the alias is given.
@@ -124,10 +126,13 @@ func (m *Metric) Number(bornAs uint64) (float64, error) {
 		spare := 64 - 8<<(kind-typeInt8)
 		n := int64(m.bits) << spare >> spare
 		if m.bits != uint64(n) && m.bits != uint64(uint32(n)) && m.bits != m.bits<<spare>>spare {
-			return 0, errors.New("it is too large for its data type")
+			return 0, errTooLarge
 		}
 		return float64(n), nil
 	case whole && typeUint8 <= kind && kind <= typeUint64:
+		if m.bits>>(8<<(kind-typeUint8)) != 0 {
+			return 0, errTooLarge
+		}
 		return float64(m.bits), nil
 	case kind == typeBoolean && m.heldIn == metricBoolean:
 		return float64(min(m.bits, 1)), nil

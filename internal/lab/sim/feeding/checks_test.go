@@ -1,8 +1,10 @@
 package feeding
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"halden.example/bracket/api"
@@ -10,7 +12,12 @@ import (
 	"halden.example/bracket/internal/field/feed"
 )
 
-const rounding = 1e-9
+const (
+	rounding       = 1e-9
+	stopIsProvenIn = time.Second
+	// Stops of so much in all may be too short to prove.
+	unprovenStops = feed.Prompt
+)
 
 // checkSample holds a sample to its definition, as far as the station's own clock can tell.
 func (w *world) checkSample(q *quantity, turn clock.Time, age time.Duration, value float64) {
@@ -21,8 +28,11 @@ func (w *world) checkSample(q *quantity, turn clock.Time, age time.Duration, val
 	}
 	w.checkOrder(q, measured)
 	m := &w.machine
-	// A stop of the clock puts ages out by its length.
+	// A stop of the clock puts ages out by its length, until a server has proven it.
 	stood := w.now.Sub(measured) - m.now().Sub(m.reading(measured))
+	if w.now.Sub(max(m.stoppedUntil, w.process.pausedUntil)) > stopIsProvenIn {
+		stood = min(stood, unprovenStops)
+	}
 	newer := func(d delivery) bool {
 		return m.reading(d.at) < turn.Add(-feed.Prompt) && d.measured > measured.Add(feed.Prompt+stood)
 	}
@@ -50,6 +60,7 @@ func (w *world) checkReply(a *asking) {
 	if took := w.now.Sub(a.sent); took > time.Duration(a.DeadlineMs)*ms {
 		w.failf("%s took %v", a.Query, took)
 	}
+	w.checkAggregate(a)
 	for _, x := range a.reply.Explain {
 		q := w.quantity(x.Sensor)
 		switch instant := clock.Time(a.reply.InstantMs) * clock.Time(ms); {
@@ -64,6 +75,32 @@ func (w *world) checkReply(a *asking) {
 		}
 		w.checkAge(a, q)
 	}
+}
+
+// checkAggregate wants a reply to hold all that its sensors' intervals allow.
+func (w *world) checkAggregate(a *asking) {
+	if len(a.reply.Explain) == 0 || len(a.reply.Explain) != a.reply.Sensors {
+		return
+	}
+	var lows, highs []float64
+	for _, x := range a.reply.Explain {
+		lows, highs = append(lows, x.Low), append(highs, x.High)
+	}
+	if low, high := aggregate(a.Query, lows), aggregate(a.Query, highs); a.reply.Low > low+rounding*top || a.reply.High < high-rounding*top {
+		w.failf("%s was said to be in [%v, %v], although its sensors allow [%v, %v]", a.Query, a.reply.Low, a.reply.High, low, high)
+	}
+}
+
+func aggregate(query string, values []float64) float64 {
+	var limit, sum, count float64
+	_, _ = fmt.Sscanf(query, "count(level > %g)", &limit) // No other needs a limit.
+	for _, v := range values {
+		if sum += v; v > limit {
+			count++
+		}
+	}
+	name, _, _ := strings.Cut(query, "(")
+	return map[string]float64{"sum": sum, "avg": sum / float64(len(values)), "min": slices.Min(values), "max": slices.Max(values), "count": count}[name]
 }
 
 func holds(x api.Explanation, truth float64) bool {

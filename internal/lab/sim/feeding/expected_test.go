@@ -15,7 +15,34 @@ var expectedFaults = map[string]map[uint64]string{
 	"TestCopiesOfBirthsBringNothingBack":                        {114: soundRateIsBroken},
 }
 
+// In these a birth is lost and leaves no gap, or a copy fills the gap. That is a known issue too.
+var gaplessLosses = map[string][]uint64{
+	"TestCopiesOfBirthsBringNothingBack":       {900138},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead": {900249},
+}
+
+// onceFailed must pass.
+var onceFailed = map[string][]uint64{
+	"TestCopiesOfBirthsBringNothingBack":             {1218, 1229, 1337, 800158},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead":       {1306},
+	"TestPublishedSensorsStayTrueWhenClocksDisagree": {1787, 21004233},
+}
+
+// seedsOf adds the named ones to a run that begins at the first.
+func seedsOf(t *testing.T) (all []uint64) {
+	for i := range *seeds {
+		all = append(all, *firstSeed+i)
+	}
+	if *firstSeed == 1 && *seeds > 1 {
+		return slices.Concat(all, gaplessLosses[t.Name()], onceFailed[t.Name()])
+	}
+	return all
+}
+
 func isExpected(t *testing.T, seed uint64, faults []string) bool {
+	if slices.Contains(gaplessLosses[t.Name()], seed) {
+		return strings.Contains(faults[0], "was published at")
+	}
 	want, listed := expectedFaults[t.Name()][seed]
 	return listed && !slices.ContainsFunc(faults, func(fault string) bool { return !strings.Contains(fault, want) })
 }

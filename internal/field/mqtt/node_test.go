@@ -1,0 +1,106 @@
+package mqtt
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/field/mqtt/sparkplug"
+	"halden.example/bracket/internal/inventory/source"
+)
+
+func sentAgo(seconds int64) []byte { return whole(1, uint64(noon.UnixMilli()-1000*seconds)) }
+
+// said is a message whose payload and uptime were stamped sent seconds ago, and its metric measured seconds ago.
+func said(kind string, seq, value uint64, sent, measured int64) []byte {
+	return uptime(kind, seq, sent, sentAgo(sent), int16Metric("m", 1, value, stampedAgo(measured)))
+}
+
+func TestMessageVouchesOnlyForWhatItsTimestampsAndTheRequestsAllow(t *testing.T) {
+	first, request := said("NBIRTH", 0, 10, 8, 8), publication("spBv1.0/g/NCMD/n", sparkplug.Rebirth(1))
+	justBefore := fromNode("NDATA", 2, int16Metric("m", 1, 30, whole(3, uint64(noon.UnixMilli()-2080))))
+	for name, c := range map[string]struct {
+		then [][]byte
+		want string
+	}{
+		"a birth with an old metric":    {[][]byte{said("NBIRTH", 0, 20, 4, 60)}, "20 of 4s"},
+		"a copy":                        {[][]byte{said("NBIRTH", 0, 20, 4, 4), request, first}, "backwards"},
+		"two lives with one timestamp":  {[][]byte{request, said("NBIRTH", 0, 20, 8, 8), uptime("NDATA", 1, 1)}, "a copy"},
+		"a lost birth":                  {[][]byte{request, said("NDATA", 1, 30, 2, 2)}, "may have been lost"},
+		"data that crosses a request":   {[][]byte{said("NDATA", 1, 20, 4, 4), request, said("NDATA", 2, 30, 2, 2)}, "30 of 2s"},
+		"changes in the wrong order":    {[][]byte{said("NDATA", 1, 20, 2, 2), justBefore, uptime("NDATA", 3, 0)}, "backwards"},
+		"a change from before a birth":  {[][]byte{said("NDATA", 1, 20, 7, 9), said("NDATA", 2, 30, 5, 7)}, "30 of 7s"},
+		"a late change":                 {[][]byte{said("NDATA", 1, 10, 4, 8), said("NDATA", 2, 30, 2, 7)}, "came late"},
+		"a late change that is renewed": {[][]byte{said("NDATA", 1, 30, 4, 7), uptime("NDATA", 2, 0)}, "30 of 3s"},
+		"a repeat with its old stamp":   {[][]byte{said("NDATA", 1, 10, 0, 8)}, "10 of 0s"},
+	} {
+		y := newYard(metricSource + "m")
+		if y.tell(Received, slices.Concat(first, slices.Concat(c.then...))); !strings.Contains(y.shown(metricSource+"m"), c.want) {
+			t.Errorf("%s gave %s, want %s", name, y.shown(metricSource+"m"), c.want)
+		}
+	}
+}
+
+func TestLateDeviceAgesItsSteadyMetricsUntilABirthOnceItHasCaughtUp(t *testing.T) {
+	text := strings.Replace(metricSource, "?", "/d?", 1) + "m"
+	births := func(ago int64) []byte {
+		return append(uptime("NBIRTH", 0, ago), publication("spBv1.0/g/DBIRTH/n/d", int16Metric("m", 1, 10, stampedAgo(ago)), whole(3, 1))...)
+	}
+	late := publication("spBv1.0/g/DDATA/n/d", sentAgo(0), int16Metric("other", 2, 1, stampedAgo(20)), whole(3, 2))
+	y := newYard(text)
+	if y.tell(Received, slices.Concat(births(30), late, uptime("NDATA", 3, 0))); y.shown(text) != "10 of 20s" {
+		t.Errorf("it gave %s", y.shown(text))
+	}
+	y.pass(11 * time.Second)
+	y.rebirths, y.sinceNoon = 0, 11*time.Second
+	y.tell(Received, uptime("NDATA", 4, -10))
+	y.pass(firstBirthGap / 2)
+	if y.tell(Received, births(-11)); y.rebirths != 1 || y.shown(text) != "10 of 0s" {
+		t.Errorf("after %d requests, it gave %s", y.rebirths, y.shown(text))
+	}
+}
+
+func TestHealthyNodeIsAuditedAndStaysKnown(t *testing.T) {
+	for options, audited := range map[string]bool{"m": true, "m&rebirth=needed": false} {
+		y := newYard(metricSource + options)
+		y.tell(Received, said("NBIRTH", 0, 10, 0, 0))
+		y.rebirths = 0
+		y.pass(auditEvery)
+		if got := y.shown(metricSource + options); (y.rebirths > 0) != audited || got != "10 of 0s" {
+			t.Errorf("%s was asked %d times, and gave %s", options, y.rebirths, got)
+		}
+	}
+}
+
+func TestNodeThatIgnoresRequestsIsStillRead(t *testing.T) {
+	y := newYard(metricSource + "m")
+	y.tell(Received, append(fromNode("NBIRTH", 0, int16Metric("m", 1, 10)), publication("spBv1.0/g/NCMD/n", sparkplug.Rebirth(1))...))
+	for seq := range uint64(12) {
+		y.tell(Received, fromNode("NDATA", seq+1, int16Metric("m", 1, 20)))
+		y.pass(time.Second)
+	}
+	if got := y.shown(metricSource + "m"); got != "20 of 0s" {
+		t.Errorf("it gave %s", got)
+	}
+}
+
+func TestValuesReturnAfterAllClocksAreSetBack(t *testing.T) {
+	const text = "mqtt://b/t?json=v&time=t"
+	y := newYard(text, metricSource+"m")
+	y.tell(Received, append(said("NBIRTH", 0, 10, 0, 0), publication("t", []byte(`{"v": 10, "t": 1800000000}`))...))
+	y.sinceNoon = -10000 * time.Second
+	y.tell(Received, append(said("NBIRTH", 0, 20, 10000, 10000), publication("t", []byte(`{"v": 20, "t": 1799990000}`))...))
+	if topic, metric := y.shown(text), y.shown(metricSource+"m"); topic != "20 of 0s" || metric != "20 of 0s" {
+		t.Errorf("the topic gave %s, and the metric %s", topic, metric)
+	}
+}
+
+func TestFrozenTimestampsAreNamed(t *testing.T) {
+	y := newYard(metricSource + "m")
+	y.tell(Received, fromNode("NBIRTH", 0, sentAgo(0), int16Metric("m", 1, 10, stampedAgo(60))))
+	if _, cause := y.Why(source.FedOf(metricSource + "m").(source.Published)); !errors.Is(cause, ErrOldMetrics) {
+		t.Errorf("the cause is %v", cause)
+	}
+}

@@ -1,0 +1,49 @@
+# An old or dead Sparkplug value seemed fresh
+
+The checks of brokers, of real gateways' habits and of the journal's own admissions found eight forms. One was also a known issue.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A device that was 10 s behind passed for current. | Any message renewed every metric up to the node's newest timestamp. | Each metric and device has a lateness, which is taken off its renewals (`lateness.go`). |
+| Of two changes 80 ms apart, the older stood. | A tolerance for payloads was applied to values. | Any change that goes back makes that metric unknown. |
+| Deaths were ignored, in two ways. | Any other `bdSeq` was taken for an earlier connection's. | Every death counts until the node is heard to outlive it (`will.go`). |
+| A value under an unknown alias renewed the old one. | It looked like a metric that nobody reads. | It counts as a gap. |
+| A restarted station believed an old birth. | Any first timestamp was news. | A birth must be stamped after the subscription. |
+| Copies of births were believed, in two ways. | Equal births could stand for each other. | That shortcut is gone. A birth that is no news must be the only one before the next news (`sequence.go`). |
+| A copy of data from the future became news. | Only births' future timestamps were remembered. | The digests of all such messages are, up to 256. |
+
+Payloads' timestamps now order messages, also refused ones. The station counts every host's requests against the births that come, and asks for a birth every ten minutes.
+
+The tests are in `mqtt/node_test.go` and `nodeCases`. The simulation has four new searches, in `conforming_test.go`. These are the failures in seeds 900000 to 900499.
+
+| searches | old code | new code |
+| --- | --- | --- |
+| Late changes, beside another station | 226 | 2 |
+| Answers owed to sound nodes | 329 | 0 |
+| Two with conforming nodes | 4 | 1 |
+| The four earlier ones with brokers | 6 | 5 |
+
+We traced those eight. Six are births that were lost with no gap, or whose gap a copy filled. Two are a single bad sample just after a birth.
+
+## What we changed in the prototype
+
+The prototype trusted a payload's timestamp alone to make a birth new, and so believed an old birth that was stamped again. We kept the need for a new metric timestamp, and that fault stays in the simulation.
+
+Its seed 500842 gave 77 wrong replies. A station restarted, and subscribed between a true birth and a bridge's copy of one from 0.4 s before. So a station that can ask allows no earlier timestamp than its subscription, less the clocks' skew.
+
+It also dropped a whole node at each doubt. A doubt now only stops renewals, and takes back a value that is contradicted. So an audit seldom costs an answer, and a node that ignores requests is read again after three.
+
+## Wrong guesses
+
+- One flushed queue made a metric seem 3 s late for a minute, which refused `sampled_after`. A prompt change now ends a backlog.
+- A change with the same timestamp as its birth can be the older, if the node stamps whole seconds and lags.
+
+## Cost
+
+Each node sends a birth every 7.5 to 10 minutes, unless its sources say `rebirth=needed`. A changing metric whose timestamps lag, or are in whole seconds, can be unknown for about a second after each. A late will costs one message or birth. A node whose births have no new metric timestamp is not renewed after two births in a row, until it has been asked again.
+
+## What remains
+
+- A metric's first delay looks like steadiness, and a birth may only repeat a gateway's cache. A steady device sends the same bytes.
+- A loss can still leave no gap, or a copy fill it. That now lasts ten minutes at most, if the node obeys requests.
+- With `rebirth=wait`, a birth with a new payload timestamp is believed at the next news, unless its metrics' timestamps go back.
