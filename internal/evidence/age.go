@@ -13,26 +13,26 @@ const NoSample int64 = wire.Forever
 
 // Dated is At with the oldest sample that the interval rests on, or NoSample.
 func (v *View) Dated(sensor int32) (interval.Interval, Basis, int64) {
-	have, basis, seq := v.At(sensor)
-	switch latest := v.store.Sensors[sensor].LatestSample; {
-	case seq == 0:
-		return have, basis, NoSample
-	case v.sampleGroup.Kind == wire.Live:
-		return have, basis, latest
-	default:
-		return have, basis, min(latest, v.Of(sensor).First)
+	if v.Known && v.sampleGroup.Kind == wire.Live {
+		have, _, from := v.live(sensor)
+		return have, Missing, from
 	}
+	have, basis, seq := v.At(sensor)
+	if seq == 0 {
+		return have, basis, NoSample
+	}
+	return have, basis, min(v.store.Sensors[sensor].LatestSample, v.Of(sensor).First)
 }
 
 // TakenAt is the earliest that a sample was taken, on this server's clock, or Never for NoSample.
-// For a live sensor it is about when the device was asked.
+// For a live sensor it is when the device was asked, less the age of its value.
 func (v *View) TakenAt(sample int64) clock.Time {
 	if sample == NoSample {
 		return clock.Never
 	}
 	at := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
 	if v.sampleGroup.Kind == wire.Live {
-		return at.Add(v.sampleGroup.Period/2 - v.sampleGroup.SlowestLag)
+		return at.Add(v.sampleGroup.Period) // That a device may show a value late is no part of a read's age.
 	}
 	return at
 }
@@ -43,8 +43,6 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 	_, _, sample := v.Dated(sensor)
 	if sample == NoSample {
 		return clock.Never
-	} else if v.sampleGroup.Kind == wire.Live {
-		sample = v.store.Sensors[sensor].ReadAt
 	}
 	return v.EarliestMeasurement(sensor, sample)
 }

@@ -40,6 +40,8 @@ type breaches struct {
 	insideAt breach.Place
 	// withheld holds every reading that open limits have stood in for.
 	withheld *breach.Stretch
+	// former is the limits that it has lately had, where those reached further.
+	former []formerLimits
 	// aside has the evidence that the limits stand in for while a jump is withheld, with one cell for each row.
 	aside []cell
 }
@@ -59,8 +61,8 @@ func (s *Store) place(index int32) breach.Place {
 	return breach.Place{Station: c.Name, Inventory: s.InventoryVersion, Incarnation: c.Incarnation, Process: c.Process.Key, Frame: c.Seq}
 }
 
-// takeValue takes a sensor's latest, which is of the given sample.
-func (s *Store) takeValue(index int32, v float64, sample int64) {
+// takeValue takes a sensor's latest.
+func (s *Store) takeValue(index int32, v float64) {
 	sensor := &s.Sensors[index]
 	if !sensor.OutOfRange && sensor.Limits.Contains(v) {
 		sensor.side = inside
@@ -71,11 +73,11 @@ func (s *Store) takeValue(index int32, v float64, sample int64) {
 	} else {
 		b.seen.Stretch, sensor.side = s.excursionTo(index, v), outside
 	}
-	s.stretchFrom(index, sample)
+	s.stretch(index)
 }
 
 // takeWord takes what a station says was a sensor's latest value. That only widens.
-func (s *Store) takeWord(index int32, v float64, sample int64) {
+func (s *Store) takeWord(index int32, v float64) {
 	if declared := s.declared(index); declared.Stretch(v) == declared {
 		return
 	}
@@ -83,7 +85,7 @@ func (s *Store) takeWord(index int32, v float64, sample int64) {
 	if b.seen.Stretch = s.excursionTo(index, v).Join(b.seen.Stretch); sensor.side != outside {
 		sensor.side = toldOutside
 	}
-	s.stretchFrom(index, sample)
+	s.stretch(index)
 }
 
 // excursionTo goes on with the sensor's excursion, or begins another if that may have ended.
@@ -114,11 +116,33 @@ func (s *Store) doubtRate(index int32, doubted, excused bool) {
 	if doubted == sensor.rateDoubted && excused == sensor.jumpExcused {
 		return
 	}
-	if sensor.rateDoubted, sensor.jumpExcused, sensor.Step = doubted, excused, math.Inf(1); !doubted && s.hasRate(index) {
+	if sensor.rateDoubted, sensor.jumpExcused = doubted, excused; !doubted && s.hasRate(index) {
 		sensor.Step = sensor.declaredStep
+	} else {
+		s.distrustRate(index)
 	}
 	s.judgeJump(index)
 	s.revise(s.StationOf(index))
+	s.redraw(index)
+}
+
+// distrustRate also takes back what the rate has proved, since it has narrowed the bands of the samples that were vouched for.
+func (s *Store) distrustRate(index int32) {
+	sensor := &s.Sensors[index]
+	if !sensor.TrustsRate() {
+		return
+	}
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	for k := range sampleGroup.rowMask + 1 {
+		if c := &s.row(sampleGroup, k)[index-sampleGroup.First]; Basis(c.mark&1) == Vouched {
+			c.Interval = sensor.Limits
+		}
+	}
+	if sensor.Step = math.Inf(1); !sensor.latestRead {
+		sensor.Latest = sensor.Limits
+	}
+	s.refute(sampleGroup.Station)
+	s.revise(sampleGroup.Station)
 	s.redraw(index)
 }
 
@@ -131,16 +155,10 @@ func (s *Store) breakDoubtedRates(station int32) {
 	}
 }
 
-// stretchFrom gives a sensor the limits that a frame calls for, from a sample on.
-func (s *Store) stretchFrom(index int32, sample int64) {
-	sensor := &s.Sensors[index]
-	if was := sensor.Limits; s.judge(index) {
-		both, sampleGroup := was.Hull(sensor.Limits), &s.SampleGroups[sensor.SampleGroup]
+// stretch gives a sensor the limits that a frame calls for.
+func (s *Store) stretch(index int32) {
+	if s.judge(index) {
 		s.forgetSensor(index) // A rate must not carry the old limits on.
-		// A round may still speak of an earlier sample, which the new limits need not hold.
-		for k := sample - sampleGroup.rowMask; k < sample && both != sensor.Limits; k++ {
-			s.row(sampleGroup, k)[index-sampleGroup.First] = cell{Interval: both, sample: uint32(k), mark: 2 * max(sensor.Seq, 1)}
-		}
 	}
 	s.closeSamples(index)
 }
@@ -179,18 +197,19 @@ func (s *Store) closeSamples(index int32) {
 	for k := range sampleGroup.rowMask + 1 {
 		closeEnds(&s.row(sampleGroup, k)[index-sampleGroup.First].Interval)
 	}
+	for i := range b.former {
+		closeEnds(&b.former[i].Interval)
+	}
 	closeEnds(&sensor.Latest)
 	b.withheld = nil
 	s.redraw(index)
 }
 
-// judge makes every change of a sensor's limits and of the trust in its rate. It reports whether the limits have changed.
+// judge decides a sensor's limits and the trust in its rate. It reports whether the limits have changed.
 func (s *Store) judge(index int32) (changed bool) {
 	b, sensor, declared := s.breaches[index], &s.Sensors[index], s.Inventory.Numbers(index).Limits
-	if b.rateIsBroken() && !math.IsInf(sensor.Step, 1) {
-		sensor.Step = math.Inf(1)
-		s.revise(s.StationOf(index))
-		s.redraw(index)
+	if b.rateIsBroken() {
+		s.distrustRate(index)
 	}
 	s.judgeJump(index)
 	if sensor.side == inside {
@@ -223,7 +242,8 @@ func (s *Store) judge(index int32) (changed bool) {
 		s.Stretchings++
 		s.changed(s.StationOf(index))
 	}
-	sensor.Limits, sensor.OutOfRange, sensor.Unlogged, sensor.Named = limits, limits != declared, unlogged, named
+	s.setLimits(index, limits)
+	sensor.OutOfRange, sensor.Unlogged, sensor.Named = limits != declared, unlogged, named
 	return changed
 }
 

@@ -98,3 +98,31 @@ func TestStretchThatWiderLimitsHoldIsUnseenAndEndsWithTheNextValue(t *testing.T)
 		t.Errorf("the ledger has %v", b.ledger.Breaches)
 	}
 }
+
+func TestEarlierInstantKeepsItsLimitsHoweverOftenTheyNarrow(t *testing.T) {
+	b := newBench(t)
+	for k, v := range []float64{180, 150, 120, 50} {
+		b.read(int64(k+1), v)
+		b.commit(int64(k+1), b.Amendment(math.MaxInt, false))
+	}
+	b.expect(unrated, midway(1), 0, 180)
+	b.expect(unrated, midway(2), 0, 150)
+	b.expect(unrated, midway(4), 50, 50)
+	b.expect(unrated, midway(5), 0, 100)
+}
+
+func TestBadReadingBeforeTheEndOfAnExcursionIsPartOfIt(t *testing.T) {
+	b := newBench(t)
+	b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 1, Values: []float64{150}}}})
+	b.hear(3, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 3, Sample: 3, Values: []float64{math.NaN(), 50}}}})
+	b.expect(unrated, midway(2), 0, 150)
+}
+
+func TestBrokenRateNoLongerNarrowsABand(t *testing.T) {
+	b := newBench(t)
+	b.vouch(1)
+	b.expect(rated, midway(1), 48, 52)
+	b.hear(1, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, RateBroken: true}}})
+	b.expect(rated, midway(0), 50, 50)
+	b.expect(rated, midway(1), 0, 100)
+}

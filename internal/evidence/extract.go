@@ -118,6 +118,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 // Import takes another server's extract, which is as of the given moment, unless this store has got further.
 // The moment is dated from a message that this server sent at echo.
 func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener) {
+	s.now = now
 	c := s.cursor(x.Name)
 	if x.Process.Key == 0 {
 		if c.Process == nil && c.station >= 0 {

@@ -14,6 +14,7 @@ import (
 
 // TakeLogged takes breaches as the ledger now has them. It returns the sensors whose broken rates are new in it.
 func (s *Store) TakeLogged(now clock.Time, changed []breach.Breach) (brokenRates []int32) {
+	s.now = now
 	for _, logged := range changed {
 		index, found := logged.In(s.Inventory)
 		if !found {
@@ -156,6 +157,7 @@ const reviewedAtOnce = 4096
 // Review lets go of the stretches whose end the log has held for long enough, or that later frames have overtaken.
 // It returns the sensors that are out of range although their stations find nothing wrong. Those will report nothing unasked.
 func (s *Store) Review(now clock.Time) (perhapsBack []int32) {
+	s.now = now
 	if s.sortBreached(); s.reviewed >= len(s.breached) {
 		s.reviewed = 0
 	}
@@ -185,12 +187,14 @@ func (s *Store) forgetEnded(now clock.Time, index int32) {
 		if b.ended.Outlasts(b.seen.Stretch) { // This server has missed the value that ended it.
 			b.seen.Stretch, sensor.side = nil, unknown
 		}
+		former := b.former
 		b.ended = nil
 		s.restate(index)
+		b.former = former // No round can speak of an instant before that end.
 	} else if sensor.side == inside && (sensor.OutOfRange || b.logged.Stretch != nil) {
 		s.restate(index)
 	}
-	if b.seen.Empty() && b.logged.Empty() && b.ended == nil && !sensor.JumpWithheld {
+	if s.forgetFormer(now, index); b.seen.Empty() && b.logged.Empty() && b.ended == nil && !sensor.narrowed && !sensor.JumpWithheld {
 		s.breaches[index] = nil
 	}
 }

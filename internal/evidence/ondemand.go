@@ -34,9 +34,9 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
 		value = sensor.stretchedTo(reading)
 	} else {
-		read, reach := sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1)
-		value = declared.Meet(interval.Interval{Lo: read.Lo - reach, Hi: read.Hi + reach})
+		value = widenedWithin(s.widestLimits(index), sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1))
 	}
+	s.noteRead(index, liveRead{sample: middle, from: from, left: until, arrived: min(arrived, s.now), seq: r.Seq})
 	sensor.ReadAt = from
 	s.record(index, middle, value, 2*r.Seq)
 
@@ -62,26 +62,17 @@ func (s *Store) ageReads(station int32, by time.Duration) {
 func (s *Store) ageRead(index int32, by time.Duration) {
 	switch sensor := &s.Sensors[index]; {
 	case sensor.latestSeq == 0 || sensor.Bad || by == 0:
-	case by >= clock.AnyLoss, math.IsInf(sensor.Step, 1) && by > Slack:
+	case by >= clock.AnyLoss, !sensor.TrustsRate() && by > Slack:
 		s.forgetSensor(index)
 		s.revise(s.StationOf(index))
 	default:
-		sensor.Latest = s.latestAside(index) // Recording it withholds it again.
-		value, seq := sensor.widenedBy(sensor.declaredStep * float64(by) / float64(wire.LiveSample))
-		s.record(index, sensor.LatestSample, value, 2*seq)
+		limits, reach := s.widestLimits(index), sensor.declaredStep*float64(by)/float64(wire.LiveSample)
+		for i := range s.reads[index] {
+			s.reads[index][i].value = widenedWithin(limits, s.reads[index][i].value, reach)
+		}
+		s.record(index, sensor.LatestSample, widenedWithin(limits, s.latestAside(index), reach), 2*sensor.latestSeq) // That withholds it again.
 		s.redraw(index)
 	}
-}
-
-// withoutRate is for a sensor whose rate is not trusted. A live one's read then stands for only about a period.
-// It still widens by the declared rate meanwhile, since distrust must never narrow an interval.
-func (sensor *Sensor) withoutRate(steps int64, sampleGroup *SampleGroup) (interval.Interval, uint32) {
-	// One that a heartbeat or a timestamp has dated back would otherwise have lapsed when it came.
-	datedBack := max(0, sensor.LatestSample-sensor.ReadAt-int64(sampleGroup.Period/2/wire.LiveSample))
-	if sampleGroup.Kind == wire.Live && steps-datedBack <= int64((sampleGroup.Period+sensor.Lag)/wire.LiveSample) {
-		return sensor.widenedBy(sensor.declaredStep * float64(steps))
-	}
-	return sensor.Limits, 0
 }
 
 // WidthAfterRead is the most that an on-demand sensor's width will be at an instant, if it is read between two times.
@@ -90,8 +81,11 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	switch {
 	case sampleGroup.Kind == wire.Live:
+		if !sensor.TrustsRate() {
+			instant = max(instant, answered) // Its round must move there.
+		}
 		return 2*sensor.Deadband(sampleGroup) + 2*sensor.declaredStep*float64(max(instant.Sub(asked)+sampleGroup.Period, answered.Sub(instant)))/float64(sampleGroup.SampleLength)
-	case math.IsInf(sensor.Step, 1):
+	case !sensor.TrustsRate():
 		return 0
 	default:
 		return 2 * sensor.Step * math.Ceil(float64(max(0, instant.Sub(asked)))/float64(sampleGroup.SampleLength))

@@ -89,7 +89,7 @@ func (s *Store) redraw(index int32) {
 		lo: -above(-sensor.Latest.Lo), hi: above(sensor.Latest.Hi), step: above(sensor.Step),
 		promised: sensor.Promise.Live(), read: sensor.latestRead && !sensor.Carried(), vouched: !sensor.latestRead, sample: sensor.LatestSample,
 	}
-	if sensor.latestSeq == 0 {
+	if sensor.latestSeq == 0 || !sensor.TrustsRate() && s.Layout.RequestOf(index) != nil {
 		k.sample = -wire.Forever
 	}
 	s.sketches[index] = k

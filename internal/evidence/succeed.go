@@ -83,6 +83,9 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 	if to.Fed {
 		copy(s.feds[to.First:to.End], last.feds[from.First:])
 	}
+	if to.Kind == wire.Live {
+		copy(s.reads[to.First:to.End], last.reads[from.First:])
+	}
 	for k := range to.rowMask + 1 {
 		copy(s.row(to, k), last.row(from, k))
 	}

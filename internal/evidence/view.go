@@ -20,12 +20,15 @@ type View struct {
 	Doubt   time.Duration
 	// Known is false until the station's clock has been related to this server's. The other fields are then zero.
 	Known bool
+	// LatestOnly may be set to leave out all but a live sensor's latest read.
+	LatestOnly bool
 
+	at          clock.Time
 	store       *Store
 	sampleGroup *SampleGroup
 	// The sampling clock read from earliest to latest.
 	earliest, latest clock.Time
-	// row is the cells of sample Last, or nil unless that is the only sample that may be current.
+	// row is the cells of sample Last, or nil unless that is the only sample that may be current. Live sensors have none.
 	row []cell
 }
 
@@ -44,18 +47,18 @@ func (s *Store) View(sampleGroup int32, at Instant) View {
 	b, instant := &s.SampleGroups[sampleGroup], at.At
 	earliest, latest, known := s.SamplingClock(b.Station, at)
 	if !known {
-		return View{store: s, sampleGroup: b}
+		return View{at: instant, store: s, sampleGroup: b}
 	}
 	last := latest.Sample(b.SampleLength)
 	began := clock.StartOf(last, b.SampleLength)
 	first, row := last, s.row(b, last)
-	if earliest < began {
+	if earliest < began || b.Kind == wire.Live {
 		first, row = earliest.Sample(b.SampleLength), nil
 	}
 	v := View{
 		First: first, Last: last, Doubt: latest.Sub(earliest), Known: true,
 		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.SampleLength))),
-		store: s, sampleGroup: b, row: row, earliest: earliest, latest: latest,
+		at: instant, store: s, sampleGroup: b, row: row, earliest: earliest, latest: latest,
 	}
 	if v.Settled = v.Began; b.Timed() {
 		v.dateSampleGroup()
@@ -87,7 +90,7 @@ func (v *View) At(sensor int32) (interval.Interval, Basis, uint32) {
 	if c := &v.row[sensor-v.sampleGroup.First]; c.holds(v.Last) {
 		return c.Interval, Basis(c.mark & 1), c.mark >> 1
 	}
-	widened, seq := v.store.Sensors[sensor].widened(v.Last, v.sampleGroup)
+	widened, seq := v.store.Sensors[sensor].widened(v.Last, v.sampleGroup, v.Limits(sensor))
 	return widened, Missing, seq
 }
 
@@ -128,24 +131,22 @@ func (s *Store) Held(row Row, sensor int32) (interval.Interval, Basis, bool) {
 }
 
 func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
-	state := &v.store.Sensors[sensor]
 	if v.Known && v.sampleGroup.Kind == wire.Live {
-		first, seq := state.widened(v.First, v.sampleGroup)
-		last, _ := state.widened(v.Last, v.sampleGroup)
-		return first.Hull(last), Missing, seq
+		have, seq, _ := v.live(sensor)
+		return have, Missing, seq
 	}
-	own := v.Of(sensor)
+	state, limits, own := &v.store.Sensors[sensor], v.Limits(sensor), v.Of(sensor)
 	if !v.Known || own.Last-own.First > v.sampleGroup.rowMask {
-		return state.Limits, Missing, 0
+		return limits, Missing, 0
 	}
-	hull = interval.Interval{Lo: state.Limits.Hi, Hi: state.Limits.Lo}
+	hull = interval.Interval{Lo: limits.Hi, Hi: limits.Lo}
 	for k := own.First; k <= own.Last; k++ {
 		c := v.store.row(v.sampleGroup, k)[sensor-v.sampleGroup.First]
 		basis, seq := Basis(c.mark&1), c.mark>>1
 		if !c.holds(k) {
 			basis = Missing
-			if c.Interval, seq = state.widened(k, v.sampleGroup); seq == 0 {
-				return state.Limits, Missing, 0
+			if c.Interval, seq = state.widened(k, v.sampleGroup, limits); seq == 0 {
+				return limits, Missing, 0
 			}
 		}
 		hull, weakest, newest = hull.Hull(c.Interval), max(weakest, basis), max(newest, seq)

@@ -282,3 +282,122 @@ func TestPeersRequestThatItsReplyHasOvertakenIsNotAwaited(t *testing.T) {
 		t.Errorf("after %d reads it has %+v", m.reads, m.node.store.Probes[0])
 	}
 }
+
+// withBrokenRate has had the first meter jump.
+func withBrokenRate(t *testing.T, trip time.Duration) *meters {
+	m := newMeters(t, meterCount, trip)
+	for _, m.offset = range []float64{0, 30, 0} {
+		m.pass(5 * time.Second)
+		m.ask(`avg(level{id="p000"})`, 0.2, 2*time.Second)
+	}
+	return m
+}
+
+func TestReadWithABrokenRateSaysNothingOfAnEarlierInstant(t *testing.T) {
+	m := withBrokenRate(t, 400*ms)
+	for i := range 40 {
+		m.offset = 0
+		m.pass(4*time.Second + time.Duration(i)*70*ms)
+		jumpsAt := m.now.Add(200 * ms)
+		m.after(200*ms, func() { m.offset = 30 })
+		reply := m.ask(`avg(level{id="p000"})`, 1, 2*time.Second)
+		if instant := clock.Time(reply.InstantMs) * clock.Time(ms); reply.Status != api.Answer || reply.Low > 40 && instant < jumpsAt {
+			t.Fatalf("of a jump at %v it says %+v", jumpsAt.Sub(0), reply)
+		}
+		m.pass(300 * ms)
+	}
+}
+
+func TestBrokenRateDoesNotBoundTheAgeOfARead(t *testing.T) {
+	m := withBrokenRate(t, 20*ms)
+	m.age = 10 * time.Second
+	m.pass(3 * time.Second)
+	if reply := m.ask(`avg(level{id="p000"})`, 5, time.Second); reply.Low > 0 || reply.High < 100 {
+		t.Errorf("got %+v", reply)
+	}
+	m.age = 0
+	if refused, _ := m.repeat(5, time.Second, `avg(level{id="p000"})`, 5, time.Second); refused > 0 {
+		t.Errorf("%d were refused once it was fresh", refused)
+	}
+}
+
+// send does not wait for the reply.
+func (m *meters) send(request api.Request) (ticket uint64) {
+	m.tickets++
+	m.node.Ask(m.now, m.tickets, Ask{Request: request, Left: time.Duration(request.DeadlineMs-request.SpentMs) * ms * 9 / 10})
+	return m.tickets
+}
+
+func TestVerdictByLimitsNeverComesBeforeTheFirstRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		beside            bool
+		deadlineMs, spent int
+	}{"alone": {false, 2000, 0}, "beside another question": {true, 2000, 0}, "in a second try": {false, 2000, 1100}, "with little time": {false, 200, 0}} {
+		m := newMeters(t, meterCount, 500*ms)
+		if m.offset = 200; c.beside {
+			m.send(api.Request{Query: `max(level{meter="0"})`, Accuracy: api.Within(1), DeadlineMs: c.deadlineMs})
+			m.pass(100 * ms)
+		}
+		ticket := m.send(api.Request{Query: `max(level{meter="0"}) > 150`, DeadlineMs: c.deadlineMs, SpentMs: c.spent})
+		if m.pass(2 * time.Second); m.replies[ticket].Verdict != api.Unknown {
+			t.Errorf("%s: got %+v", name, m.replies[ticket])
+		}
+		m.offset = 0
+		m.ask(`max(level{meter="1"})`, 1, 2*time.Second)
+		if reply := m.request(api.Request{Query: `max(level{meter="1"}) > 150`, DeadlineMs: c.deadlineMs}); reply.Verdict != api.No {
+			t.Errorf("%s: a meter that has been read gave %+v", name, reply)
+		}
+	}
+}
+
+func TestLimitsOfAnUnreadSensorDoNotCompleteADecision(t *testing.T) {
+	m := newMeters(t, meterCount, 100*ms)
+	m.ask(`sum(level{id="p000"})`, 1, time.Second)
+	m.offset = 200
+	if reply := m.request(api.Request{Query: `sum(level{id=~"p000|p010"}) > 150`, DeadlineMs: 1000}); reply.Verdict == api.No {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestWaitingQueryDropsARateThatBreaksMeanwhile(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	before := m.ask(`sum(level{id=~"p0[0-3]."})`, 10, time.Second)
+	m.offset, m.trip = 30, 1500*ms
+	m.pass(3 * time.Second)
+	m.node.store.Sensors[40].Lag = m.trip / 2
+	ticket := m.send(api.Request{Query: `sum(level{id=~"p0[0-3].|p040"})`, Accuracy: api.Within(50), DeadlineMs: 5000})
+	m.pass(200 * ms)
+	m.trip = 20 * ms
+	m.ask(`avg(level{id="p000"})`, 0.2, time.Second)
+	m.pass(5 * time.Second)
+	if reply := m.replies[ticket]; reply.Status != api.Answer || reply.High < before.Low+pointsEach*m.offset {
+		t.Errorf("a whole meter is known to have jumped since %v, but it is now %v to %v", before.Low, reply.Low, reply.High)
+	}
+}
+
+func TestLaterReadDoesNotUndoAWaitingQuery(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	m.ask(`sum(level{id="p000"})`, 1, time.Second)
+	at := evidence.Instant{At: m.now}
+	width := func() float64 {
+		view := m.node.store.View(0, at)
+		have, _, _ := view.At(0)
+		return have.Width()
+	}
+	before := width()
+	if m.repeat(5, time.Second, `sum(level{id="p000"})`, 0, time.Second); width() > 1.1*before {
+		t.Errorf("the width at one instant went from %v to %v", before, width())
+	}
+}
+
+func TestAgeOfAReadCountsFromWhenItWasAskedFor(t *testing.T) {
+	for _, text := range []string{`sum(level{id="p000"})`, `count(level{id="p000"} > 30)`} {
+		m := newMeters(t, meterCount, 800*ms)
+		m.ask(text, 0.5, 5*time.Second)
+		m.pass(5 * time.Minute)
+		m.trip = 2 * time.Second
+		if reply := m.ask(text, 0.5, 10*time.Second); reply.Status != api.Answer || reply.SampleAgeMs < 2000 {
+			t.Errorf("got %+v", reply)
+		}
+	}
+}

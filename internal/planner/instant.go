@@ -66,6 +66,8 @@ func (m *mover) passSpent(now clock.Time, r *round, g *group, gathered bool) {
 	m.reader.eachBesideSpent(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, o *prospect.Status) bool {
 		if view := s.View.Of(sensor); o.Prospect == prospect.Spent && s.Instant.At < s.Station.JumpedAt() {
 			r.moveTo(s.Station.JumpedAt())
+		} else if from := view.ReadCountsFrom(sensor); o.Prospect == prospect.Spent && from > s.Instant.At {
+			r.moveTo(from)
 		} else if o.Prospect == prospect.Spent && view.First != view.Last && s.SettlesInTime(&view, gathered) {
 			r.moveTo(s.NextClear(sensor, &view))
 		}

@@ -27,18 +27,22 @@ type survey struct {
 
 // readEnough is heardEnough for on-demand sensors. It also has those read that stand at their limits or are silent.
 func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
-	if now >= l.survey.next {
-		l.survey = survey{next: now.Add(surveyEvery)}
+	s := &l.survey
+	if w.settledByLimits() {
+		s = &l.settledSurvey
+	}
+	if now >= s.next {
+		*s = survey{next: now.Add(surveyEvery)}
 		for _, set := range l.layouts {
 			for i := 0; i < len(set.parts) && set.onDemand; i++ {
-				l.survey.unread = pr.surveyPart(now, l, w, set, &set.parts[i]) || l.survey.unread
+				s.unread = pr.surveyPart(now, l, w, set, &set.parts[i]) || s.unread
 			}
 		}
-		if l.survey.unread {
-			l.survey.next = now.Add(heldSurveyEvery)
+		if s.unread {
+			s.next = now.Add(heldSurveyEvery)
 		}
 	}
-	if !l.survey.unread || w.replyBy.Sub(now) < w.deadline()/2 {
+	if !s.unread || w.replyBy.Sub(now) < w.deadline()/2 {
 		return true
 	}
 	w.notBefore = now
@@ -64,7 +68,8 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 		}
 		pr.readFor(now, w, sensor)
 		awaited := now.Sub(last.SentAt) < evidence.Overdue && last.InFlight || !last.Sent || now.Sub(last.SentAt) > recheckEvery
-		unread = unread || awaited && (settled || atLimits.Width() == 0)
+		// A sensor's own limits may settle its part: in a count, in a decision, or beside another sensor's extreme.
+		unread = unread || awaited && (settled || atLimits.Width() == 0 || !state.Heard && (l.Extreme || w.question.Decision != nil))
 	}
 	return unread
 }

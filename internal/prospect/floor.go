@@ -13,7 +13,7 @@ import (
 // Dated is View.Dated, for the evidence that the round may use.
 func (s *Setting) Dated(sensor int32) (interval.Interval, evidence.Basis, int64) {
 	if s.belowFloor(sensor) {
-		return s.Store.Sensors[sensor].Limits, evidence.Missing, evidence.NoSample
+		return s.View.Limits(sensor), evidence.Missing, evidence.NoSample
 	}
 	return s.View.Dated(sensor)
 }
@@ -21,7 +21,7 @@ func (s *Setting) Dated(sensor int32) (interval.Interval, evidence.Basis, int64)
 // At is the same for View.At.
 func (s *Setting) At(sensor int32) (interval.Interval, evidence.Basis, uint32) {
 	if s.belowFloor(sensor) {
-		return s.Store.Sensors[sensor].Limits, evidence.Missing, 0
+		return s.View.Limits(sensor), evidence.Missing, 0
 	}
 	return s.View.At(sensor)
 }

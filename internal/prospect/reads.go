@@ -14,6 +14,9 @@ func (s *Setting) WidensOn() bool { return s.SampleGroup.Kind == wire.Live || s.
 // readStatus is status for such a sensor.
 func (s *Setting) readStatus(sensor int32, have interval.Interval) Status {
 	state, last := &s.Store.Sensors[sensor], &s.Store.Probes[sensor]
+	if s.View.ReadCountsFrom(sensor) > s.Instant.At {
+		return blocked(Spent, api.WhyTooSlow)
+	}
 	if retry := s.probeDue(state, last.SentAt).Add(ProbeBackoff); last.InFlight && s.Now < retry {
 		o := s.awaitingProbe(state, last.SentAt, retry)
 		if o.Prospect == Probing {
@@ -30,12 +33,16 @@ func (s *Setting) readStatus(sensor int32, have interval.Interval) Status {
 // JustRead reports whether such a sensor's last read has come, and is new enough for the round.
 func (s *Setting) JustRead(sensor int32, have interval.Interval) bool {
 	last := &s.Store.Probes[sensor]
+	if !s.Store.Sensors[sensor].TrustsRate() && last.ReadSince(s.Instant.At) && have != s.View.Limits(sensor) {
+		return true // The round has moved to where it counts.
+	}
 	return last.Sent && !last.InFlight && (last.SentAt >= s.Instant.At || !s.Rereads && s.readLately(sensor, have))
 }
 
 // readLately reports whether a second read would gain so little that it is made only if an answer depends on it.
 func (s *Setting) readLately(sensor int32, have interval.Interval) bool {
-	return have != s.Store.Sensors[sensor].Limits && min(s.Now, s.Instant.At).Sub(s.Store.Probes[sensor].SentAt) < s.SampleGroup.Period/2
+	stands := s.SampleGroup.Kind == wire.Live && !s.Store.Sensors[sensor].TrustsRate()
+	return have != s.View.Limits(sensor) && (stands || min(s.Now, s.Instant.At).Sub(s.Store.Probes[sensor].SentAt) < s.SampleGroup.Period/2)
 }
 
 // WorthRereading reports whether a live sensor blocks only because it was read lately, and a new read would be in time.

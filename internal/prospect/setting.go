@@ -87,7 +87,7 @@ func (s *Setting) Set(store *evidence.Store, now clock.Time, r Round, sampleGrou
 // Complete sets all but the view.
 func (s *Setting) Complete(store *evidence.Store, now clock.Time, r Round, sampleGroup int32) {
 	s.Round, s.Store, s.Now, s.SampleGroup = r, store, now, &store.SampleGroups[sampleGroup]
-	s.Station = &store.Stations[s.SampleGroup.Station]
+	s.Station, s.View.LatestOnly = &store.Stations[s.SampleGroup.Station], r.Floored
 	if s.SilentAt, s.silentSince = store.SilentAt(s.SampleGroup.Station); s.Station.Synced {
 		s.resumed, s.LinkTrip = store.Resumed(s.Station.Process), s.Station.Process.RoundTrip
 	}

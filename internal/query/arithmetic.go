@@ -148,7 +148,12 @@ func (q *Question) Settles(v interval.Interval, accuracy api.Accuracy) bool {
 
 // SettledByLimits reports whether the physical limits alone would answer the question for some set.
 func (q *Question) SettledByLimits(accuracy api.Accuracy) bool {
-	return slices.ContainsFunc(q.Limits, func(limits interval.Interval) bool { return q.Settles(limits, accuracy) })
+	for set, limits := range q.Limits {
+		if q.In(set).Settles(limits, accuracy) {
+			return true
+		}
+	}
+	return false
 }
 
 // Trim moves an interval's larger end in, if only rounding makes it wider than the accuracy.

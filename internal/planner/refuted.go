@@ -1,0 +1,25 @@
+package planner
+
+import (
+	"slices"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// dropRefuted tallies afresh the groups that may rest on a limit or a rate which has since turned out false. It reports whether there were any.
+func (rd *reader) dropRefuted(now clock.Time, r *round) (changed bool) {
+	since := r.refutations
+	if r.refutations = rd.store.Refutations; since == r.refutations {
+		return false
+	}
+	for i := range r.groups {
+		if g := &r.groups[i]; slices.ContainsFunc(g.parts, func(part part) bool { return rd.store.Stations[part.station].Refuted > since }) {
+			g.planned, changed = 0, true
+			rd.readAll(now, r, g)
+		}
+	}
+	for i := 0; i < len(r.waiters) && changed; i++ {
+		r.waiters[i].earlier, r.waiters[i].nextFallback = earlier{}, now
+	}
+	return changed
+}
