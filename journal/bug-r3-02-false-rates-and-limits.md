@@ -27,3 +27,13 @@ The last passed on the old code at first, since both its sensors were in one par
 
 **Cost.** A query that must read a sensor with a broken rate takes one more barrier. Such a sensor stands at its limits while its values are older than its heartbeat, or three periods, until its rate is corrected.
 Each live sensor keeps 64 bytes for each read of the last 5 s.
+
+## A divided site denied a reading that it could not store
+
+With every disk full, a partition left a sensor's limit open, but its stand-in knew only the log. A hurried query, or the loss of that partition, then fell back to the declared limits.
+
+The site's node now keeps every breach that its server knows and the ledger lacks. Its partitions give it theirs, and it tells the other servers, which needs no disk. Stand-ins and stores leave that side open until the ledger has it, or a value ends it.
+This replaced three separate paths: for a sensor that left its partition, for a recalled ledger on a divided site, and for one on a whole site. It also serves [narrowed limits](bug-r3-16-narrowed-limits-deny-a-reading.md) and [old disks](bug-r3-19-recalled-readings.md).
+
+The message is sent at once, but is not part of a barrier. So for about one trip between servers after a reply has shown an open bound, a stand-in on another server may not have it. Holding the reply back would have made every partition wait for the site's node.
+The test is the [search of false limits](searching-false-limits.md).

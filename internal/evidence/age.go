@@ -30,11 +30,30 @@ func (v *View) TakenAt(sample int64) clock.Time {
 	if sample == NoSample {
 		return clock.Never
 	}
-	at := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
+	reading := clock.StartOf(sample, v.sampleGroup.SampleLength)
 	if v.sampleGroup.Kind == wire.Live {
-		return at.Add(v.sampleGroup.Period) // That a device may show a value late is no part of a read's age.
+		reading = reading.Add(v.sampleGroup.Period) // That a device may show a value late is no part of a read's age.
 	}
-	return at
+	return v.whenRead(reading)
+}
+
+// whenRead is the earliest that the station's clock gave a reading, on this server's. It dates both ages and measurements.
+func (v *View) whenRead(reading clock.Time) clock.Time {
+	return v.ifItRan(reading).Add(-v.store.Stations[v.sampleGroup.Station].leads.stoodSince(reading))
+}
+
+func (v *View) ifItRan(reading clock.Time) clock.Time {
+	return v.Began.Add(reading.Sub(clock.StartOf(v.Last, v.sampleGroup.SampleLength)) - v.Doubt)
+}
+
+// TimeBetween is how much earlier than one periodic sample another was taken.
+func (s *Store) TimeBetween(sampleGroup int32, earlier, later int64) time.Duration {
+	if earlier == later {
+		return 0
+	}
+	b := &s.SampleGroups[sampleGroup]
+	from, to, leads := clock.StartOf(earlier, b.Period), clock.StartOf(later, b.Period), &s.Stations[b.Station].leads
+	return to.Sub(from) + leads.stoodSince(from) - leads.stoodSince(to)
 }
 
 // MeasuredFrom is the earliest that anything behind a sensor's interval can have been measured, or Never if nothing is.
@@ -49,12 +68,19 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 
 // EarliestMeasurement is when a sample began, less the age that its device's values have had.
 func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
-	began := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
-	state, station, start := &v.store.Sensors[sensor], &v.store.Stations[v.sampleGroup.Station], clock.StartOf(sample, v.sampleGroup.SampleLength)
-	if !state.isFed {
-		return station.firstRead(start, began).Add(-v.store.timingOf(sensor).lateness.Early)
+	at := v.datedMeasurement(sensor, sample)
+	// A fed value is often older than this server's first frame. Taking it to be of any age would discard them all at each restart.
+	if !v.store.Sensors[sensor].isFed {
+		start := clock.StartOf(sample, v.sampleGroup.SampleLength)
+		at = min(at, v.store.Stations[v.sampleGroup.Station].firstRead(start, v.ifItRan(start)).Add(-v.store.timingOf(sensor).lateness.Early))
 	}
-	// A value is often older than this server's first frame. Taking it to be of any age would discard them all at each restart.
-	measured := v.store.measuredFrom(v.sampleGroup, sensor, sample)
-	return began.Add(measured.Sub(start) - station.leads.stoodSince(measured))
+	return at
+}
+
+// datedMeasurement takes the station's clock to have run until its first frame.
+func (v *View) datedMeasurement(sensor int32, sample int64) clock.Time {
+	if v.store.Sensors[sensor].isFed {
+		return v.whenRead(v.store.measuredFrom(v.sampleGroup, sensor, sample))
+	}
+	return v.whenRead(clock.StartOf(sample, v.sampleGroup.SampleLength).Add(-v.store.timingOf(sensor).lateness.Early))
 }

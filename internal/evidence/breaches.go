@@ -64,7 +64,7 @@ func (s *Store) place(index int32) breach.Place {
 // takeValue takes a sensor's latest.
 func (s *Store) takeValue(index int32, v float64) {
 	sensor := &s.Sensors[index]
-	if !sensor.OutOfRange && sensor.Limits.Contains(v) {
+	if sensor.last, sensor.lastAdopted = interval.Point(v), false; !sensor.OutOfRange && sensor.Limits.Contains(v) {
 		sensor.side = inside
 		return
 	}
@@ -116,6 +116,9 @@ func (s *Store) doubtRate(index int32, doubted, excused bool) {
 	if doubted == sensor.rateDoubted && excused == sensor.jumpExcused {
 		return
 	}
+	if doubted && !sensor.rateDoubted {
+		s.dropAnchor(index)
+	}
 	if sensor.rateDoubted, sensor.jumpExcused = doubted, excused; !doubted && s.hasRate(index) {
 		sensor.Step = sensor.declaredStep
 	} else {
@@ -147,9 +150,10 @@ func (s *Store) distrustRate(index int32) {
 }
 
 // breakDoubtedRates is for a station that has started anew, and so can never explain its jumps.
+// Where its clock is known to have stood still, the sensor's anchor judges instead.
 func (s *Store) breakDoubtedRates(station int32) {
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
-		if s.Sensors[i].awaitsVerdict() {
+		if sensor := &s.Sensors[i]; sensor.awaitsVerdict() && (!sensor.anchored || !s.anchors[i].stopSince) {
 			s.breakRate(i)
 		}
 	}
@@ -230,14 +234,11 @@ func (s *Store) judge(index int32) (changed bool) {
 		}
 		b.withheld = b.withheld.Join(&breach.Stretch{Low: withheld.Lo, High: withheld.Hi})
 	}
-	if seen.Lo < kept.Lo {
-		limits.Lo = -open
-	}
-	if seen.Hi > kept.Hi {
-		limits.Hi = open
-	}
+	limits = Opened(limits, kept, seen)
 	named := limits != declared && (!unlogged || sensor.Named || recalled != declared)
-	s.MayOweTheLog = s.MayOweTheLog || unlogged || b.rateIsUnlogged()
+	if unlogged || b.rateIsUnlogged() {
+		s.MayOweTheLog, s.Owings = true, s.Owings+1
+	}
 	if changed = limits != sensor.Limits; changed || named != sensor.Named {
 		s.Stretchings++
 		s.changed(s.StationOf(index))
@@ -245,6 +246,17 @@ func (s *Store) judge(index int32) (changed bool) {
 	s.setLimits(index, limits)
 	sensor.OutOfRange, sensor.Unlogged, sensor.Named = limits != declared, unlogged, named
 	return changed
+}
+
+// Opened takes away a limit on each side where more has been seen than the log keeps.
+func Opened(limits, kept, seen interval.Interval) interval.Interval {
+	if seen.Lo < kept.Lo {
+		limits.Lo = -open
+	}
+	if seen.Hi > kept.Hi {
+		limits.Hi = open
+	}
+	return limits
 }
 
 // kept is what the log holds of the excursion that was seen, or nil.

@@ -190,7 +190,7 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 	before, at, heard := state.sampling, min(now, left.Latest), sampling.Add(-dated.held)
 	if left.Earliest = left.Earliest.Add(-lost); lost >= longLoss && !before.Known() {
 		// The station takes the answer to this frame for a sign that its clock is watched.
-		s.noteLead(station, Lead{From: sampling, Ahead: sampling.Sub(dated.left.Earliest)})
+		s.noteLead(station, Lead{From: sampling, Ahead: sampling.Sub(dated.left.Earliest)}, sampling.Sub(dated.left.Latest))
 		return
 	}
 	gained := state.sampling.Observe(left.Earliest, left.Latest, sampling)
@@ -203,7 +203,7 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 	if !before.Known() {
 		state.first, state.firstAt, s.RelatedAt, at, wasLeast, wasMost = heard, now, now, now, least, most
 	}
-	s.noteLead(station, Lead{From: sampling, Ahead: most.Sub(now)})
+	s.noteLead(station, Lead{From: sampling, Ahead: most.Sub(now)}, least.Sub(now))
 	if most < wasMost {
 		state.ceilings.keep(ceiling{wasMost.Sub(now), at, heard, true})
 		s.ageReads(station, wasMost.Sub(most))

@@ -80,3 +80,44 @@ func TestFrameFromAfterTheServersClockStoodStillDoesNotDateAnEarlierInstant(t *t
 		b.expectSampling(at.Add(-down), at.Add(lost-down))
 	}
 }
+
+func TestNoStopIsTooShortOrTooOldToDateASample(t *testing.T) {
+	for _, stop := range []time.Duration{5 * time.Millisecond, 90 * time.Millisecond, 600 * time.Millisecond} {
+		b := newBench(t)
+		b.vouch(1)
+		var lost time.Duration
+		for k := int64(2); k < 200; k++ {
+			if k%3 == 0 {
+				lost += stop
+			}
+			b.take(k, wire.Frame{Station: "s", Incarnation: 1, Seq: uint64(k + 1), Sampling: midway(k).Add(-lost)})
+			view, taken := b.View(0, Instant{At: midway(k)}), clock.StartOf(1, time.Second)
+			if got := max(view.TakenAt(1), view.EarliestMeasurement(rated, 1)); got > taken || got < taken.Add(-midway(k).Sub(taken)/50) {
+				t.Fatalf("after %v of stops of %v, a sample of %v is dated %v", lost, stop, taken.Sub(0), got.Sub(0))
+			}
+			if got, want := view.TakenAt(view.Last), midway(k).Add(-time.Second-stop-Slack); got < want {
+				t.Fatalf("the latest sample at %v is dated %v", midway(k).Sub(0), got.Sub(0))
+			}
+		}
+	}
+}
+
+func TestShortStopsAddUpButADoubtThatEndsIsNoStop(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		most, least []time.Duration
+		stopped     bool
+	}{
+		"short stops":                   {[]time.Duration{0, -60 * ms, -120 * ms}, []time.Duration{0, -60 * ms, -120 * ms}, true},
+		"a doubt":                       {[]time.Duration{0, 400 * ms, 0}, []time.Duration{0, 0, 0}, false},
+		"a stop after the server's own": {[]time.Duration{0, 400 * ms, 0}, []time.Duration{0, 400 * ms, 0}, true},
+	} {
+		var l leads
+		for k := range c.most {
+			l.note(1, Lead{midway(int64(k)), c.most[k]}, c.least[k])
+		}
+		if stopped := l.stoppedBy > 0; stopped != c.stopped {
+			t.Errorf("%s: stopped is %v", name, stopped)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/breach"
@@ -11,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file extract.go -o extract_gen.go -io=false -tests=false
-//msgp:vartuple Lead Extract ProcessExtract SensorExtract
+//msgp:vartuple Lead Extract ProcessExtract SensorExtract Trace
 //msgp:replace clock.Time with:int64
 
 // Extract is what a store knew of one station at some time. It holds no reading of the store's own clock.
@@ -29,6 +28,22 @@ type Extract struct {
 	Timed            bool
 	Earliest, Latest clock.Time
 	Leads            []Lead
+	// Traces is for the sensors whose evidence does not show where they last were.
+	Traces []Trace
+	// The sampling clock last stood still before it read StoppedBy.
+	StoppedBy *clock.Time
+}
+
+// Trace is what outlives a sensor's evidence.
+type Trace struct {
+	breach.Key
+	// It was last known to lie from Low to High.
+	Low, High float64
+	SilentFor time.Duration
+	// Partition is the one that it has moved to, if it has.
+	Partition uint64
+
+	index int32
 }
 
 // Lead says that a station's sampling clock was at most so far Ahead of a server's, from when it read From.
@@ -85,7 +100,12 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 	if c.Synced && len(c.waiting) == 0 {
 		s.extract(at, c.station, &x)
 		x.Earliest, x.Latest, x.Timed = s.SamplingClock(c.station, checked)
-		x.Leads = slices.Clone(c.leads.all)
+		x.Leads, x.StoppedBy = c.leads.export(), new(c.leads.stoppedBy)
+	}
+	if c.station >= 0 {
+		x.Traces = s.traces(at, c.station, func(sensor *Sensor) bool {
+			return sensor.last != anywhere && (len(x.Sensors) == 0 || sensor.Latest == sensor.Limits)
+		})
 	}
 	return x
 }
@@ -120,6 +140,9 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener) {
 	s.now = now
 	c := s.cursor(x.Name)
+	if !c.Synced {
+		s.restoreTraces(x.Traces)
+	}
 	if x.Process.Key == 0 {
 		if c.Process == nil && c.station >= 0 {
 			s.Stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
@@ -147,7 +170,16 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 	} else if c.station >= 0 {
 		s.Stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
 	}
+	s.restoreTraces(x.Traces)
 	s.takeWaiting(now, c, to)
+}
+
+func (s *Store) restoreTraces(traces []Trace) {
+	for i := range traces {
+		if index, found := traces[i].In(s.Inventory); found {
+			s.Sensors[index].last = traces[i].last()
+		}
+	}
 }
 
 // restore is for a station that stands at its limits.
@@ -157,7 +189,7 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest.Add(-x.QuietFor)
 	if x.Timed {
 		s.observe(now, station, dating{left: Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest}, echo: echo}, x.Earliest)
-		state.leads.adopt(x.Leads)
+		state.leads.adopt(x.Leads, x.StoppedBy)
 	}
 	for i := range x.Sensors {
 		from, index := &x.Sensors[i], first+int32(i)
@@ -166,6 +198,9 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 		s.restoreBreaches(index, from)
 		s.doubtRate(index, from.RateDoubted, from.JumpExcused)
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
+		if from.Profile.Known() && isValue(sensor.Limits, from.Reading) {
+			sensor.last = interval.Point(from.Reading)
+		}
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
 		sensor.silenceInherited = from.SilenceInherited
 		s.setTiming(index, from.Lateness, s.timingOf(index).unreadUntil)

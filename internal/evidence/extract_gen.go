@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Extract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.Seq)
@@ -42,6 +42,19 @@ func (z *Extract) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendInt64(o, int64(z.Leads[za0002].From))
 		o = msgp.AppendDuration(o, z.Leads[za0002].Ahead)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Traces)))
+	for za0003 := range z.Traces {
+		o, err = z.Traces[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Traces", za0003)
+			return
+		}
+	}
+	if z.StoppedBy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, int64(*z.StoppedBy))
 	}
 	return
 }
@@ -227,6 +240,50 @@ func (z *Extract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Traces")
+			return
+		}
+		if cap(z.Traces) >= int(zb0009) {
+			z.Traces = (z.Traces)[:zb0009]
+		} else {
+			z.Traces = make([]Trace, zb0009)
+		}
+		for za0003 := range z.Traces {
+			bts, err = z.Traces[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Traces", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.StoppedBy = nil
+		} else {
+			if z.StoppedBy == nil {
+				z.StoppedBy = new(clock.Time)
+			}
+			{
+				var zb0010 int64
+				zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StoppedBy")
+					return
+				}
+				*z.StoppedBy = clock.Time(zb0010)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -245,7 +302,15 @@ func (z *Extract) Msgsize() (s int) {
 	for za0001 := range z.Sensors {
 		s += z.Sensors[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Leads) * (12 + msgp.Int64Size + msgp.DurationSize))
+	s += msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Leads) * (12 + msgp.Int64Size + msgp.DurationSize)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Traces {
+		s += z.Traces[za0003].Msgsize()
+	}
+	if z.StoppedBy == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
 	return
 }
 
@@ -666,5 +731,89 @@ func (z *SensorExtract) Msgsize() (s int) {
 		s += z.Stretch.Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Lateness.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Trace) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendFloat64(o, z.Low)
+	o = msgp.AppendFloat64(o, z.High)
+	o = msgp.AppendDuration(o, z.SilentFor)
+	o = msgp.AppendUint64(o, z.Partition)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Trace) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Low, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Low")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.High, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "High")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SilentFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SilentFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Partition, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Trace) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Float64Size + msgp.Float64Size + msgp.DurationSize + msgp.Uint64Size
 	return
 }

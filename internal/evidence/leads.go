@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,74 +9,102 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// A station whose clock has stood still takes its fed values for newer than they are, and goes on sampling them beyond their heartbeats.
+// A station whose clock has stood still takes its samples for newer than they are, and goes on sampling fed values beyond their heartbeats.
 // Only a second clock can tell. A value may be days old, and a stationClock remembers only seconds, and nothing across a long silence.
 
 const (
-	// maxLeads bounds what is kept of one station's clock.
-	maxLeads = 32
-	// A busy server's bound on a clock moves by up to leadNoise with no stop. Fed values are not dated more closely than that.
+	// maxLeads bounds what is kept of one station's clock. Leads that differ by up to leadGrain are kept as one.
+	maxLeads, leadGrain = 32, time.Millisecond
+	// A busy server's bound on a clock moves by up to leadNoise with no stop. Such a fall adds to the age of samples, but voids none.
 	leadNoise = 100 * time.Millisecond
 )
 
 // leads is how far at most one process's sampling clock has been ahead of this server's, oldest first. A lead that falls shows a stop.
+// Where two are kept as one it has the higher lead, so no stop is ever forgotten, however short or old.
 type leads struct {
 	process uint64
 	all     []Lead
-	// latest is that of the last frame. The clock last stood still before it read stoppedBy. Drift does not count for that, however it adds up.
+	// latest is that of the last frame. The clock last stood still before it read stoppedBy.
 	latest    Lead
 	stoppedBy clock.Time
+	// level is the lead that stops are measured from. It follows drift, but no rise that is only a doubt.
+	level time.Duration
 }
 
-// note reports whether the lead has fallen. It ignores a change of up to leadNoise.
-func (l *leads) note(process uint64, next Lead) (fallen bool) {
+// note takes a frame's lead, and the least that this can be. It reports whether the lead has fallen far enough to void a sample.
+func (l *leads) note(process uint64, next Lead, least time.Duration) (fallen bool) {
 	if l.process != process || len(l.all) == 0 {
-		*l = leads{process, []Lead{next}, next, -clock.Never}
+		*l = leads{process, []Lead{next}, next, -clock.Never, next.Ahead}
 		return false
 	}
 	mostDrift := clock.NoLater(l.latest.From, next.From.Sub(l.latest.From)).Sub(next.From)
-	if fallen = l.latest.Ahead-next.Ahead > leadNoise+mostDrift; fallen {
+	if fallen = l.latest.Ahead-next.Ahead > leadNoise; l.level-mostDrift-next.Ahead > leadNoise {
+		l.level, fallen = next.Ahead, true
 		l.stoppedBy = next.From
 	}
-	last := l.all[len(l.all)-1]
-	if l.latest = next; (next.Ahead - last.Ahead).Abs() <= leadNoise {
-		return fallen
+	l.latest, l.level = next, max(l.level-mostDrift, min(next.Ahead, max(l.level+mostDrift, least)))
+	if last := &l.all[len(l.all)-1]; (next.Ahead - last.Ahead).Abs() <= leadGrain {
+		last.Ahead = max(last.Ahead, next.Ahead)
+	} else if l.all = append(l.all, next); len(l.all) > maxLeads {
+		l.joinClosest()
 	}
-	if l.all = append(l.all, next); len(l.all) > maxLeads {
-		l.all[1].Ahead = max(l.all[0].Ahead, l.all[1].Ahead)
-		l.all = l.all[1:]
+	return fallen
+}
+
+// joinClosest makes one of the two neighbours for which that adds the least share to any age.
+func (l *leads) joinClosest() {
+	closest, least := 0, math.Inf(1)
+	for i := range len(l.all) - 2 {
+		if share := float64((l.all[i].Ahead - l.all[i+1].Ahead).Abs()) / float64(l.latest.From.Sub(l.all[i+2].From).Abs()+Slack); share < least {
+			closest, least = i, share
+		}
 	}
-	return fallen || next.Ahead < last.Ahead
+	l.all[closest].Ahead = max(l.all[closest].Ahead, l.all[closest+1].Ahead)
+	l.all = slices.Delete(l.all, closest+1, closest+2)
 }
 
 // stoodSince is how long the clock may have stood still since a reading. A station samples no value that came before the first lead.
 func (l *leads) stoodSince(reading clock.Time) time.Duration {
 	for i, lead := range slices.Backward(l.all) {
 		if lead.From <= reading || i == 0 {
-			return max(0, lead.Ahead-l.all[len(l.all)-1].Ahead)
+			return max(0, lead.Ahead-l.latest.Ahead)
 		}
 	}
 	return 0
 }
 
-// adopt puts another server's leads in place of the latest here, which must be of the same moment as its own latest.
-func (l *leads) adopt(theirs []Lead) {
+// export ends with the latest.
+func (l *leads) export() []Lead {
+	if len(l.all) == 0 {
+		return nil
+	}
+	return append(slices.Clip(l.all), l.latest)
+}
+
+// adopt puts another server's leads in place of those here. The latest of both must be of the same moment.
+func (l *leads) adopt(theirs []Lead, stoppedBy *clock.Time) {
 	if len(theirs) == 0 || len(l.all) == 0 {
 		return
 	}
-	shift := l.all[len(l.all)-1].Ahead - theirs[len(theirs)-1].Ahead
+	shift := l.latest.Ahead - theirs[len(theirs)-1].Ahead
 	l.all = slices.Clone(theirs)
 	for i := range l.all {
-		if l.all[i].Ahead += shift; i > 0 && l.all[i].Ahead < l.all[i-1].Ahead {
-			l.stoppedBy = max(l.stoppedBy, l.all[i].From)
+		if l.all[i].Ahead += shift; stoppedBy == nil && i > 0 && l.all[i].Ahead < l.all[i-1].Ahead {
+			l.stoppedBy = max(l.stoppedBy, l.all[i].From) // The last release keeps only the falls that are stops.
 		}
+	}
+	if stoppedBy != nil {
+		l.stoppedBy = max(l.stoppedBy, *stoppedBy)
+	}
+	for len(l.all) > maxLeads {
+		l.joinClosest()
 	}
 }
 
-// noteLead takes the upper bound on a station's clock that a frame has left.
-func (s *Store) noteLead(station int32, lead Lead) {
+// noteLead takes the bounds on a station's clock that a frame has left.
+func (s *Store) noteLead(station int32, lead Lead, least time.Duration) {
 	state := &s.Stations[station]
-	if state.Process == nil || !state.leads.note(state.Process.Key, lead) || !state.fed {
+	if state.Process == nil || !state.leads.note(state.Process.Key, lead, least) || !state.fed {
 		return
 	}
 	s.revise(station)
@@ -103,5 +132,5 @@ func (s *Store) outlived(index int32, k int64) bool {
 	}
 	measured := s.measuredFrom(sampleGroup, index, k)
 	stood := s.Stations[sampleGroup.Station].leads.stoodSince(measured)
-	return stood > 0 && clock.StartOf(k, sampleGroup.Period).Sub(measured)+stood > s.feds[index].Heartbeat
+	return stood > leadNoise && clock.StartOf(k, sampleGroup.Period).Sub(measured)+stood > s.feds[index].Heartbeat
 }

@@ -39,7 +39,7 @@ func (s *Store) TakeLogged(now clock.Time, changed []breach.Breach) (brokenRates
 	return brokenRates
 }
 
-// Recall takes breaches that were seen elsewhere or earlier, and may not be in the ledger. A value inside the limits overrules a stretch.
+// Recall takes breaches that were seen elsewhere or earlier, and that the ledger lacks.
 func (s *Store) Recall(seen []breach.Breach) {
 	for _, b := range seen {
 		if index, found := b.In(s.Inventory); found {
@@ -49,15 +49,32 @@ func (s *Store) Recall(seen []breach.Breach) {
 	s.summarizeRestated()
 }
 
-// RecallEnds takes ends that an earlier log held, and the ledger lacks.
-func (s *Store) RecallEnds(ends []breach.End) {
-	for _, end := range ends {
-		if index, found := end.In(s.Inventory); found && s.breachesOf(index).insideAt.Before(end.At) {
-			s.breaches[index].insideAt = end.At
-			s.restate(index)
+// Unlogged is the breaches that were seen here, and that the ledger lacks.
+func (s *Store) Unlogged() (all []breach.Breach) {
+	for _, index := range s.breached {
+		b := s.breaches[index]
+		owed := b.seen
+		if !s.Sensors[index].Unlogged {
+			owed.Stretch = nil
+		}
+		if !b.rateIsUnlogged() {
+			owed.Rate = nil
+		}
+		if !owed.Empty() {
+			all = append(all, owed)
 		}
 	}
-	s.summarizeRestated()
+	return all
+}
+
+// Ended returns the ends of those breaches that are known here to be over.
+func (s *Store) Ended(some []breach.Breach) (ends []breach.End) {
+	for _, b := range some {
+		if index, found := b.In(s.Inventory); found && s.Sensors[index].side == inside && s.place(index).Ends(b.Stretch) {
+			ends = append(ends, breach.End{Key: b.Key, At: s.place(index)})
+		}
+	}
+	return ends
 }
 
 func (s *Store) recall(index int32, seen breach.Breach) {
@@ -65,7 +82,8 @@ func (s *Store) recall(index int32, seen breach.Breach) {
 	if seen = seenUnder(seen, new(s.Inventory.At(index))); seen.Rate != nil {
 		b.seen.Rate = seen.Rate
 	}
-	if seen.Stretch != nil && s.Sensors[index].side != inside {
+	// A value inside the limits says more, and so does the latest of the same excursion.
+	if side := s.Sensors[index].side; seen.Stretch != nil && side != inside && (side != outside || b.seen.Stretch == nil || b.seen.Stretch.At != seen.Stretch.At) {
 		stretch := *b.seen.Stretch.Join(seen.Stretch)
 		if b.ended.Outlasts(&stretch) { // The ledger has lost it, and not ended it.
 			stretch, b.ended = *stretch.Join(b.ended), nil
@@ -100,8 +118,8 @@ func (s *Store) restoreBreaches(index int32, from *SensorExtract) {
 	}
 }
 
-// InheritBreaches takes over those of the store of the last inventory or generation.
-func (s *Store) InheritBreaches(last *Store) {
+// inheritBreaches takes over those of the store of the last inventory or generation.
+func (s *Store) inheritBreaches(last *Store) {
 	for _, was := range last.breached {
 		b := *last.breaches[was]
 		if index, found := b.seen.In(s.Inventory); found {
@@ -117,30 +135,6 @@ func (s *Store) InheritBreaches(last *Store) {
 		}
 	}
 	s.summarizeRestated()
-}
-
-// leftOutByNewLimits is the breaches of the sensors whose new limits leave out all that they were known to be.
-func (s *Store) leftOutByNewLimits(last *Store) (all []breach.Breach) {
-	for n := range last.Stations {
-		if old := &last.Stations[n]; old.station >= 0 && s.Stations[old.station].Synced {
-			continue
-		}
-		for i := last.Inventory.Stations[n].First; i < last.Inventory.Stations[n].End; i++ {
-			was, key := &last.Sensors[i], breach.KeyOf(new(last.Inventory.At(i)))
-			if was.latestSeq == 0 || was.OutOfRange {
-				continue
-			}
-			if index, found := key.In(s.Inventory); found && (was.Latest.Lo > s.Sensors[index].Limits.Hi || was.Latest.Hi < s.Sensors[index].Limits.Lo) {
-				at := last.place(i)
-				at.Inventory = s.InventoryVersion
-				all = append(all, breach.Breach{Key: key, Stretch: &breach.Stretch{Low: was.Latest.Lo, High: was.Latest.Hi, At: at}})
-				if station := s.Inventory.At(index).Station; station != at.Station {
-					all[len(all)-1].Stretch.At = breach.Place{Station: station, Inventory: s.InventoryVersion}
-				}
-			}
-		}
-	}
-	return all
 }
 
 func (s *Store) summarizeRestated() {

@@ -95,20 +95,31 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 // lostSince is for an on-demand station that has missed its heartbeat. Its link may have gone just after the last.
 func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4) }
 
-// Lapse puts the on-demand sensors that are unreachable at their limits, since no age does. It visits those that are silent.
+// Lapse puts the sensors that are unreachable at their limits. No age does that for one that is read on demand, or whose period is long.
+// It visits the on-demand sensors that are silent.
 func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
-	for _, b := range s.onDemandSampleGroups {
+	s.now = now
+	for b := range s.SampleGroups {
 		sampleGroup := &s.SampleGroups[b]
-		lost := s.Lost(now, sampleGroup.Station)
+		onDemand := sampleGroup.Kind != wire.Periodic
+		lost := onDemand && s.Lost(now, sampleGroup.Station)
 		for i := sampleGroup.First; i < sampleGroup.End && (lost || sampleGroup.Troubled); i++ {
 			sensor := &s.Sensors[i]
-			if sensor.latestSeq != 0 && (lost || now.Sub(sensor.SilentSince) >= Overdue) {
-				s.forgetSensor(i)
+			if sensor.latestSeq != 0 && (lost || now.Sub(sensor.SilentSince) >= Overdue) && (onDemand || s.restsOnOldSample(i)) {
+				if s.forgetSensor(i); !onDemand && !s.Probes[i].InFlight {
+					s.Probes[i].forget()
+				}
 				s.changed(sampleGroup.Station)
 			}
-			if !lost && sensor.SilentSince != clock.Never {
+			if onDemand && !lost && sensor.SilentSince != clock.Never {
 				silent(i)
 			}
 		}
 	}
+}
+
+// restsOnOldSample is false for a sensor that has just returned, since its sample may come before the news that its silence has ended.
+func (s *Store) restsOnOldSample(index int32) bool {
+	view := s.View(s.Sensors[index].SampleGroup, Instant{At: s.now})
+	return view.knows(index) && s.now.Sub(view.TakenAt(s.Sensors[index].LatestSample)) >= Overdue
 }

@@ -85,7 +85,7 @@ func (b *bench) vouch(k int64, behind ...wire.Behind) {
 
 func (b *bench) expect(sensor int32, instant clock.Time, lo, hi float64) {
 	b.t.Helper()
-	view := b.View(0, Instant{At: instant})
+	view := b.View(b.Sensors[sensor].SampleGroup, Instant{At: instant})
 	if got, _, _ := view.At(sensor); got.Lo > lo || got.Hi < hi || got.Width() > hi-lo+1e-9 {
 		b.t.Errorf("at %v sensor %d is in %v, want [%g, %g]", time.Duration(instant), sensor, got, lo, hi)
 	}
@@ -255,4 +255,18 @@ func TestSampleGroupStillCarriesAfterACopyOrANewInventory(t *testing.T) {
 			t.Errorf("the %s has the promise %+v, and Carries is %v", name, s.Sensors[unrated].Promise, s.SampleGroups[0].Carries)
 		}
 	}
+}
+
+func TestUnreachableSensorLosesEvenASampleThatIsStillItsLatest(t *testing.T) {
+	b := newBench(t)
+	b.edit(func(s *inventory.Sensor) { s.Period = time.Minute })
+	slow, _ := b.Inventory.Find("a")
+	b.hear(1, wire.Frame{Snapshot: true, Reports: []wire.Report{{Sensor: uint16(slow), Seq: 1, Values: []float64{50}, Promise: wire.Promise{Number: 2, Lo: 45, Hi: 55}}}})
+	b.hear(7, wire.Frame{Health: []wire.Health{{Sensor: uint16(slow), Lag: time.Millisecond, SilentFor: Overdue + Slack}}})
+	b.Lapse(midway(7), func(int32) {})
+	b.vouch(8)
+	b.expect(slow, midway(8), 0, 100)
+	b.hear(9, wire.Frame{Health: []wire.Health{{Sensor: uint16(slow), Lag: time.Millisecond}}})
+	b.vouch(9)
+	b.expect(slow, midway(9), 45, 55)
 }

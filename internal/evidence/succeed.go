@@ -31,6 +31,9 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 	if s.offers.succeed(last.offers); last.timings != nil {
 		s.timings = make([]timing, len(s.Sensors))
 	}
+	if last.anchors != nil {
+		s.anchors = make([]anchor, len(s.Sensors))
+	}
 	var copying sync.WaitGroup
 	for some := range slices.Chunk(synced, stationsPerCopier) {
 		copying.Go(func() {
@@ -43,10 +46,10 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 	for i := range last.Stations {
 		if old := &last.Stations[i]; !old.Synced {
 			s.inheritSilence(last, old, silentSince[i])
+			s.inheritLast(last, i)
 		}
 	}
-	s.InheritBreaches(last)
-	s.Recall(s.leftOutByNewLimits(last))
+	s.inheritBreaches(last)
 	s.Remark(s.Inventory)
 	return sampleGroups
 }
@@ -79,6 +82,9 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 	copy(s.sketches[to.First:to.End], last.sketches[from.First:])
 	if last.timings != nil {
 		copy(s.timings[to.First:to.End], last.timings[from.First:])
+	}
+	if last.anchors != nil {
+		copy(s.anchors[to.First:to.End], last.anchors[from.First:])
 	}
 	if to.Fed {
 		copy(s.feds[to.First:to.End], last.feds[from.First:])

@@ -2,8 +2,11 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 
+	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
@@ -16,6 +19,9 @@ type edition struct {
 	next  atomic.Pointer[edition]
 }
 
+// Expect takes the ledger that comes with the next inventory. Config.Ledger may give that only once the inventory is in force.
+func (h *Host) Expect(l *breach.Ledger) { h.coming.Store(l) }
+
 // Prepare does the slow part of taking on an inventory for every node, away from their loops. Calls must not overlap.
 // The result is for an input that calls Built on the site's node. The others fetch theirs.
 func (h *Host) Prepare(site *query.Catalog) *node.Grid {
@@ -25,6 +31,7 @@ func (h *Host) Prepare(site *query.Catalog) *node.Grid {
 			next.grids[r.Partition] = node.PrepareSlice(site, r.Partition, site.Version, cmp.Or(last.grids[r.Partition], r.grid.Load()))
 		}
 	}
+	next.grids[wire.SitePartition].Ledger = h.coming.Swap(nil)
 	last.next.Store(next)
 	h.newest.Store(next)
 	return next.grids[wire.SitePartition]
@@ -50,10 +57,38 @@ func (r *Runner) takeEditions() {
 		}
 	}
 	for next := r.edition.next.Load(); next != nil; next = next.next.Load() {
-		if r.edition = next; has(next.grids[wire.SitePartition].Site, r.Partition) {
+		r.edition = next
+		if site := next.grids[wire.SitePartition]; has(site.Site, r.Partition) {
 			r.Node.Built(r.host.config.Now(), r.gridOf(next))
+		} else {
+			r.Node.Foresee(r.host.config.Now(), site.Site, site.Version, nil)
 		}
 	}
+}
+
+// passFindings gives a partition's to the site's node. If that has no room they wait for the next turn.
+func (r *Runner) passFindings() {
+	if f := r.Node.TakeFindings(); f != nil {
+		r.findings = append(r.findings, f)
+	}
+	all, judged := r.findings, r.edition
+	if all == nil && judged == r.passed {
+		return
+	}
+	if r.host.Offer(wire.SitePartition, func(n *node.Node, now clock.Time) {
+		for _, f := range all {
+			n.Learn(now, f)
+		}
+		r.judged = judged
+	}) {
+		r.findings, r.passed = nil, judged
+	}
+}
+
+// unjudged is for the site's loop.
+func (h *Host) unjudged() bool {
+	newest := h.newest.Load()
+	return slices.ContainsFunc(h.Runners()[1:], func(r *Runner) bool { return r.judged != newest })
 }
 
 func (r *Runner) gridOf(e *edition) *node.Grid {

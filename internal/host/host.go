@@ -52,6 +52,7 @@ type Host struct {
 	// placed is the table, if that is of the site node's era.
 	placed  atomic.Pointer[placement.Table]
 	newest  atomic.Pointer[edition]
+	coming  atomic.Pointer[breach.Ledger]
 	links   links
 	placer  placer
 	startup startup

@@ -60,7 +60,7 @@ func (h *Host) seat(now clock.Time, era uint64, table *placement.Table) {
 	})
 	for partition := uint64(1); has(site, partition); partition++ {
 		if h.runner(partition) == nil && table.Of(era, partition).Has(h.template.Self) {
-			all = append(all, &Runner{Partition: partition, host: h, loop: h.config.NewLoop(), edition: newest, seatedAt: now})
+			all = append(all, &Runner{Partition: partition, host: h, loop: h.config.NewLoop(), edition: newest, judged: newest, seatedAt: now})
 		}
 	}
 	made := slices.DeleteFunc(slices.Clone(all), func(r *Runner) bool { return h.runner(r.Partition) == r })

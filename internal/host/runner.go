@@ -47,6 +47,9 @@ type Runner struct {
 	// edition is the last that a partition's node was given, as grid.
 	edition *edition
 	grid    atomic.Pointer[node.Grid]
+	// findings wait for the site's node. It has been offered those up to passed, and its own loop says that it has taken those up to judged.
+	findings       []*node.Findings
+	passed, judged *edition
 
 	// load is the share of the time that went on its turns, as of the end of the last at turnedAt.
 	load     float64
@@ -90,13 +93,12 @@ func (r *Runner) Turn() (behind bool) {
 	// and a new replica never starts from an inventory or a ledger that is older than its members.
 	site, applied := h.site.Status(), c.Applied()
 	table := c.Placement()
-	ledger := c.Ledger()
 	if r != h.site {
 		r.takeEditions()
 	}
 	began := c.Now()
 	r.loop.Take(r.Node)
-	r.Node.SetLedger(ledger)
+	r.Node.SetLedger(c.Ledger())
 	now := c.Now()
 	if now >= r.nextWallClock {
 		r.Node.SetWallClock(now, c.UnixMs())
@@ -111,12 +113,14 @@ func (r *Runner) Turn() (behind bool) {
 	if r != h.site {
 		r.Node.Follow(now, site)
 		behind = r.Node.Tick(now)
+		r.passFindings()
 		r.publish(r.Node.Status(now, r.Status()))
 		r.wish(now)
 		r.noteTurn(began, c.Now())
 		return behind
 	}
 	r.Node.WantCheck(h.wantedCheck())
+	r.Node.SetUnjudged(h.unjudged())
 	behind = r.Node.Tick(now)
 	h.tendPartitions(now, news)
 	// The status comes first, so that the front never has a barrier without the breaches that it brought.

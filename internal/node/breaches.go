@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/inventory"
@@ -59,7 +58,7 @@ func (n *Node) amend() {
 	}
 	if a.amendedAt, a.amended = n.now, n.ledger.Revision; !n.Out.Amend(amendment) && n.now.Sub(a.passedAt) >= amendAgain {
 		a.passedAt = n.now
-		n.passOn(amendment)
+		n.toOthers(Message{Amendment: amendment})
 	}
 	if n.store.MayOweTheLog && !a.alarmed && n.now.Sub(a.owingSince) > unloggedAlarm {
 		a.alarmed = true
@@ -67,17 +66,17 @@ func (n *Node) amend() {
 	}
 }
 
-func (n *Node) passOn(a *breach.Amendment) {
+func (n *Node) toOthers(m Message) {
 	for _, server := range n.replica.Servers() {
 		if server != n.Self {
-			n.Out.ToPeer(server, &Message{Amendment: a})
+			n.Out.ToPeer(server, new(m))
 		}
 	}
 }
 
 // OwesTheLog reports whether this server may know of a breach, or of the end of one, that the log lacks.
 func (n *Node) OwesTheLog(now clock.Time) bool {
-	return len(n.Recalled) > 0 || n.remote.recalled != nil || !n.Ready(now) || n.store.MayOweTheLog || n.store.OwesAnEnd()
+	return len(n.Recalled) > 0 || !n.unlogged.empty() || !n.Ready(now) || n.store.MayOweTheLog || n.store.OwesAnEnd()
 }
 
 // tendBreaches asks for the values that would end excursions, and for those that a broken rate can no longer stand in for.

@@ -242,8 +242,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	if z.Beat == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -296,6 +296,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Wish.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Wish")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Era)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Departing)))
+	for za0001 := range z.Departing {
+		o, err = z.Departing[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Departing", za0001)
 			return
 		}
 	}
@@ -433,6 +442,35 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Era, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Departing")
+			return
+		}
+		if cap(z.Departing) >= int(zb0002) {
+			z.Departing = (z.Departing)[:zb0002]
+		} else {
+			z.Departing = make([]evidence.Trace, zb0002)
+		}
+		for za0001 := range z.Departing {
+			bts, err = z.Departing[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Departing", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -478,6 +516,10 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Wish.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Departing {
+		s += z.Departing[za0001].Msgsize()
 	}
 	return
 }

@@ -22,14 +22,15 @@ const regainFor = 300 * time.Millisecond
 // lead is what the site's node tells the others.
 type lead struct {
 	era, version, stableRevision uint64
-	ledger                       *breach.Ledger
+	ledger, unlogged             *breach.Ledger
+	departures                   *[]*departure
 	clock                        clock.Testimony
 	neighbour                    clock.Reading
 	remoteWitness, leaving       bool
 }
 
 func (n *Node) lead() lead {
-	return lead{n.era, n.Grid.Version, n.stableRevision, n.ledger, n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving}
+	return lead{n.era, n.Grid.Version, n.stableRevision, n.ledger, n.unlogged.breaches, n.departures, n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving}
 }
 
 type following struct {
@@ -61,7 +62,7 @@ func (n *Node) Era() uint64 { return n.era }
 
 // Follow takes the status of this server's site node.
 func (n *Node) Follow(now clock.Time, site *Status) {
-	n.site = site.lead
+	n.site, n.departures = site.lead, site.lead.departures
 	n.gateway.Follow(n.site.remoteWitness)
 	if n.replica == nil {
 		return

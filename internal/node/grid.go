@@ -3,19 +3,26 @@ package node
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
+// judgingPatience is how long a partition that has stalled may hold up an edit.
+const judgingPatience = 500 * time.Millisecond
+
 // Grid is one version of the inventory, with what is slow to derive from it. It is safe for concurrent use.
 type Grid struct {
 	// Catalog is of the node's own slice of the Site. They are the same until that is split.
 	Catalog, Site *query.Catalog
 	Version       uint64
-	layout        *evidence.Layout
+	// Ledger, unless it is nil, is what the log held with this version. Only the site's node needs it.
+	Ledger *breach.Ledger
+	layout *evidence.Layout
 	// marked says that it differs from the last only in which sensors are out of service.
 	marked bool
 	// spare is an empty store, since making one would hold up the node.
@@ -55,13 +62,30 @@ func (g *Grid) takeStore() *evidence.Store {
 // Built offers a later version of the inventory. It is used once the other servers have it too.
 func (n *Node) Built(now clock.Time, grid *Grid) {
 	if n.now = now; n.replica != nil {
-		n.built = append(n.built, grid)
-		n.replica.Built(now, grid.Version)
+		// What one partition finds must be known to the others, and to its stand-in, by the time that the version is in force.
+		if grid.Site.Site().IsSplit() || !n.isSite() {
+			n.Foresee(now, grid.Site, grid.Version, grid)
+			n.exchangeFindings()
+		}
+		if n.untold == nil {
+			n.tellBy = now.Add(judgingPatience)
+		}
+		n.built, n.untold = append(n.built, grid), grid
 		return
 	}
 	n.Grid = grid
 	n.planner.Use(now, grid.Catalog, nil)
 	n.Out.Using(grid)
+}
+
+// SetUnjudged says whether the site's node has yet to Learn what this server's partitions make of the newest inventory.
+func (n *Node) SetUnjudged(unjudged bool) { n.unjudged = unjudged }
+
+func (n *Node) tellBuilt() {
+	if n.untold != nil && (!n.unjudged || n.now >= n.tellBy || n.replica.LacksInventory()) {
+		n.replica.Built(n.now, n.untold.Version)
+		n.untold = nil
+	}
 }
 
 // takeGrid moves to the newest version that is agreed, and reports whether there was one.
@@ -79,6 +103,10 @@ func (n *Node) takeGrid() bool {
 	onlyMarked := !slices.ContainsFunc(n.built[:agreed], func(g *Grid) bool { return !g.marked })
 	n.Grid = n.built[agreed-1]
 	n.built = slices.Delete(n.built, 0, agreed)
+	n.Foresee(n.now, n.Grid.Site, n.Grid.Version, n.Grid)
+	if l := n.Grid.Ledger; l != nil && l.Revision > n.ledger.Revision {
+		n.learn(n.ledger.Lacking(l)) // A restore brings breaches with its inventory, and the servers agree on the two apart.
+	}
 	store, policy := n.store, n.policy
 	var sampleGroups []int32
 	if n.Grid.layout.ID == store.Layout.ID {

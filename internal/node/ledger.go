@@ -94,23 +94,12 @@ func (l *ledgers) awaitsLedger() bool { return l.ledger.Revision != l.stableRevi
 func (n *Node) restartLedgers() {
 	last := n.ledger
 	later, _ := n.search(last.Revision + 1)
-	n.Recalled = slices.Concat(n.Recalled, []*breach.Ledger{last}, n.known[later:])
+	if n.isSite() {
+		n.Recalled = slices.Concat(n.Recalled, []*breach.Ledger{last}, n.known[later:], []*breach.Ledger{{Inventory: n.Grid.Version, Breaches: n.unlogged.breaches.Breaches}})
+		n.unlogged = unlogged{breaches: &breach.Ledger{}, ends: n.unlogged.ends, proposedAt: -clock.Never}
+	}
 	if n.ledgers = (ledgers{ledger: n.fromLog, fromLog: n.fromLog, known: []*breach.Ledger{n.fromLog}}); n.store != nil {
 		n.store.TakeLogged(n.now, n.ledger.Since(last).Changed)
-	}
-}
-
-// giveBreaches is for a new store, which has inherited the last one's. It may have sensors that the last lacked.
-func (n *Node) giveBreaches(store *evidence.Store) {
-	if store.TakeLogged(n.now, n.ledger.Breaches); len(store.Sensors) > 0 {
-		recalled := n.fromLog
-		for _, l := range n.Recalled {
-			recalled = recalled.Merged(l)
-		}
-		lost := n.fromLog.Lacking(recalled)
-		store.RecallEnds(lost.Ends)
-		store.Recall(lost.Breaches)
-		n.Recalled = nil
 	}
 }
 

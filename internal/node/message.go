@@ -25,6 +25,10 @@ type Message struct {
 	Partition uint64
 	// Wish is for the host of the registry's leader.
 	Wish *placement.Wish
+	// Era is set if an Amendment is what the sender's site node knows and the ledger lacks. It is also set with Departing.
+	Era uint64
+	// Departing is sensors that an edit moves to other partitions.
+	Departing []evidence.Trace
 }
 
 // OfCopy reports whether the message belongs on the connection for copies, which keeps their order.

@@ -90,6 +90,10 @@ type Node struct {
 	newPolicy demand.Maker
 	// built is the grids that wait for the other servers, oldest first.
 	built []*Grid
+	// untold is the last of those, if the others have yet to be told of it. That waits for this server's partitions, until tellBy.
+	untold   *Grid
+	tellBy   clock.Time
+	unjudged bool
 
 	// These are nil until the registry has admitted this start.
 	replica *replica.Replica
@@ -115,8 +119,10 @@ type Node struct {
 	amending   amending
 	stretching stretching
 	following
-	remote remoteBreaches
-	era    uint64
+	finding
+	unlogged unlogged
+	remote   remoteBreaches
+	era      uint64
 	// visits is what the policy may still spend, and visited what it has in this tick.
 	// behind says that the last tick left frames or queries waiting.
 	visits, visited int
@@ -155,7 +161,8 @@ func New(now clock.Time, config Config) (*Node, error) {
 	if config.ManyLinks > 0 {
 		n.gateway.SetManyLinks(config.ManyLinks)
 	}
-	n.ledger, n.fromLog = &breach.Ledger{}, &breach.Ledger{}
+	n.ledger, n.fromLog, n.unlogged.breaches = &breach.Ledger{}, &breach.Ledger{}, &breach.Ledger{}
+	n.nextListing, n.nextEnds = now, now
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }
@@ -177,7 +184,8 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 		return
 	}
 	if len(n.built) > 0 {
-		n.Grid, n.built = n.built[len(n.built)-1], nil
+		n.Grid, n.built, n.untold = n.built[len(n.built)-1], nil, nil
+		n.Foresee(now, n.Grid.Site, n.Grid.Version, n.Grid)
 		n.Out.Using(n.Grid)
 	}
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
@@ -189,7 +197,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	store := n.Grid.takeStore()
 	store.Open(now)
 	if n.restartLedgers(); n.store != nil {
-		store.InheritBreaches(n.store)
+		store.Inherit(n.store)
 	}
 	n.use(store, n.newPolicy(store), nil)
 }
@@ -198,10 +206,11 @@ func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []i
 	store.InventoryVersion = n.Grid.Version
 	if store != n.store {
 		n.requests = evidence.Requests{}
-		n.giveBreaches(store)
-		n.keepDeparted(store)
+		store.TakeLogged(n.now, n.ledger.Breaches) // It may have sensors that the last lacked.
+		n.listedOwings, n.heardUnlogged, n.adopted = 0, nil, nil
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
+	n.exchangeFindings()
 	n.gateway.Use(n.now, n.replica.Generation(), store, policy, sampleGroups)
 	n.gateway.SetSite(n.now, n.Grid.Site.Site())
 	n.gateway.SetAlone(n.replica.Alone())
@@ -262,7 +271,11 @@ func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
 		n.takeCopy(from, m.Copy)
 	case m.Answered != nil:
 		n.takeAnswered(m.Answered)
-	case m.Amendment != nil:
+	case m.Era == n.era && m.Amendment != nil:
+		n.hearUnlogged(m.Amendment)
+	case m.Era == n.era:
+		n.keepTraces(m.Departing)
+	case m.Era == 0 && m.Amendment != nil:
 		n.Out.Amend(m.Amendment)
 	}
 }
@@ -299,12 +312,13 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if now.Sub(n.touchedAt) > replica.SuspectAfter {
 		n.store.Absent(now)
 	}
+	n.tellBuilt()
 	behind = r.Advance(now)
 	if n.takeGrid() {
 		r.Advance(now)
 	}
 	n.agreeOnLedger()
-	n.tendRemoteBreaches()
+	n.exchangeFindings()
 	n.amend()
 	for _, e := range n.peerRequests {
 		n.actOnPeers(e.Sealed, e.Batch.Requests)

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"halden.example/bracket/internal/breach"
@@ -13,10 +12,9 @@ import (
 	"halden.example/bracket/internal/query"
 )
 
-// The node of a split site has no evidence of the partitions' sensors, but has two duties for their breaches.
-// It knows the limits at which a silent partition stands. And it gives back to the log what only this server's disk has kept.
+// The node of a split site has no evidence of the partitions' sensors, but knows the limits at which a silent partition stands.
 
-// Excursions is the sensors of a split site that the ledger has as out of range. It is immutable, and nil has none.
+// Excursions is the sensors of a split site that are known to be out of range. It is immutable, and nil has none.
 type Excursions struct {
 	site   *inventory.Site
 	slices []*query.Stretched
@@ -34,16 +32,13 @@ func (x *Excursions) In(slice *inventory.Inventory) *query.Stretched {
 }
 
 type remoteBreaches struct {
-	// stretches is those of ledger, placed in site. shown is made from them, and is nil once they have changed.
-	ledger    *breach.Ledger
-	site      *inventory.Site
-	stretches map[breach.Key]*remoteStretch
-	shown     *Excursions
+	// stretches is those of ledger and unlogged, placed in site. shown is made from them, and is nil once they have changed.
+	ledger, unlogged *breach.Ledger
+	site             *inventory.Site
+	stretches        map[breach.Key]*remoteStretch
+	shown            *Excursions
 	// nextEnd is when to look for the ended stretches that have stood for long enough.
 	nextEnd clock.Time
-	// recalled is nil once the log has all of it. It was last proposed at recalledAt.
-	recalled   *breach.Ledger
-	recalledAt clock.Time
 }
 
 type remoteStretch struct {
@@ -51,9 +46,9 @@ type remoteStretch struct {
 	row       *inventory.Sensor
 	partition uint64
 	sensor    int32
-	// ended has left the ledger. It stands until endedUntil, since a round may still speak of an instant before its end.
-	logged, ended *breach.Stretch
-	endedUntil    clock.Time
+	// ended has left one of the others. It stands until endedUntil, since a round may still speak of an instant before its end.
+	logged, unlogged, ended *breach.Stretch
+	endedUntil              clock.Time
 }
 
 func (s *remoteStretch) place(site *inventory.Site, key breach.Key) {
@@ -71,7 +66,7 @@ func (n *Node) Excursions() *Excursions {
 		return nil
 	}
 	if r.site == nil {
-		r.ledger, r.stretches, r.nextEnd = &breach.Ledger{}, map[breach.Key]*remoteStretch{}, clock.Never
+		r.ledger, r.unlogged, r.stretches, r.nextEnd = &breach.Ledger{}, &breach.Ledger{}, map[breach.Key]*remoteStretch{}, clock.Never
 	}
 	if site != r.site {
 		r.site, r.shown = site, nil
@@ -79,9 +74,8 @@ func (n *Node) Excursions() *Excursions {
 			s.place(site, key)
 		}
 	}
-	if n.ledger != r.ledger {
-		r.take(n.now, n.ledger)
-	}
+	r.take(n.now, &r.ledger, n.ledger, func(s *remoteStretch) **breach.Stretch { return &s.logged })
+	r.take(n.now, &r.unlogged, n.unlogged.breaches, func(s *remoteStretch) **breach.Stretch { return &s.unlogged })
 	if n.now >= r.nextEnd {
 		r.forgetEnded(n.now)
 	}
@@ -91,22 +85,26 @@ func (n *Node) Excursions() *Excursions {
 	return r.shown
 }
 
-func (r *remoteBreaches) take(now clock.Time, ledger *breach.Ledger) {
-	for _, b := range ledger.Since(r.ledger).Changed {
+// take moves one of the two ledgers on, and with it one part of each stretch.
+func (r *remoteBreaches) take(now clock.Time, last **breach.Ledger, next *breach.Ledger, part func(*remoteStretch) **breach.Stretch) {
+	if *last == next {
+		return
+	}
+	for _, b := range next.Since(*last).Changed {
 		s := r.stretches[b.Key]
 		if s == nil {
 			s = new(remoteStretch)
 			s.place(r.site, b.Key)
 		}
-		if s.logged != nil {
-			s.ended, s.endedUntil = s.ended.Join(s.logged), now.Add(evidence.Memory)
+		if was := *part(s); was != nil {
+			s.ended, s.endedUntil = s.ended.Join(was), now.Add(evidence.Memory)
 			r.nextEnd = min(r.nextEnd, s.endedUntil)
 		}
-		if s.logged = b.Stretch; s.logged != nil || s.ended != nil {
+		if *part(s) = b.Stretch; b.Stretch != nil || s.ended != nil {
 			r.stretches[b.Key], r.shown = s, nil
 		}
 	}
-	r.ledger = ledger
+	*last = next
 }
 
 func (r *remoteBreaches) forgetEnded(now clock.Time) {
@@ -117,7 +115,7 @@ func (r *remoteBreaches) forgetEnded(now clock.Time) {
 		} else if s.ended != nil {
 			r.nextEnd = min(r.nextEnd, max(s.endedUntil, now.Add(endsEvery)))
 		}
-		return s.logged == nil && s.ended == nil
+		return s.logged == nil && s.unlogged == nil && s.ended == nil
 	})
 }
 
@@ -128,7 +126,7 @@ func (r *remoteBreaches) show() {
 			continue
 		}
 		logged := s.logged.Over(s.row.Limits)
-		if limits := s.ended.Over(logged); limits != s.row.Limits {
+		if limits := s.ended.Over(evidence.Opened(logged, logged, s.unlogged.Over(logged))); limits != s.row.Limits {
 			bySlice[s.partition] = append(bySlice[s.partition], query.Stretch{Sensor: s.sensor, Limits: limits, Named: logged != s.row.Limits})
 		}
 	}
@@ -138,61 +136,4 @@ func (r *remoteBreaches) show() {
 		r.shown.slices = append(r.shown.slices, query.StretchedOf(r.site.Slices()[partition], all))
 	}
 	r.shown.joined = query.JoinStretched(r.shown.slices...)
-}
-
-// keepDeparted takes what the present store owes the log of the sensors that the next one lacks. Their new partition has not seen it.
-func (n *Node) keepDeparted(next *evidence.Store) {
-	if n.store == nil || !n.Grid.Site.Site().IsSplit() {
-		return
-	}
-	if owed := n.store.Amendment(math.MaxInt, false); owed != nil {
-		owed.Breaches = slices.DeleteFunc(owed.Breaches, func(b breach.Breach) bool { _, stays := b.In(next.Inventory); return stays })
-		n.recallRemote((&breach.Ledger{Inventory: n.Grid.Version}).Amended(owed))
-	}
-}
-
-func (n *Node) recallRemote(l *breach.Ledger) {
-	n.remote.recalled, n.remote.recalledAt = cmp.Or(n.remote.recalled, n.fromLog).Merged(l), -clock.Never
-}
-
-// tendRemoteBreaches proposes the recalled breaches that the log lacks, and whose sensors are not in this node's slice.
-func (n *Node) tendRemoteBreaches() {
-	r, site := &n.remote, n.Grid.Site.Site()
-	switch {
-	case n.isSite() && site.IsSplit():
-		for _, l := range n.Recalled {
-			n.recallRemote(l)
-		}
-		n.Recalled = nil
-	case n.isSite() && r.recalled != nil:
-		n.Recalled, r.recalled = append(n.Recalled, r.recalled), nil
-		n.giveBreaches(n.store)
-	}
-	if r.recalled == nil || n.now < r.recalledAt.Add(amendEvery) || !n.Ready(n.now) {
-		return
-	}
-	lost := firstPart(n.fromLog.Lacking(r.recalled).Under(site), n.Grid.Version)
-	if r.recalledAt = n.now; len(lost.Ends)+len(lost.Breaches) == 0 {
-		r.recalled = nil
-	} else if !n.Out.Amend(lost) {
-		n.passOn(lost)
-	}
-}
-
-// firstPart is as much of a recalled amendment as fits one entry.
-func firstPart(a *breach.Amendment, version uint64) *breach.Amendment {
-	part, room := new(breach.Amendment), amendmentRoom
-	for i := 0; i < len(a.Breaches) && room > 0; i++ {
-		b := a.Breaches[i]
-		if b.Stretch != nil {
-			// After a rollback of the inventory, no value could end a stretch of a later version.
-			b.Stretch = new(*b.Stretch)
-			b.Stretch.At.Inventory = min(b.Stretch.At.Inventory, version)
-		}
-		part.Breaches, room = append(part.Breaches, b), room-b.Msgsize()
-	}
-	for i := 0; i < len(a.Ends) && room > 0; i++ {
-		part.Ends, room = append(part.Ends, a.Ends[i]), room-a.Ends[i].Msgsize()
-	}
-	return part
 }

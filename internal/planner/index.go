@@ -124,7 +124,7 @@ func (rd *reader) draw(r *round, g *group, index int32) {
 		return
 	}
 	p.sampleSpan, p.revision, p.silentAt, p.takenAt = summary.sampleSpan, summary.revision, summary.silentAt, summary.takenAt
-	if p.sampledAt = summary.takenAt.Add(-time.Duration(summary.row.Sample-oldest) * part.period); vouched {
+	if p.sampledAt = summary.takenAt.Add(-rd.store.TimeBetween(part.sampleGroup, oldest, summary.row.Sample)); vouched {
 		p.stride, p.deadlineMs = uint8(need.Stride), deadlineMs
 	}
 	// Only then do the keys have no clearance, and is a sensor that straddles a cut no news.

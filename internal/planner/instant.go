@@ -84,6 +84,7 @@ func (p *Planner) move(now clock.Time, r *round) bool {
 		return false
 	}
 	r.instant = evidence.Instant{At: r.nextInstant, Hidden: max(r.instant.Hidden, p.likelyHidden())}
+	r.moves++
 	p.checkAfterMove(r)
 	for i := range r.groups {
 		g := &r.groups[i]

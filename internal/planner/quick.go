@@ -117,7 +117,7 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	if counting {
 		sides := rd.sides(a, summary.row.Samples(), members)
 		if t.proven, unread, stride = countSides(a, part, sides); sides.Oldest != evidence.NoSample {
-			t.sampledAt = summary.takenAt.Add(-time.Duration(summary.row.Sample-sides.Oldest) * part.period)
+			t.sampledAt = summary.takenAt.Add(-rd.store.TimeBetween(part.sampleGroup, sides.Oldest, summary.row.Sample))
 		}
 	}
 	if unread != 0 && now >= summary.silentAt {

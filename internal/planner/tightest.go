@@ -44,3 +44,12 @@ func (w *waiter) tightest(now clock.Time, reply *api.Reply, instant clock.Time) 
 	}
 	return reply, instant
 }
+
+// gathersFirst reports whether a round that keeps moving should first take the evidence on its way. It may never find a clear instant,
+// and its refusal would otherwise be of one that it had left too soon.
+func (r *round) gathersFirst(now clock.Time) bool {
+	const hastyMoves = 2
+	return r.moves >= hastyMoves && now.Sub(r.instant.At) < r.replyBy.Sub(r.instant.At)/4 && slices.ContainsFunc(r.groups, func(g group) bool {
+		return g.total.Spent > 0 && g.total.AwaitedSensors > 0 && g.total.Unsolicited == 0
+	})
+}

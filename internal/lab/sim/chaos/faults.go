@@ -181,6 +181,11 @@ func (w *World) reload(slow *server, extra time.Duration) {
 		w.breachf("the edited inventory is refused: %v", err)
 		return
 	}
+	w.publishWhole(edited, slow, extra)
+}
+
+// publishWhole leaves each station in its partition.
+func (w *World) publishWhole(edited *inventory.Inventory, slow *server, extra time.Duration) {
 	w.traceEdit(edited)
 	site := inventory.SiteOf(edited)
 	if last := w.catalog.Site(); last.IsSplit() {

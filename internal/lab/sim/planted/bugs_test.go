@@ -442,7 +442,7 @@ var bugs = []bug{
 	},
 	{
 		"a log from old disks replaces one that has more breaches",
-		[]edit{{"node/ledger.go", "store.Recall(lost.Breaches)", "store.Recall(nil)"}},
+		[]edit{{"node/unlogged.go", "{Breaches: lost.Breaches}", "{}"}},
 		breaches("after old disks: |wrong: "),
 	},
 	{

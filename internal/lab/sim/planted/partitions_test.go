@@ -29,12 +29,12 @@ var hostBugs = []bug{
 	},
 	{
 		"only a partition's own servers give back its lost breaches",
-		[]edit{{"node/node.go", "n.tendRemoteBreaches()", "if n.Grid.Site.Site().IsSplit() {\nn.Recalled = nil\n}"}},
+		[]edit{{"node/unlogged.go", "recalled := n.fromLog", "if n.Grid.Site.Site().IsSplit() {\nn.Recalled = nil\n}\nrecalled := n.fromLog"}},
 		scenario("TestPartitionsForgetNoBreach"),
 	},
 	{
 		"a sensor that moves leaves its unlogged breach behind",
-		[]edit{{"node/node.go", "n.keepDeparted(store)", ""}},
+		[]edit{{"node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}},
 		catcher{"lab/sim/chaos", "NotYetLogged", "after the first split"},
 	},
 	{

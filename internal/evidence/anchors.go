@@ -1,0 +1,70 @@
+package evidence
+
+import (
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// A field process checks a sensor's rate only between its own readings. So the servers compare the first value from one process
+// with the last evidence from another, over the longest time that can lie between them.
+
+// anchor is the last good evidence of a sensor with a rate, kept from when that is lost until its next value.
+type anchor struct {
+	interval.Interval
+	// It held the truth no earlier than at, on this server's clock.
+	at      clock.Time
+	process uint64
+	// stopSince says that its clock had stood still between then and the loss of that evidence.
+	stopSince bool
+}
+
+// dropAnchor must come before a sensor's latest evidence is forgotten, or gives way to a bad reading.
+func (s *Store) dropAnchor(index int32) {
+	sensor := &s.Sensors[index]
+	if sensor.latestSeq == 0 || !sensor.TrustsRate() || sensor.OutOfRange || sensor.Latest == sensor.Limits {
+		return
+	}
+	sample := sensor.LatestSample
+	if s.SampleGroups[sensor.SampleGroup].Kind == wire.Live {
+		sample = sensor.ReadAt
+	}
+	if at, known := s.measuredNoEarlier(index, sample); known {
+		leads, began := &s.Stations[s.StationOf(index)].leads, clock.StartOf(sample, s.SampleGroups[sensor.SampleGroup].SampleLength)
+		s.setAnchor(index, anchor{sensor.Latest, at, leads.process, leads.stoodSince(began) > leadNoise})
+	}
+}
+
+func (s *Store) setAnchor(index int32, a anchor) {
+	if s.anchors == nil {
+		s.anchors = make([]anchor, len(s.Sensors))
+	}
+	s.anchors[index], s.Sensors[index].anchored = a, true
+}
+
+func (s *Store) measuredNoEarlier(index int32, sample int64) (at clock.Time, known bool) {
+	view := s.View(s.Sensors[index].SampleGroup, Instant{At: s.now})
+	return view.datedMeasurement(index, sample).Add(-view.sampleGroup.Period), view.Known
+}
+
+// checkAnchor must come before a sensor's new value is taken.
+func (s *Store) checkAnchor(index int32, v float64, sample int64) {
+	sensor := &s.Sensors[index]
+	if !sensor.anchored || !s.declared(index).Contains(v) {
+		return
+	}
+	a := &s.anchors[index]
+	own := a.process == s.Stations[s.StationOf(index)].Process.Key
+	// A jump that is in doubt keeps its anchor only while all the time since can explain it.
+	if sensor.anchored = own && sensor.awaitsVerdict(); own && !sensor.anchored {
+		return
+	}
+	from, known := s.measuredNoEarlier(index, sample)
+	from = min(from, a.at)
+	between := clock.NoLater(from, s.now.Sub(from)+s.losses.Since(from)).Sub(from)
+	if reach := sensor.declaredStep + s.Inventory.Numbers(index).MaxRate*between.Seconds(); known && between < clock.AnyLoss && apart(a.Widen(reach), sensor.around(v)) {
+		if sensor.anchored = false; !own {
+			s.breakRate(index)
+		}
+	}
+}

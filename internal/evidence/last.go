@@ -1,0 +1,165 @@
+package evidence
+
+import (
+	"math"
+
+	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+)
+
+// Where a sensor was last known to be outlives its evidence: through bad readings, restarts, edits, copies and moves.
+// It proves nothing of the present. But new limits that leave it out are known to be false, as if the sensor had just read that.
+
+// anywhere is the last of a sensor of which nothing has ever been known.
+var anywhere = interval.Interval{Lo: math.Inf(-1), Hi: math.Inf(1)}
+
+func apart(a, b interval.Interval) bool { return a.Lo > b.Hi || a.Hi < b.Lo }
+
+// noteLast takes the evidence of a sensor's latest sample. A band does not overrule a reading that it holds.
+func (sensor *Sensor) noteLast(value interval.Interval) {
+	if value == sensor.Limits {
+		return
+	}
+	if sensor.last, sensor.lastAdopted = sensor.last.Meet(value), false; sensor.last.Lo > sensor.last.Hi {
+		sensor.last = value
+	}
+}
+
+// Edition is a later inventory, as one store sees it.
+type Edition struct {
+	Site    *inventory.Site
+	Version uint64
+	// Slice is the part that will succeed this store's, and Layout is its. Both are nil if there is none.
+	Slice  *inventory.Inventory
+	Layout *Layout
+}
+
+// keeps reports whether an edition leaves a station's sensors as they are, and in the same slice.
+func (e *Edition) keeps(station *Station) bool {
+	if e.Slice == nil {
+		return false
+	}
+	index, listed := e.Slice.Station(station.Name)
+	return listed && e.Layout.digests[index] == station.WantedDigest
+}
+
+// Foresee returns the breaches of the sensors whose new limits leave out where they last were, and the traces of those that leave for other slices.
+func (s *Store) Foresee(now clock.Time, e *Edition) (leftOut []breach.Breach, departing []Trace) {
+	for n := range int32(len(s.Stations)) {
+		if e.keeps(&s.Stations[n]) {
+			continue
+		}
+		for _, trace := range s.traces(now, n, nil) {
+			partition, index, listed := e.Site.Find(trace.ID)
+			if !listed {
+				continue
+			}
+			slice := e.Site.Slices()[partition]
+			row := slice.At(index)
+			if row.Source != trace.Source {
+				continue
+			}
+			if apart(trace.last(), row.Limits) {
+				if stretch := s.leftOut(trace.index, &row, e.Version); stretch != nil {
+					leftOut = append(leftOut, breach.Breach{Key: trace.Key, Stretch: stretch})
+				}
+			}
+			if trace.Partition = partition; slice != e.Slice {
+				departing = append(departing, trace)
+			}
+		}
+	}
+	return leftOut, departing
+}
+
+// leftOut is nil if the present limits leave the sensor out too, since that is a breach already.
+func (s *Store) leftOut(index int32, row *inventory.Sensor, version uint64) *breach.Stretch {
+	sensor, station := &s.Sensors[index], &s.Stations[s.StationOf(index)]
+	was := s.Inventory.Numbers(index).Limits.Meet(sensor.last.Widen(sensor.deadband))
+	if was.Lo > was.Hi || sensor.OutOfRange {
+		return nil
+	}
+	if shown := sensor.Latest; sensor.latestSeq != 0 && apart(shown, row.Limits) {
+		was = shown
+	}
+	at := breach.Place{Station: row.Station}
+	if station.Name == row.Station && station.Process != nil {
+		at = s.place(index)
+	}
+	at.Inventory = version
+	return &breach.Stretch{Low: was.Lo, High: was.Hi, At: at}
+}
+
+// traces has those of a station's sensors of which there is anything to tell. wanted may be nil.
+func (s *Store) traces(now clock.Time, station int32, wanted func(*Sensor) bool) (all []Trace) {
+	lostSince := clock.Never
+	if s.Lost(now, station) {
+		_, lostSince = s.SilentAt(station)
+	}
+	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
+		sensor := &s.Sensors[i]
+		if since := min(lostSince, sensor.SilentSince); (sensor.last != anywhere || since < now) && (wanted == nil || wanted(sensor)) {
+			all = append(all, Trace{Key: breach.KeyOf(new(s.Inventory.At(i))), Low: sensor.last.Lo, High: sensor.last.Hi, SilentFor: max(0, now.Sub(since)), index: i})
+		}
+	}
+	return all
+}
+
+// Adopt takes the traces that other slices gave a partition at some time. What has been heard of a sensor here is newer.
+func (s *Store) Adopt(at clock.Time, partition uint64, traces []Trace) {
+	for i := range traces {
+		trace := &traces[i]
+		if trace.Partition != partition {
+			continue
+		}
+		index, found := trace.In(s.Inventory)
+		if !found || s.Sensors[index].last != anywhere && !s.Sensors[index].lastAdopted {
+			continue
+		}
+		sensor := &s.Sensors[index]
+		sensor.last, sensor.lastAdopted = trace.last(), true
+		// Another edit may have narrowed the limits while the trace was on its way.
+		if row := s.Inventory.At(index); apart(sensor.last, sensor.Limits) {
+			s.recall(index, breach.Breach{Key: trace.Key, Stretch: &breach.Stretch{Low: trace.Low, High: trace.High, At: breach.Place{Station: row.Station, Inventory: s.InventoryVersion}}})
+		}
+		if trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
+			sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Add(-trace.SilentFor)), true
+			s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
+			s.changed(s.StationOf(index))
+		}
+	}
+	s.summarizeRestated()
+}
+
+func (t *Trace) last() interval.Interval { return interval.Interval{Lo: t.Low, Hi: t.High} }
+
+// inheritLast is for a station of another store, whose evidence was not copied.
+func (s *Store) inheritLast(from *Store, station int) {
+	for i := from.Inventory.Stations[station].First; i < from.Inventory.Stations[station].End; i++ {
+		was, index, found := &from.Sensors[i], i, from.Layout.ID == s.Layout.ID
+		if !found && was.last != anywhere {
+			index, found = breach.KeyOf(new(from.Inventory.At(i))).In(s.Inventory)
+		}
+		if !found {
+			continue
+		}
+		sensor := &s.Sensors[index]
+		sensor.last, sensor.lastAdopted = was.last, was.lastAdopted
+		// A new generation knows nothing of the time that this server's clock has lost.
+		if from.Field == s.Field && from.Inventory.Numbers(i).MaxRate == s.Inventory.Numbers(index).MaxRate {
+			if from.dropAnchor(i); was.anchored {
+				s.setAnchor(index, from.anchors[i])
+			}
+		}
+	}
+}
+
+// Inherit takes over what outlives a generation.
+func (s *Store) Inherit(from *Store) {
+	for station := range from.Stations {
+		s.inheritLast(from, station)
+	}
+	s.inheritBreaches(from)
+}

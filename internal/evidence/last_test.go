@@ -1,0 +1,45 @@
+package evidence
+
+import (
+	"math"
+	"testing"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
+)
+
+func TestNarrowedLimitsAreJudgedByTheLastReadingWhateverCameBetween(t *testing.T) {
+	now := midway(1)
+	afresh := func(b *bench) (last *Store) {
+		last, b.Store = b.Store, NewStore(b.Inventory, b.Layout)
+		b.Open(now)
+		return last
+	}
+	edit := func(b *bench) { b.edit(func(s *inventory.Sensor) { s.MaxRate = 3 }) }
+	for name, between := range map[string]func(*bench){
+		"an edit":          edit,
+		"a band":           func(b *bench) { b.vouch(4) },
+		"a restart":        func(b *bench) { b.hear(1, wire.Frame{Snapshot: true, Incarnation: 2}) },
+		"a new generation": func(b *bench) { last := afresh(b); b.Inherit(last) },
+		"a bad reading": func(b *bench) {
+			b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{math.NaN()}}}})
+		},
+		"an edit and a copy": func(b *bench) {
+			edit(b)
+			last := afresh(b)
+			b.Import(now, now, Moment{now, now}, new(last.Export(Instant{At: now}, last.Cursors[0])), b)
+		},
+		"a move": func(b *bench) {
+			_, departing := afresh(b).Foresee(now, &Edition{Site: inventory.SiteOf(b.Inventory)})
+			b.Adopt(now, wire.SitePartition, departing)
+		},
+	} {
+		for limit, want := range map[float64]bool{48: true, 50: false} {
+			b := newBench(t)
+			between(b)
+			if b.edit(func(s *inventory.Sensor) { s.Limits.Hi = limit }); b.Sensors[rated].OutOfRange != want {
+				t.Errorf("after a reading of 50 and %s, a max of %v gives the limits %v", name, limit, b.Sensors[rated].Limits)
+			}
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+)
+
+// This file is what passes between a store and the site's node on the same server, so that no sensor's past depends on one partition.
+
+const (
+	// A trace waits for traceLife for its new partition to be placed and to start.
+	traceLife = 30 * time.Second
+	// mostToldTraces bounds a message. A split moves every sensor, and each server has most of those traces from its own replicas.
+	mostToldTraces = 2000
+	// A store lists its unlogged breaches at most once in listingPause for each, so that a storm takes a bounded share of its time.
+	listingPause = 20 * time.Microsecond
+)
+
+// Findings is what one store has for the whole site.
+type Findings struct {
+	// Amendment has the breaches that the ledger may lack, and the ends of such.
+	breach.Amendment
+	Departing []evidence.Trace
+}
+
+// departure is the sensors that left some slice at one time.
+type departure struct {
+	at     clock.Time
+	traces []evidence.Trace
+}
+
+// finding is a node's side of that exchange.
+type finding struct {
+	findings Findings
+	// listedOwings is the store's when its unlogged breaches were last listed. The next lists are not made before these times.
+	listedOwings          uint64
+	nextListing, nextEnds clock.Time
+	// The store has been given these.
+	heardUnlogged *breach.Ledger
+	adopted       *departure
+	// departures is the site's recent ones, oldest first. It is replaced and never changed.
+	departures *[]*departure
+}
+
+// TakeFindings is nil unless a partition's node has something for the site's to Learn.
+func (n *Node) TakeFindings() *Findings {
+	f := n.findings
+	if n.findings = (Findings{}); len(f.Breaches)+len(f.Ends)+len(f.Departing) == 0 {
+		return nil
+	}
+	return new(f)
+}
+
+// Learn gives the site's node the findings of any node on this server. It tells the others at once.
+func (n *Node) Learn(now clock.Time, f *Findings) {
+	if n.now = now; n.replica == nil {
+		return
+	}
+	if news := n.learn(&f.Amendment); len(news.Breaches)+len(news.Ends) > 0 {
+		n.toOthers(Message{Amendment: firstPart(news), Era: n.era})
+	}
+	if n.keepTraces(f.Departing); len(f.Departing) == 0 {
+		return
+	}
+	told := f.Departing
+	if len(told) > mostToldTraces {
+		told = slices.DeleteFunc(slices.Clone(told), func(t evidence.Trace) bool { return t.SilentFor == 0 })
+	}
+	n.toOthers(Message{Departing: told[:min(len(told), mostToldTraces)], Era: n.era})
+}
+
+func (f *finding) recentDepartures() []*departure {
+	if f.departures == nil {
+		return nil
+	}
+	return *f.departures
+}
+
+func (n *Node) keepTraces(traces []evidence.Trace) {
+	if len(traces) > 0 {
+		n.departures = new(append(slices.Clip(n.recentDepartures()), &departure{n.now, traces}))
+	}
+}
+
+// Foresee judges this node's sensors by a later inventory. The grid is nil if that lacks its partition.
+func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid *Grid) {
+	e := &evidence.Edition{Site: site.Site(), Version: version}
+	if n.store == nil || grid != nil && grid.layout.ID == n.store.Layout.ID {
+		return
+	} else if grid != nil {
+		e.Slice, e.Layout = grid.Catalog.Inventory(), grid.layout
+	}
+	leftOut, departing := n.store.Foresee(now, e)
+	n.findings.Breaches, n.findings.Departing = append(n.findings.Breaches, leftOut...), append(n.findings.Departing, departing...)
+	if site.Site().IsSplit() || !n.isSite() {
+		n.findings.Breaches = append(n.findings.Breaches, n.store.Unlogged()...)
+	}
+}
+
+// exchangeFindings must come between any change of the store, or of what the site knows, and the next reply.
+func (n *Node) exchangeFindings() {
+	f := &n.findings
+	if !n.isSite() && n.store.Owings != n.listedOwings && n.now >= n.nextListing {
+		owed := n.store.Unlogged()
+		f.Breaches, n.listedOwings, n.nextListing = append(f.Breaches, owed...), n.store.Owings, n.now.Add(time.Duration(len(owed))*listingPause)
+	}
+	if n.now >= n.nextEnds {
+		f.Ends, n.nextEnds = append(f.Ends, n.store.Ended(n.knownUnlogged().Breaches)...), n.now.Add(endsEvery)
+	}
+	if n.isSite() {
+		if own := n.TakeFindings(); own != nil {
+			n.Learn(n.now, own)
+		}
+		n.tendUnlogged()
+		if all := n.recentDepartures(); len(all) > 0 && n.now.Sub(all[0].at) > traceLife {
+			n.departures = new(slices.Clone(all[1:]))
+		}
+	}
+	if known := n.knownUnlogged(); known != n.heardUnlogged {
+		n.heardUnlogged = known
+		n.store.Recall(known.Breaches)
+	}
+	all := n.recentDepartures()
+	for _, n.adopted = range all[slices.Index(all, n.adopted)+1:] {
+		n.store.Adopt(n.adopted.at, n.Partition, n.adopted.traces)
+	}
+}

@@ -1,0 +1,23 @@
+# After limits were narrowed or restored, a reading that replies had shown was denied
+
+**Found by** the checks of the open leads and of what this journal admits. A meter was last shown at 300 and its station was away. Its max was lowered to 200, and "is it over 250?" was answered `no`.
+
+**Cause.** New limits were compared only with a sensor's current evidence, in the store that took the edit on. So each of these hid the reading: an earlier edit, a bad reading, a station's restart, a move to another partition, the first split, and a partition with no majority.
+A restore had a gap of its own, since the servers agree on its inventory and on its breaches apart.
+
+**Fix.** The rule is that where a sensor last was outlives its evidence. It is kept in one field, through all of those, new generations and copies. A band that holds the reading does not replace it.
+
+- Each replica judges a new inventory as soon as it is built, whether or not it has a majority. What it finds goes to the site's node as an unlogged breach.
+- A server tells the others that it has built an inventory only after that, and on the same connection. So stand-ins and new partitions have the breach when the version comes into force. A partition that has stalled holds this up for at most 500 ms.
+- A sensor that moves takes a trace of its last reading and its silence to the new partition. That also keeps a dead meter `unreachable` across a move.
+- A restore's breaches count as unlogged from when its inventory is in force.
+
+**Wrong guesses.** The first fix for restores read the ledger from the registry as the inventory came into force. But the registry shows a change only after that, so it must hand the ledger over with the inventory.
+The first traces were taken only by a sensor with no history. The search then found a sensor that moved away and back, and kept the older of two traces.
+
+**Tests.** `TestNarrowedLimitsAreJudgedByTheLastReadingWhateverCameBetween`, `TestBreachesThatComeWithAnInventoryAreInForceWithIt`, and the [search of false limits](searching-false-limits.md).
+
+**Cost.** 24 bytes for each sensor. An edit of a divided site takes about one beat longer, and looks up each sensor of a changed station twice.
+
+**Left open.** A reading inside the limits is kept only in memory. If every server that holds it restarts, and the limits are narrowed before its station is back, it is denied. Storing it would mean logging every reading.
+With over five servers, a partition may share none with the one that it takes sensors from. If over 2,000 then move at once, only the silent ones take their traces along.

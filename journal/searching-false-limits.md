@@ -1,0 +1,14 @@
+# A search in which the truth breaks the inventory
+
+The random searches kept the truth inside the limits, even under a reading outside them, since a server that has not heard cannot be blamed. The search of breaches had no second tries, never narrowed a limit, and asked about one sensor at a time.
+So none could see a reply that was false only of its instant, or only after an edit.
+
+`TestWhatIsKnownToBeFalseIsNeverReliedOn` lets the truth leave the limits and break the rates. It has periodic, on-demand, fed and linked sensors, overlapping queries and second tries.
+Edits narrow and widen limits, move sensors, and regroup partitions, while a minority of servers is lost, stations are cut and every disk is full.
+
+Each sensor rests for some seconds at a value that it never has again, and one more counts the time. A reply must fit one instant of its window. It is excused a value only if no reply had shown that before the query reached its server,
+or if the rate had not yet raised its alarm. The healed site must then answer exactly, and name no sensor.
+
+On the last release, 27 of the first 60 seeds failed: 26 for a denied value, and one for a verdict before any reading. It also found one mistake in the fix.
+
+The simulated field has no real devices that are read on demand, so those have their own tests in `internal/node`. The search never restarts all the holders of a reading at once, which would lose it.
