@@ -128,6 +128,7 @@ func (h *Hub) join(now clock.Time, p *point) {
 
 func (h *Hub) relist(now clock.Time, d *device, listed []*point) {
 	d.listed, d.points = listed, listed[:min(len(listed), sensorwire.MaxPoints)]
+	h.findTwins(d)
 	h.endSession(now, d)
 }
 

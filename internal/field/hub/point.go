@@ -35,6 +35,8 @@ type point struct {
 	probe                         probe
 	// compared says that one of its samples has been checked against the memory.
 	compared bool
+	// twin says that another sensor reads the same point.
+	twin bool
 	*memory
 	exchange
 }
@@ -167,6 +169,9 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 	k := sent.Sample(p.spec.Period)
 	if r.Number <= p.report || !p.sampled || p.remote.Knows(k+1) {
 		return
+	}
+	if p.twin {
+		r.Values = slices.Repeat([]float64{math.NaN()}, len(r.Values))
 	}
 	first := k - int64(len(r.Values)) + 1
 	from, answers := k, p.probe.open && k >= p.probe.soonest && (r.Reply && !p.probe.widened || first <= p.probe.from)
