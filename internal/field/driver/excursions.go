@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -23,19 +24,16 @@ const excursionsRest = time.Second
 
 // excursionFiles keeps each station's readings outside the limits, and its broken rates, across restarts. A station that has none has no file.
 type excursionFiles struct {
-	dir     string
-	changes *mailbox.Box[excursionList]
+	dir string
+	// changes names each station once while latest has a list for it, so a disk that hangs builds no queue.
+	changes *mailbox.Box[string]
+	latest  sync.Map
 }
 
 type keptBreach = station.Breach
 
-type excursionList struct {
-	station string
-	all     []keptBreach
-}
-
 func newExcursionFiles(dir string) *excursionFiles {
-	return &excursionFiles{dir, mailbox.New[excursionList]()}
+	return &excursionFiles{dir: dir, changes: mailbox.New[string]()}
 }
 
 func (f *excursionFiles) path(station string) string {
@@ -62,8 +60,11 @@ func (f *excursionFiles) load(stations []string) map[string][]keptBreach {
 }
 
 func (f *excursionFiles) keep(station string, all []keptBreach) {
-	if f.dir != "" {
-		f.changes.Put(excursionList{station, all})
+	if f.dir == "" {
+		return
+	}
+	if _, waiting := f.latest.Swap(station, all); !waiting {
+		f.changes.Put(station)
 	}
 }
 
@@ -78,8 +79,9 @@ func (f *excursionFiles) run(ctx context.Context) {
 		case <-f.changes.Ready():
 		case <-again:
 		}
-		for _, list := range f.changes.Take() {
-			unsaved[list.station] = list.all
+		for _, station := range f.changes.Take() {
+			all, _ := f.latest.LoadAndDelete(station)
+			unsaved[station] = all.([]keptBreach)
 		}
 		for station, all := range unsaved {
 			if err := f.save(station, all); err == nil {
