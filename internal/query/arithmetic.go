@@ -132,7 +132,12 @@ func (q *Question) Total(raw interval.Interval, magnitude float64, n int) interv
 
 // sumSlack bounds the error of a plain sum. Each addition errs by at most 2^-53 of magnitude. Twice that also covers
 // the gaps between floats and the decimals that they stand for, and the rounding of the bounds themselves.
-func sumSlack(magnitude float64, n int) float64 { return float64(n+1) * 0x1p-52 * magnitude }
+func sumSlack(magnitude float64, n int) float64 {
+	if magnitude > 0 {
+		magnitude = max(magnitude, leastPrecise)
+	}
+	return float64(n+1) * 0x1p-52 * magnitude
+}
 
 // allowance is the share of a bound that it may give up, so that rounding does not turn an answer into a refusal.
 // It is half of what promise 1 allows.
