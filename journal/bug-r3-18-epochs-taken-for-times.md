@@ -31,3 +31,7 @@ Stopping for both would let any station from a rehearsal stop a sound site. So t
 - A random gap ends the repeat, but falls half of the time.
 - Adding a fixed lead to the wall clock orders the two. But the site then stays ahead for good, so `version` falls after any later loss of all disks. Today that heals once the clock has passed the epoch.
 - Adding a fraction of the wall clock passes this case, but fails it with one more restart before the disks are put back.
+
+## A lead that was real
+
+Only a leader answered a seek from a superseded cluster, so a lost disk that reached only followers founded a group. Followers now answer too. See `TestLostDisksThatReachOnlyAFollowerFoundNothing`.

@@ -1,10 +1,15 @@
 package cluster
 
 import (
+	"maps"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/cluster/lineage"
 )
 
 // An aside is a proposal that the servers make by themselves. It is as durable as any other once it is committed.
@@ -38,6 +43,42 @@ func (m *Member) ProposeAside(data []byte) {
 	m.sendProbe(&a.probe)
 }
 
+// ProposeFleeting is ProposeAside for data that means nothing after this group has ended. Like a seat, it needs no room on any disk.
+func (m *Member) ProposeFleeting(data []byte) {
+	if m.leading() && len(data) <= MaxAside && len(m.lead.short)+len(m.lead.logged) < 2*maxAsides {
+		m.remark(disk.Remark{Fleeting: true})
+		m.enqueue(&proposal{kind: disk.EntryAside, data: data})
+	}
+}
+
+// tellDiskOfCommits lets a full disk do without the asides that a majority has stored, and so go on voting for what follows them.
+func (m *Member) tellDiskOfCommits() {
+	s := m.seat
+	if committed := max(s.applied, s.heardCommit); s.applied > 0 && committed > s.toldDisk && !m.flushed() && m.config.Disk.Fault() != nil {
+		s.toldDisk = committed
+		m.write(disk.Write{Committed: committed})
+	}
+}
+
+// withoutStrandedAsides leaves out of a founder's log those that were never committed, if some disks are full.
+// Such a disk does without the group's first snapshot, so they would come into force on too few.
+func withoutStrandedAsides(log disk.Stored, f *founding) disk.Stored {
+	answers := slices.Collect(maps.Values(f.answers))
+	if !slices.ContainsFunc(answers, func(s lineage.Seek) bool { return s.Full }) {
+		return log
+	}
+	log.Entries = slices.DeleteFunc(slices.Clone(log.Entries), func(entry *raftpb.Entry) bool {
+		lacking, at := 0, lineage.Stamp{Ballot: log.Snapshot.Ballot, Term: entry.GetTerm(), Index: entry.GetIndex()}
+		for _, answer := range answers {
+			if answer.Disk.Log.Compare(at) < 0 && !answer.Disk.Log.Empty() {
+				lacking++
+			}
+		}
+		return disk.KindOf(entry) == disk.EntryAside && isMajority(lacking, len(f.memberList.Voters()))
+	})
+	return log
+}
+
 func (m *Member) submitAsides() {
 	a := &m.lead.asides
 	if !a.probe.committed() {
@@ -55,3 +96,6 @@ func (m *Member) submitAsides() {
 
 // ProposeAside is Member.ProposeAside. It does not wait.
 func (s *Server) ProposeAside(data []byte) { s.calls.Put(func() { s.member.ProposeAside(data) }) }
+
+// ProposeFleeting is Member.ProposeFleeting. It does not wait.
+func (s *Server) ProposeFleeting(data []byte) { s.calls.Put(func() { s.member.ProposeFleeting(data) }) }

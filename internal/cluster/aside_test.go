@@ -58,3 +58,55 @@ func TestAsideHoldsUpNoRejoinOnFullDisks(t *testing.T) {
 		w.expect("the aside", time.Second, func() bool { return slices.Contains(w.leader().state, asideID) })
 	}
 }
+
+func (w *world) proposeAside(propose func(*Member, []byte)) {
+	leader := w.leader()
+	leader.do(func() { propose(leader.member, restoreOf(16)) })
+}
+
+func TestFullDiskThatMissedAnAsideHoldsUpNoRejoin(t *testing.T) {
+	for steps := range 3 {
+		w := quietWorld(t, 3)
+		full, restarted := w.hosts[(w.leader().server+steps)%3], w.hosts[(w.leader().server+steps+1)%3]
+		full.disk.SetFull(true)
+		w.proposeAside((*Member).ProposeAside)
+		w.expectEverywhere(asideID, time.Second)
+		before := restarted.member.Applied().Renewal.Epoch
+		restarted.kill()
+		restarted.start()
+		if w.settle(3 * time.Second); restarted.member.Applied().Renewal.Epoch != before {
+			w.fail("the generation has changed")
+		}
+		w.run(100 * ms)
+		forEach(w, (*host).kill)
+		full.start()
+		restarted.start()
+		w.expectEverywhere(asideID, 8*time.Second)
+	}
+}
+
+func TestFoundingPutsNoAsideInForceOnOneDisk(t *testing.T) {
+	w := quietWorld(t, 3)
+	leader := w.leader()
+	w.run(time.Second)
+	w.proposeAside((*Member).ProposeAside)
+	w.expect("a probe that has passed", time.Second, func() bool { return leader.member.lead.asides.waiting == nil })
+	forEach(w, func(h *host) { h.disk.SetFull(h != leader) })
+	if w.run(time.Second); !w.logHas(leader.disk.Stored, asideID) {
+		w.fail("no disk has the aside")
+	}
+	forEach(w, (*host).kill)
+	forEach(w, (*host).start)
+	if w.settle(2 * time.Second); slices.Contains(leader.state, asideID) {
+		w.fail("it is in force")
+	}
+}
+
+func TestFleetingAsideNeedsNoRoom(t *testing.T) {
+	w := quietWorld(t, 3)
+	forEach(w, func(h *host) { h.disk.SetFull(true) })
+	w.proposeAside((*Member).ProposeFleeting)
+	w.expectEverywhere(asideID, time.Second)
+	w.follower().rejoin()
+	w.expectEverywhere(asideID, time.Second)
+}

@@ -19,6 +19,9 @@ func (m *Member) conflict() string {
 			"Stop the servers of the cluster that is not wanted, and start them on their real --data folders, or on empty ones",
 			m.config.Self, m.stored.Identity(), strangers)
 	}
+	if m.onlyRejoins != "" && m.now.Sub(m.leaderAt) > 2*waitForMissing {
+		return fmt.Sprintf("server %d waits for the others to start the cluster without it, since it %s", m.config.Self, m.onlyRejoins)
+	}
 	if m.awaitsPermit() {
 		return fmt.Sprintf("server %d has an empty --data folder, and waits to hear from its cluster. If the site has one, check that the right folder is mounted, "+
 			"and start the other servers. For a new site, or to restore one that has lost every disk, run `bracket found --data DIR` on one server", m.config.Self)

@@ -200,7 +200,7 @@ func (m *Member) accept(msg invite) {
 // found turns this server's whole log into the new group's first snapshot, and stands for election.
 // Missing servers get seats that nobody holds, and rejoin as after any restart.
 func (m *Member) found(f *founding) {
-	s, old, own := m.seat, m.stored.Clone(), m.stored.Stamp()
+	s, old, own := m.seat, withoutStrandedAsides(m.stored.Clone(), f), m.stored.Stamp()
 	first := &disk.Snapshot{Stamp: lineage.Stamp{Ballot: s.ballot, Term: 0, Index: own.Index + 1}, Cluster: cmp.Or(old.Identity(), m.drawIdentity()), Group: s.group, MemberList: disk.MemberList{}}
 	first.History = m.stored.History()
 	first.History.Leap(f.skipped)

@@ -85,6 +85,8 @@ func (m *Member) onSeek(from int, msg lineage.Seek) {
 		w.ForgetSeek()
 		if m.actOn(w); m.leading() {
 			m.welcome(from) // It learns of the conflict from that.
+		} else if own := m.ownSummary(); m.Ready() && msg.Disk.IsNamed(own.History.Supersedes...) && !own.IsNamed(msg.Disk.History.Supersedes...) {
+			m.config.Network.Send(from, encode(kindSeek, new(m.ownSeek())), false) // It may not reach the leader.
 		}
 		return
 	}

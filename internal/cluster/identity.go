@@ -35,6 +35,9 @@ func (m *Member) mayBelongElsewhere() bool {
 // PermitFounding says whether an operator wants a new cluster. Empty disks look the same on a site's first day and after a total loss.
 func (m *Member) PermitFounding(permitted bool) { m.mayFoundAnew, m.summary = permitted, nil }
 
+// OnlyRejoin keeps this server out of every founding until it has had a leader. why is for an operator. Call it before Run.
+func (s *Server) OnlyRejoin(why string) { s.member.onlyRejoins = why }
+
 // awaitsPermit reports whether this server is empty, has heard of no cluster, and knows of no server that may found one.
 func (m *Member) awaitsPermit() bool {
 	return m.stored.Snapshot == nil && !m.mayFoundAnew && m.free() && !m.mayBelongElsewhere() && !m.hearsFounder()

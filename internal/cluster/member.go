@@ -93,6 +93,9 @@ func (m *Member) Tick(now clock.Time) {
 			m.watchLeader()
 			m.runLeadership()
 			m.advance()
+		}
+		if m.seat != nil {
+			m.tellDiskOfCommits()
 			m.leaveIfStalled()
 		}
 		m.heedWitnesses()
@@ -159,6 +162,9 @@ func (m *Member) write(w disk.Write) {
 	}
 	m.stored.Apply(w)
 	m.written++
+	if w.Snapshot != nil {
+		m.seat.toldDisk = 0 // It replaces the write that told.
+	}
 	m.known, m.summary = nil, nil
 	m.config.Disk.Write(w)
 }

@@ -42,8 +42,8 @@ func (s *seat) loggedElsewhere(seek *lineage.Seek) (epoch uint64) {
 	if seek.Disk.Group != s.group {
 		epoch = seek.Disk.Log.Term
 	}
-	// A full disk's note names no group, only a ballot.
-	if seek.Promised != s.ballot || seek.Disk.ReachedTerm > s.term {
+	// A full disk's note names no group. If its server has sat in this one, the group passed the note then, and has written it since.
+	if p := s.memberList[serverOf(seek.Seat)]; seek.Seat != 0 && (p.Vacant || p.Latest() == 0) || seek.Disk.ReachedTerm > s.term {
 		epoch = max(epoch, seek.Disk.ReachedTerm)
 	}
 	return epoch

@@ -68,3 +68,21 @@ func TestLateWitnessOfTheSameEpochInAnotherGroupRenews(t *testing.T) {
 	h.member.HearWitness(first)
 	w.expect("a renewal", time.Second, func() bool { return h.member.Witness().Epoch > first.Epoch })
 }
+
+func TestFullDiskWithAHigherPromiseRenewsOnlyOnce(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.run(time.Second)
+	full, old := w.hosts[2], copyDisks(w.hosts[:2]...)
+	full.disk.SetFull(true)
+	forEach(w, func(h *host) { h.kill(); h.clockError = time.Hour; h.start() })
+	w.run(3 * time.Second)
+	forEach(w, func(h *host) { h.kill(); h.clockError = 0 })
+	putBack(old, w.hosts[:2]...)
+	w.hosts[0].start()
+	w.hosts[1].start()
+	w.settle(8 * time.Second)
+	first := full.rejoin()
+	if w.run(time.Second); full.rejoin() != first {
+		w.fail("a plain restart changed the generation")
+	}
+}

@@ -98,3 +98,22 @@ func TestLostDisksThatFoundedFirstHearARestoredLoneServer(t *testing.T) {
 		w.fail("the lost disks serve, or the restored one does not")
 	}
 }
+
+func TestLostDisksThatReachOnlyAFollowerFoundNothing(t *testing.T) {
+	w := quietWorld(t, 1)
+	lone := w.hosts[0]
+	lost, identity := copyDisks(lone), lone.member.Status().Cluster
+	lone.kill()
+	next := []*host{w.addHost(), w.addHost()}
+	for _, h := range next {
+		h.startAmong(next...)
+	}
+	w.settle(2 * time.Second)
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{identity}, done) }))
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.AddServer(1, "", done) }))
+	leader := w.leader().server
+	w.cut[[2]int{1, leader}], w.cut[[2]int{leader, 1}] = true, true
+	putBack(lost, lone)
+	lone.start()
+	w.neverLeads(lone, 20*time.Second)
+}

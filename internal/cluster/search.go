@@ -36,6 +36,8 @@ type search struct {
 	doubtedUntil clock.Time
 	// mayFoundAnew says that this server may found on an empty disk, which makes a new cluster.
 	mayFoundAnew bool
+	// onlyRejoins, unless empty, is why it has no part in a founding.
+	onlyRejoins string
 	// gatheredAt is since when enough servers to found a group have been without a leader, or Never.
 	gatheredAt clock.Time
 	// listenUntil is when a server that has just started may begin to found.
@@ -58,7 +60,7 @@ func (m *Member) lastSeek(server int) *lineage.Seek { return &m.heard.Of(server,
 func (m *Member) hasLeader() bool { return m.seat != nil && m.seat.leader != raft.None }
 
 func (m *Member) free() bool {
-	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader() && m.stored.Barred == "" && m.now >= m.doubtedUntil
+	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader() && m.stored.Barred == "" && m.now >= m.doubtedUntil && m.onlyRejoins == ""
 }
 
 func (m *Member) knownMemberList() disk.MemberList {
@@ -101,7 +103,7 @@ func (m *Member) addresses() map[int][]string {
 
 func (m *Member) runSearch() {
 	if m.hasLeader() {
-		m.freeAt, m.gatheredAt, m.failures = m.now.Add(patience), clock.Never, 0
+		m.freeAt, m.gatheredAt, m.failures, m.onlyRejoins = m.now.Add(patience), clock.Never, 0, ""
 		for _, w := range m.heard {
 			w.UsesVote = false
 		}
@@ -136,6 +138,7 @@ func (m *Member) ownSeek() lineage.Seek {
 		Free:     m.free() && m.flushed(),
 		Hears:    m.heard.All((*lineage.Word).Seeks),
 		Promised: m.stored.Promised,
+		Full:     m.config.Disk.Fault() != nil,
 
 		Witnesses: m.witnesses, Forsaken: m.forsaken, RolledBack: m.rolledBack,
 	}

@@ -30,6 +30,8 @@ type seat struct {
 	acks []heldAck
 	// acknowledged is the highest index that it has told a leader is on its disk.
 	acknowledged uint64
+	// heardCommit is the highest that a leader has committed, and toldDisk the highest that the disk has been told of.
+	heardCommit, toldDisk uint64
 
 	term, leader uint64
 	resigned     uint64

@@ -21,6 +21,8 @@ import (
 const (
 	tickInterval   = 5 * time.Millisecond
 	statusInterval = 50 * time.Millisecond
+	// maxQueued is several times what Raft and a snapshot can have in flight.
+	maxQueued = 64 << 20
 	// listenFirst gives a leader time to dial a starting server again and call it.
 	listenFirst = 3 * seekMemory
 	// With waitForWitness a majority waits almost 8 s, in which a field process finds that its links are dead, and dials again.
@@ -39,6 +41,8 @@ type Options struct {
 	NeedsPermit bool
 	// Preview, if set, is given the disk's log before any peer is heard. That may be old, or end in entries that are not committed.
 	Preview func(replay func(LogReader)) error
+	// BeforeLeaving, if set, must return nil before another group's log replaces the disk's. replay is nil if it or Preview has had that log.
+	BeforeLeaving func(replay func(LogReader)) error
 	// Salvage, if set, is given each log that has been set aside because the cluster lacks some of its changes, and the names for a backup of it.
 	Salvage func(path string, clusters []string, replay func(LogReader)) error
 	// Covers, if set, reports whether State has all that is in such a log. It is asked of one from before logs had histories, which is then deleted.
@@ -56,6 +60,7 @@ type Server struct {
 
 	calls    *mailbox.Box[func()] // for the member's goroutine
 	jobs     *mailbox.Box[func()] // for the state machine's
+	queued   atomic.Int64         // the bytes of the messages among the calls
 	stopped  chan struct{}
 	status   atomic.Pointer[Status]
 	statusAt clock.Time
@@ -95,16 +100,38 @@ func Open(o Options) (*Server, error) {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
+	if shown := s.member.stored.Stamp(); o.BeforeLeaving != nil {
+		file.BeforeLeaving = func(log disk.Stored) error {
+			if log.Stamp() == shown {
+				return o.BeforeLeaving(nil)
+			}
+			shown = log.Stamp()
+			return o.BeforeLeaving(func(reader LogReader) { disk.Replay(log, reader) })
+		}
+	}
 	s.faults.open(o.Mesh)
 	s.publish()
 	s.control, s.bulk = o.Mesh.Stream("raft", s.receive), o.Mesh.Stream("raft-log", s.receive)
-	s.control.OnStray(func(from int, msg []byte) { s.whileRunning(func() { s.member.ReceiveStray(clock.Now(), from, msg) }) })
+	s.control.OnStray(func(from int, msg []byte) { s.queue(msg, func() { s.member.ReceiveStray(clock.Now(), from, msg) }) })
 	s.control.OnHangUp(func(from int) { s.calls.Put(func() { s.member.Lost(from) }) })
 	return s, nil
 }
 
 func (s *Server) receive(from int, msg []byte) {
-	s.whileRunning(func() { s.member.Receive(clock.Now(), from, msg) })
+	s.queue(msg, func() { s.member.Receive(clock.Now(), from, msg) })
+}
+
+// queue drops a message if too many wait for the member, as the network might have.
+func (s *Server) queue(msg []byte, take func()) {
+	size := int64(len(msg) + entryOverhead)
+	if s.queued.Add(size) > maxQueued {
+		s.queued.Add(-size)
+		return
+	}
+	s.whileRunning(func() {
+		s.queued.Add(-size)
+		take()
+	})
 }
 
 func (s *Server) whileRunning(call func()) {

@@ -47,7 +47,8 @@ type milestone struct {
 
 // hearCommit takes the leader's commit index. The one that Raft sends stops at what the follower has acknowledged.
 func (m *Member) hearCommit(index uint64) {
-	if s := m.seat; s.applied >= s.owed.index {
+	s := m.seat
+	if s.heardCommit = max(s.heardCommit, index); s.applied >= s.owed.index {
 		s.owed = milestone{index, m.now}
 	}
 }

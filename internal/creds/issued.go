@@ -1,11 +1,13 @@
 package creds
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 )
 
@@ -45,10 +47,30 @@ func (s *Site) certificateOf(name string) (*x509.Certificate, error) {
 }
 
 func (s *Site) record(name string) error {
-	files := s.certificateFiles(name)
-	c, err := readCertificate(files[0])
+	c, err := readCertificate(s.certificateFiles(name)[0])
 	if err != nil {
 		return err
 	}
-	return WriteFile(filepath.Dir(files[1]), filepath.Base(files[1]), encodePEM("CERTIFICATE", c.Raw))
+	return s.writeRecord(name, encodePEM("CERTIFICATE", c.Raw))
+}
+
+func (s *Site) writeRecord(name string, content []byte) error {
+	path := s.certificateFiles(name)[1]
+	return WriteFile(filepath.Dir(path), filepath.Base(path), content)
+}
+
+// ErrIssued refuses a party that has just what was asked for.
+var ErrIssued = errors.New("already has credentials with those rights: replace or revoke them if it needs new ones")
+
+// issueAgain finishes the folder of a party whose issue was interrupted, and otherwise refuses.
+func (s *Site) issueAgain(had *x509.Certificate, wanted []byte) error {
+	p := partyIn(had)
+	if next, err := tls.X509KeyPair(wanted, wanted); err != nil || !reflect.DeepEqual(p, partyIn(next.Leaf)) {
+		return fmt.Errorf("%s already has credentials: replace or revoke them", p.Name)
+	}
+	begun, _ := os.ReadFile(s.certificateFiles(p.Name)[1]) // An earlier release kept no record.
+	if _, err := tls.X509KeyPair(begun, begun); err != nil {
+		return fmt.Errorf("%s %w", p.Name, ErrIssued)
+	}
+	return s.writeFolder(p, begun)
 }

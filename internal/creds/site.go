@@ -124,16 +124,16 @@ func (s *Site) locked(change func() error) error {
 	return errors.Join(change(), lock.Unlock())
 }
 
-// Issue makes the folder of a new party.
+// Issue makes the folder of a new party, or finishes one that was begun.
 func (s *Site) Issue(p Party) error {
 	identity, err := s.identityFor(p)
 	if err != nil {
 		return err
 	}
 	return s.locked(func() error {
-		switch _, err := s.certificateOf(p.Name); {
+		switch had, err := s.certificateOf(p.Name); {
 		case err == nil:
-			return fmt.Errorf("%s already has credentials: replace or revoke them", p.Name)
+			return s.issueAgain(had, identity)
 		case !errors.Is(err, errNoParty):
 			return err // A certificate that is overwritten unread could never be revoked.
 		}
@@ -184,18 +184,23 @@ func (s *Site) Revoke(name string) error {
 			if err := s.publishTokenHash(""); err != nil {
 				return err
 			}
-			return durable.Remove(filepath.Join(s.Folder(name), TokenFile))
+			return removeFiles(filepath.Join(s.Folder(name), TokenFile))
 		}
 		if err := s.revoke(name); err != nil {
 			return err
 		}
-		for _, path := range s.certificateFiles(name) {
-			if err := durable.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
-				return err
-			}
-		}
-		return nil
+		files := s.certificateFiles(name)
+		return removeFiles(files[:]...)
 	})
+}
+
+func removeFiles(paths ...string) error {
+	for _, path := range paths {
+		if err := durable.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Site) identityFor(p Party) ([]byte, error) {
@@ -211,6 +216,10 @@ func (s *Site) identityFor(p Party) ([]byte, error) {
 }
 
 func (s *Site) writeFolder(p Party, identity []byte) error {
+	// The record comes first, so that no key exists that cannot be revoked. It holds the key until the folder does.
+	if err := s.writeRecord(p.Name, identity); err != nil {
+		return err
+	}
 	shared := []string{revokedFile}
 	if p.Server {
 		shared = append(shared, tokenHashFile)

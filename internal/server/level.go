@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/wire"
@@ -19,5 +21,9 @@ func (s *server) ownLevels(ctx context.Context) (*admin.ServerLevels, error) {
 	if err != nil || field == nil {
 		return nil, rpc.Unavailable("it does not know the field yet")
 	}
-	return &admin.ServerLevels{Highest: wire.Supported().Highest, Field: s.hub.ByLevel(), AbsentStations: field.Stations - field.StationsSynced}, nil
+	stations := &admin.StationCount{All: field.Stations}
+	for _, held := range inspectAll(ctx, s.host, func(n *node.Node, now clock.Time) *int { return new(n.StationsHeld(now)) }) {
+		stations.Held += held
+	}
+	return &admin.ServerLevels{Highest: wire.Supported().Highest, Field: s.hub.ByLevel(), AbsentStations: field.Stations - field.StationsSynced, Stations: stations}, nil
 }

@@ -36,3 +36,23 @@ func TestSiteTellsItsLevelsAndIsNotRaisedPastThem(t *testing.T) {
 	stop()
 	await("the stations have fallen silent behind their links", 1, 2)
 }
+
+func TestStoppedStationIsAbsentOnceItsLinkIsGone(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	levels := func() admin.ServerLevels {
+		var site admin.SiteLevels
+		s.do(1, admin.ShowLevels, "", &site)
+		return site.Servers[0]
+	}
+	t.Run("with the field's links", func(during *testing.T) {
+		s.t = during
+		defer func() { s.t = t }()
+		s.startField()
+		testtool.Eventually(during, "every station is there", func() bool { l := levels(); return len(l.Field) > 0 && l.AbsentStations == 0 })
+	})
+	testtool.Eventually(t, "the link is gone", func() bool { l := levels(); return l.Highest > 0 && len(l.Field) == 0 })
+	if l := levels(); l.Highest > 0 && l.AbsentStations == 0 {
+		t.Errorf("got %+v", l)
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
+	"sync"
 	"time"
 
 	"halden.example/bracket/internal/breach"
@@ -24,57 +26,120 @@ import (
 )
 
 // The log on this server's disk may have breaches that the cluster has lost, and joining the cluster replaces that log.
-// So a server that has no leader keeps a copy of them in a file, until the cluster's log has all that still apply.
+// So the server first copies them to a file, and keeps that until the cluster's log has all that still apply.
 
 const recalledFormat = 1
 
 func (c *Config) recalledFile() string { return filepath.Join(c.Data, "recalled-breaches") }
 
+// recalled is that file. It is safe for concurrent use.
+type recalled struct {
+	path string
+	// damage is why it could not be read at the start, or nil.
+	damage error
+
+	mutex sync.Mutex
+	// held is what it should hold, or nil. additions counts the calls that may have added to that.
+	held      *breach.Ledger
+	additions int
+	unsaved   bool
+	// blocked keeps a damaged file in place, so that a restart does not hide it.
+	blocked bool
+}
+
 // recall gives the node every breach that this server's folder holds. It must come before the engine and the cluster run.
 func (s *server) recall(c *Config, replay func(cluster.LogReader)) error {
-	old, oldErr := loadOldReadings(c.oldReadingsFile())
-	copied, copyErr := loadRecalled(c.recalledFile())
-	if err := cmp.Or(oldErr, copyErr); err != nil {
-		return err
+	r := s.recalled
+	old, err := loadOldReadings(c.oldReadingsFile())
+	if r.held, r.damage = loadRecalled(r.path); err != nil || r.damage != nil && len(c.Peers) == 1 {
+		return cmp.Or(err, r.damage)
 	}
-	logged, _ := stateOf(replay) // What cannot be read is left for the registry to report.
-	recalled := logged.Breaches.Merged(copied)
-	saveRecalled(c.recalledFile(), recalled)
-	s.engine.Node.Recalled = []*breach.Ledger{recalled, {Breaches: old}}
+	r.blocked = r.damage != nil
+	warnUnsaved(r.keepLog(replay))
+	s.engine.Node.Recalled = []*breach.Ledger{r.held, {Breaches: old}}
 	return nil
 }
 
-// tendRecalled makes the copy whenever the leader is lost, and deletes it when it has served.
+// keepLog adds a log's breaches, unless replay is nil, and returns nil once the file is up to date.
+func (r *recalled) keepLog(replay func(cluster.LogReader)) error {
+	if replay == nil {
+		return r.keep(nil)
+	}
+	logged, _ := stateOf(replay) // What cannot be read is left for the registry to report.
+	return r.keep(logged.Breaches)
+}
+
+func (r *recalled) keep(l *breach.Ledger) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.additions++; l != nil {
+		next := l.Merged(cmp.Or(r.held, &breach.Ledger{}))
+		r.held, r.unsaved = next, r.unsaved || !reflect.DeepEqual(next, r.held)
+	}
+	if !r.unsaved || r.blocked || len(r.held.Breaches)+len(r.held.Closed) == 0 {
+		return nil
+	}
+	content, err := gobs.Encode(recalledFormat, r.held, 0)
+	if err == nil {
+		err = durable.WriteFile(r.path, content)
+	}
+	r.unsaved = err != nil
+	return err
+}
+
+// dropIf deletes the file if it has served, and nothing was added while that was being found out.
+func (r *recalled) dropIf(served func() bool) (dropped bool) {
+	r.mutex.Lock()
+	held, additions := r.held, r.additions
+	r.mutex.Unlock()
+	if held == nil || !served() {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if dropped = r.additions == additions; dropped {
+		r.held, r.unsaved = nil, false
+		dropRecalled(r.path)
+	}
+	return dropped
+}
+
+// setDamageAside is for a server that has rejoined the others.
+func (r *recalled) setDamageAside() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.blocked {
+		r.blocked = false
+		slog.Warn("a damaged file is set aside, and its breaches are learned from the other servers and the stations",
+			"kept_as", r.path+".corrupt", "failure", os.Rename(r.path, r.path+".corrupt"))
+	}
+}
+
+// tendRecalled adds to the copy whenever the leader is lost, and deletes it when it has served.
 func (s *server) tendRecalled(ctx context.Context, c *Config) {
 	const lookEvery = 200 * time.Millisecond
-	for copied, led := true, false; clock.Sleep(ctx, lookEvery); {
+	served := func() bool {
+		led := s.engine.Leader() != 0
+		owes, err := inspect(ctx, s.host, wire.SitePartition, (*node.Node).OwesTheLog)
+		return led && err == nil && !owes
+	}
+	for led := false; clock.Sleep(ctx, lookEvery); {
 		wasLed := led
 		switch led = s.engine.Leader() != 0; {
 		case wasLed && !led:
-			earlier, _ := loadRecalled(c.recalledFile()) // If it has been damaged, the node still has its breaches.
-			saveRecalled(c.recalledFile(), s.registry.State().Breaches.Merged(cmp.Or(earlier, &breach.Ledger{})))
-			copied = true
-		case led && copied:
-			if owes, err := inspect(ctx, s.host, wire.SitePartition, (*node.Node).OwesTheLog); err == nil && !owes {
-				dropRecalled(c.recalledFile())
+			warnUnsaved(s.recalled.keep(s.registry.State().Breaches))
+		case led:
+			if s.recalled.setDamageAside(); s.recalled.dropIf(served) {
 				dropRecalled(c.oldReadingsFile())
-				copied = false
 			}
 		}
 	}
 }
 
-// saveRecalled only warns, since a full disk must not stop a server.
-func saveRecalled(path string, l *breach.Ledger) {
-	if len(l.Breaches)+len(l.Closed) == 0 {
-		return
-	}
-	content, err := gobs.Encode(recalledFormat, l, 0)
-	if err == nil {
-		err = durable.WriteFile(path, content)
-	}
+// warnUnsaved only warns, since a full disk must not stop a server.
+func warnUnsaved(err error) {
 	if err != nil {
-		slog.Warn("the readings outside the limits and the broken rates in this server's log cannot be copied aside", "cause", err)
+		slog.Warn("the readings outside the limits and the broken rates that this server knows of cannot be copied aside", "cause", err)
 	}
 }
 
@@ -103,7 +168,7 @@ func loadRecalled(path string) (*breach.Ledger, error) {
 
 // unreadableBreaches leaves it to the operator to start without them, since no other server may have them.
 func unreadableBreaches(path string, cause error) error {
-	return fmt.Errorf("cannot read which sensors were out of range: %w. If that lasts, delete %s. "+
+	return fmt.Errorf("cannot read which sensors were out of range: %w. If that lasts, delete %s and restart the server. "+
 		"The server then learns of them from the other servers, or from their stations", cause, path)
 }
 

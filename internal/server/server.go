@@ -64,6 +64,7 @@ type server struct {
 	host     *host.Host
 	engine   *engine
 	registry *registry.Registry
+	recalled *recalled
 	record   *record.Log
 	standing *standing.Scheduler
 	cluster  *cluster.Server
@@ -135,7 +136,7 @@ func newServer(ctx context.Context, self int) *server {
 		Ledger:  func() *breach.Ledger { return s.registry.State().Breaches },
 
 		Placement: func() *placement.Table { return s.registry.State().Placement },
-		Place:     func(t *placement.Table) { go s.cluster.ProposeAside(registry.EncodePlacement(t)) },
+		Place:     func(t *placement.Table) { go s.cluster.ProposeFleeting(registry.EncodePlacement(t)) },
 		Resign:    func(epoch uint64) { s.cluster.Resign(epoch) },
 		Centre:    func(server int) string { return s.mesh.Centre(server) },
 		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps, overtime) },
@@ -197,6 +198,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, guards.field), newPeers(s.mesh, s.host)
 	s.coordinators = s.openFront(ctx)
+	s.recalled = &recalled{path: c.recalledFile()}
 	preview := func(replay func(cluster.LogReader)) error {
 		replay(registry.RevocationReader(guards.revoke))
 		return s.recall(c, replay)
@@ -204,10 +206,13 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.registry.OnLevel(s.enforceLevel)
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry, NeedsPermit: c.Credentials != "",
-		Preview: preview, Salvage: guards.salvage, Covers: s.covers,
+		Preview: preview, BeforeLeaving: s.recalled.keepLog, Salvage: guards.salvage, Covers: s.covers,
 	})
 	if err != nil {
 		return err
+	}
+	if damage := s.recalled.damage; damage != nil {
+		s.cluster.OnlyRejoin(damage.Error())
 	}
 	s.hub.OnWitness(s.witnessJudge(guards))
 

@@ -133,11 +133,29 @@ func (r *runner) dial(ctx context.Context) (net.Conn, error) {
 	}
 	greeting, stop := context.WithTimeout(ctx, handshakeWait)
 	defer stop()
-	if err := conn.HandshakeContext(greeting); err != nil {
+	secure := &unrevoked{Conn: conn, revokes: r.identity.Revokes}
+	if err = conn.HandshakeContext(greeting); err == nil {
+		_, secure.fingerprint, err = creds.PeerOf(conn)
+	}
+	if err != nil {
 		_ = conn.Close()
 		return nil, err
 	}
-	return conn, nil
+	return secure, nil
+}
+
+// unrevoked sends nothing more once the station's certificate has been revoked.
+type unrevoked struct {
+	net.Conn
+	fingerprint string
+	revokes     func(fingerprint string) bool
+}
+
+func (c *unrevoked) Write(datagram []byte) (int, error) {
+	if c.revokes(c.fingerprint) {
+		return 0, errors.New("the station's certificate has been revoked")
+	}
+	return c.Conn.Write(datagram)
 }
 
 func now() time.Duration { return time.Duration(clock.Now()) }

@@ -29,6 +29,9 @@ const (
 // File is the real Disk: one log file, written by one goroutine that syncs all waiting writes
 // together. Each start and each snapshot replaces the file, so it shrinks, and no damage lingers.
 type File struct {
+	// BeforeLeaving, if set, is given the log before another group's replaces it. That waits until it has returned nil.
+	BeforeLeaving func(Stored) error
+
 	path    string
 	server  int
 	db      *bbolt.DB
@@ -192,6 +195,11 @@ func (d *File) noteFault(err error) {
 
 // store may be given the same writes again if it fails.
 func (d *File) store(writes []Write) (err error) {
+	if d.BeforeLeaving != nil && slices.ContainsFunc(writes, func(w Write) bool { return d.stored.isLeftFor(w.Snapshot) }) {
+		if err := d.BeforeLeaving(d.stored.Clone()); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.KeepOld }) {
 		if err := d.keepAside(); err != nil {
 			return err
@@ -243,7 +251,7 @@ func (d *File) replaceFile() error {
 	if err := errors.Join(err, durable.SyncName(d.path)); err != nil {
 		return err
 	}
-	return d.dropNotes()
+	return d.keepNote(note{})
 }
 
 // Close must not be called while Run runs.

@@ -6,13 +6,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"halden.example/bracket/internal/durable"
 )
 
-// A note is kept in the name of an empty file, since a full disk still takes that.
+// A note is kept in the name of an empty file, since a full disk can still rename that.
 const (
 	notePrefix = "promised-"
 	noteName   = notePrefix + "%d-%d-%d" // Earlier releases left out the last number.
@@ -54,20 +55,19 @@ func (d *File) doWithout(writes []Write) bool {
 		return false
 	}
 	d.stored.take(n)
-	path := filepath.Join(filepath.Dir(d.path), fmt.Sprintf(noteName, d.stored.Promised, d.stored.Reached, d.stored.ReachedTerm))
-	var err error
-	if earlier := d.notePaths(); len(earlier) > 0 {
-		err = os.Rename(earlier[0], path)
-	} else {
-		err = os.WriteFile(path, nil, fileMode)
-	}
-	return errors.Join(err, durable.SyncName(path)) == nil
+	return d.keepNote(note{d.stored.Promised, d.stored.Reached, d.stored.ReachedTerm}) == nil
 }
 
-// dropNotes follows a write of the whole log, which has what they said.
-func (d *File) dropNotes() (err error) {
-	for _, path := range d.notePaths() {
-		err = errors.Join(err, durable.Remove(path))
+// keepNote replaces the last. The zero note follows each write of the whole log, since a full disk may not take even an empty new file.
+func (d *File) keepNote(n note) (err error) {
+	path, earlier := filepath.Join(filepath.Dir(d.path), fmt.Sprintf(noteName, n.promised, n.reached, n.term)), d.notePaths()
+	if len(earlier) == 0 {
+		err = os.WriteFile(path, nil, fileMode)
+	} else if n == (note{}) && slices.Equal(earlier, []string{path}) {
+		return nil
 	}
-	return err
+	for _, old := range earlier {
+		err = errors.Join(err, os.Rename(old, path))
+	}
+	return errors.Join(err, durable.SyncName(path))
 }

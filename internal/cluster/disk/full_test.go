@@ -3,6 +3,7 @@ package disk
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -21,6 +22,39 @@ func TestOpenedDiskRemembersItsNote(t *testing.T) {
 				t.Errorf("%s, opening %d: got %+v, want %+v", name, opening+1, got, want)
 			}
 			check(d.Close())
+		}
+	}
+}
+
+func TestNoteNeedsNoNewFile(t *testing.T) {
+	dir := t.TempDir()
+	writeSample(dir)
+	d := must(Open(dir, 1, noLog))
+	defer func() { check(d.Close()) }()
+	if paths := d.notePaths(); len(paths) != 1 || d.namedNote() != (note{}) {
+		t.Fatalf("the notes are %v", paths)
+	}
+	spare := must(os.Stat(d.notePaths()[0]))
+	d.noteFault(syscall.ENOSPC)
+	if !d.doWithout([]Write{{Promised: 1 << 60}}) || d.namedNote().promised != 1<<60 || !os.SameFile(spare, must(os.Stat(d.notePaths()[0]))) {
+		t.Errorf("the notes are %v", d.notePaths())
+	}
+}
+
+func TestLogStaysUntilItHasBeenCopiedFrom(t *testing.T) {
+	dir := t.TempDir()
+	writeSample(dir)
+	d := must(Open(dir, 1, noLog))
+	defer func() { check(d.Close()) }()
+	old, next := d.stored.Stamp(), *d.stored.Snapshot
+	next.Group++
+	next.Fill(next.State)
+	for _, failure := range []error{syscall.ENOSPC, nil} {
+		var shown Stored
+		d.BeforeLeaving = func(log Stored) error { shown = log; return failure }
+		err := d.store([]Write{{Snapshot: &next}})
+		if replaced := d.stored.Snapshot == &next; shown.Stamp() != old || replaced != (failure == nil) || replaced != (err == nil) {
+			t.Errorf("after %v, it was replaced: %v, with %v", failure, replaced, err)
 		}
 	}
 }

@@ -13,7 +13,7 @@ func AddToHistory(h *lineage.History, group uint64, entry *raftpb.Entry) {
 	at := lineage.Position{Group: group, Term: entry.GetTerm(), Index: entry.GetIndex()}
 	switch kind, data := KindOf(entry), entry.GetData(); kind {
 	case EntryConfirmed:
-		decodeRemark(data[1:]).addTo(h, at)
+		remarkIn(entry).addTo(h, at)
 	case EntryWhole, EntryLastPart, EntryMark, EntryRestored:
 		if kind == EntryRestored {
 			h.Supersede(strings.Fields(string(data[1:])))
@@ -45,11 +45,15 @@ func (s *Stored) History() lineage.History {
 // DivergesFrom reports whether next may lack changes of this log that were once in force.
 // Within one group Raft sees to it that it does not.
 func (s *Stored) DivergesFrom(next *Snapshot) bool {
-	if s.Snapshot == nil || s.Snapshot.Group == next.Group {
+	if !s.isLeftFor(next) {
 		return false
 	}
 	own := s.History()
 	return !next.History.Has(own.Last())
+}
+
+func (s *Stored) isLeftFor(next *Snapshot) bool {
+	return s.Snapshot != nil && next != nil && s.Snapshot.Group != next.Group
 }
 
 // UpgradeFormat2 gives a log with no history one run that stands for all of it, in any term.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"halden.example/bracket/internal/cluster/lineage"
 )
 
@@ -13,7 +15,9 @@ type Remark struct {
 	Confirmed lineage.Position `json:"-"`
 	Late      bool             `json:"late,omitempty"`
 	// Unasked says that the next entry is a change that the servers make by themselves.
-	Unasked      bool   `json:"unasked,omitempty"`
+	Unasked bool `json:"unasked,omitempty"`
+	// Fleeting says that the next entry is an aside which means nothing after its group has ended.
+	Fleeting     bool   `json:"fleeting,omitempty"`
 	RestoredAtMs uint64 `json:"restored_at_ms,omitempty"`
 }
 
@@ -22,7 +26,12 @@ func (r Remark) Encode() []byte {
 	return append(must(binary.Append(nil, binary.BigEndian, r.Confirmed)), must(json.Marshal(r))...)
 }
 
-func decodeRemark(data []byte) (r Remark) {
+// remarkIn is zero for an entry of another kind.
+func remarkIn(entry *raftpb.Entry) (r Remark) {
+	if KindOf(entry) != EntryConfirmed {
+		return r
+	}
+	data := entry.GetData()[1:]
 	if rest := data[must(binary.Decode(data, binary.BigEndian, &r.Confirmed)):]; len(rest) > 0 {
 		check(json.Unmarshal(rest, &r))
 	}

@@ -37,6 +37,8 @@ type Write struct {
 	Entries  []*raftpb.Entry // replace any from their first index on
 	KeepOld  bool            // the log that snapshot replaces must be copied aside first
 	Barred   Bar
+	// Committed, unless zero, is an index up to which the log is known to be on a majority of disks.
+	Committed uint64
 }
 
 // promises is the ballot that the write promises, outright or by holding one of its snapshots.
@@ -54,18 +56,22 @@ func (w *Write) absorb(replaced ...Write) {
 	}
 }
 
-// canDoWithout reports whether the writes only seat servers and leaders. A disk that loses them is like one that was put back
-// to a time since which nothing has changed, so they may be acknowledged unwritten, as long as it keeps a note of them.
+// canDoWithout reports whether the writes only seat servers and leaders, or are asides that need no more disks. A disk that loses them is like
+// one that was put back to a time since which nothing has changed, so they may be acknowledged unwritten, as long as it keeps a note of them.
 func (s *Stored) canDoWithout(writes []Write) (_ note, can bool) {
 	if s.Snapshot == nil {
 		return note{}, false
 	}
-	after := s.Clone()
+	after, committed := s.Clone(), uint64(0)
 	for _, w := range writes {
-		if w.KeepOld || slices.ContainsFunc(w.Entries, isOfChange) {
+		if committed = max(committed, w.Committed); w.Snapshot != nil {
+			committed = w.Snapshot.Index
+		}
+	}
+	for _, w := range writes {
+		if after.Apply(w); w.KeepOld || slices.ContainsFunc(w.Entries, func(entry *raftpb.Entry) bool { return after.needs(entry, committed) }) {
 			return note{}, false
 		}
-		after.Apply(w)
 	}
 	held, next := s.History(), after.History()
 	// A change of servers takes effect before its mark is in any history.
@@ -80,8 +86,13 @@ func (s *Stored) take(n note) {
 	s.Promised, s.Reached, s.ReachedTerm = max(s.Promised, n.promised), max(s.Reached, n.reached), max(s.ReachedTerm, n.term)
 }
 
-func isOfChange(entry *raftpb.Entry) bool {
+// needs reports whether one of the log's entries must be written before it is acknowledged.
+func (s *Stored) needs(entry *raftpb.Entry, committed uint64) bool {
 	kind := KindOf(entry)
+	if kind == EntryAside {
+		earlier := s.Entries[:entry.GetIndex()-s.Snapshot.Index-1]
+		return entry.GetIndex() > committed && (len(earlier) == 0 || !remarkIn(earlier[len(earlier)-1]).Fleeting)
+	}
 	return kind != EntryOther && kind != EntryRenewal && kind != EntryConfirmed && (kind != EntryWhole || len(entry.GetData()) > 1)
 }
 

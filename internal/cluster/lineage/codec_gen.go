@@ -460,8 +460,8 @@ func (z Range) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seek) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Disk.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -488,6 +488,7 @@ func (z *Seek) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Forsaken)
 	o = msgp.AppendUint64(o, z.RolledBack)
+	o = msgp.AppendBool(o, z.Full)
 	return
 }
 
@@ -622,6 +623,14 @@ func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Full, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Full")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -640,7 +649,7 @@ func (z *Seek) Msgsize() (s int) {
 	for za0002 := range z.Witnesses {
 		s += z.Witnesses[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

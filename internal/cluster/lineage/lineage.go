@@ -32,6 +32,7 @@ type Seek struct {
 	Witnesses  []Witness
 	Forsaken   uint64
 	RolledBack uint64
+	Full       bool // its disk cannot be written
 }
 
 // Summary is what a server tells others of its disk.

@@ -27,8 +27,14 @@ func DecodeWitness(encoded []byte) (w Witness, err error) {
 	return w, err
 }
 
-// Serial rises with each new witness of one epoch.
-func (w *Witness) Serial() uint64 { return w.Last.Index + w.Confirmed.Index }
+// Serial rises with each new witness of one epoch. An earlier release's does not replace a full one of the same changes.
+func (w *Witness) Serial() uint64 {
+	serial := w.Last.Index + w.Confirmed.Index
+	if w.Full {
+		serial++
+	}
+	return serial
+}
 
 // Contradicts reports whether a log has lost what the witness saw, and no rollback has given that up.
 func (w *Witness) Contradicts(disk *Summary, rolledBack uint64) bool {

@@ -186,6 +186,8 @@ func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
 		if index, ok := r.find(down.Orders[i].Station); ok {
 			h.due[index] = now
 			h.order(now, index, &down.Orders[i], h.Driver.Sampling(index, now))
+		} else if r.partition == wire.SitePartition {
+			h.hearOfHome(now, &down.Orders[i])
 		}
 	}
 	if link == r.inUse && down.Generation == r.generation && len(down.Orders) > 0 && down.Stations > 0 {
@@ -310,7 +312,7 @@ func (r *route) tick(now clock.Time) (next clock.Time) {
 		}
 	}
 	r.checkReceipt(now)
-	return min(next, r.checkLinks(now), r.receipts.checkAt)
+	return min(next, r.checkLinks(now), r.receipts.checkAt, r.inquire(now))
 }
 
 func (h *Host) look(now clock.Time, index int) *wire.Frame {

@@ -9,10 +9,12 @@ import (
 )
 
 // Every station begins by asking the site's partition, and goes wherever it is redirected.
-// The invariant: it speaks to one partition at a time, and obeys no other.
+// The invariant: it speaks to one partition at a time, and obeys no other. Only while that one is lost may the site's send it on.
 
 // redirectPause is added to a station's wait each time that it is sent on. Partitions disagree for a moment during a move.
 const redirectPause = 20 * time.Millisecond
+
+const inquireEvery = 3 * time.Second
 
 // routeTo returns nil if no station has been sent to that partition.
 func (h *Host) routeTo(partition uint64) *route {
@@ -64,13 +66,48 @@ func (r *route) leaveIfGone(now clock.Time) bool {
 		return false
 	}
 	for _, i := range slices.Clone(r.riders) {
-		r.host.due[i] = now
-		r.host.order(now, i, &wire.Order{Unlisted: true, Redirected: true, Home: wire.SitePartition}, r.host.Driver.Sampling(i, now))
+		r.host.sendOn(now, i, wire.SitePartition)
 	}
 	for link := range r.links {
 		r.forget(link)
 	}
 	return true
+}
+
+// inquire asks the site's partition about the stations of one that nobody serves, since an edit may have moved them.
+// They keep their sensors meanwhile, and so miss no excursion. It returns when to call it again.
+func (r *route) inquire(now clock.Time) clock.Time {
+	if r.partition == wire.SitePartition || r.best(r.usable) != none && !r.noneServes {
+		r.inquireAt = 0
+		return clock.Never
+	}
+	if now < r.inquireAt {
+		return r.inquireAt
+	}
+	if site := r.host.routes[0]; r.inquireAt != 0 && site.inUse != none {
+		for riders := range slices.Chunk(r.riders, wire.BatchEntries) {
+			var hellos []wire.Frame
+			for _, i := range riders {
+				s := &r.host.stations[i]
+				hellos = append(hellos, wire.Frame{Station: s.name, Incarnation: s.incarnation, Hello: true, Displaced: s.displaced})
+			}
+			site.send(now, site.inUse, hellos)
+		}
+	}
+	r.inquireAt = now.Add(inquireEvery)
+	return now
+}
+
+// hearOfHome takes the site's order to a station that speaks to another partition.
+func (h *Host) hearOfHome(now clock.Time, o *wire.Order) {
+	if i, known := h.byName[o.Station]; known && h.routeOf[i].inquireAt != 0 && h.routeOf[i].partition != o.Home {
+		h.sendOn(now, i, o.Home)
+	}
+}
+
+func (h *Host) sendOn(now clock.Time, index int, partition uint64) {
+	h.due[index] = now
+	h.order(now, index, &wire.Order{Unlisted: true, Redirected: true, Home: partition}, h.Driver.Sampling(index, now))
 }
 
 // othersHeard reports whether a link has brought another partition's message since a time. Then the link is not at fault.

@@ -49,6 +49,8 @@ type route struct {
 	recalled bool
 	// aheadAt is when next to say that only a lower generation is served, or Never.
 	aheadAt clock.Time
+	// inquireAt is when next to ask the site whether the riders still belong here. It is zero while the partition serves.
+	inquireAt clock.Time
 	// chooseAt is when to take a link into use although not all have been heard.
 	chooseAt clock.Time
 

@@ -31,6 +31,26 @@ type ServerLevels struct {
 	Field   []fieldlink.LinksAtLevel `json:"field,omitempty"`
 	// AbsentStations are in the inventory, and may be of any release.
 	AbsentStations int `json:"absent_stations"`
+	// Stations passes only between servers, and an earlier release leaves it out.
+	Stations *StationCount `json:"stations,omitempty"`
+}
+
+// StationCount says how many of all the stations talk through live links to one server.
+type StationCount struct{ All, Held int }
+
+// countUnheld adds the stations that have stopped, and are not yet silent, to the absent ones.
+func (site *SiteLevels) countUnheld() {
+	var total StationCount
+	known := true
+	for i, s := range site.Servers {
+		if known = known && s.Stations != nil; known {
+			total = StationCount{max(total.All, s.Stations.All), total.Held + s.Stations.Held}
+		}
+		site.Servers[i].Stations = nil
+	}
+	for i := 0; known && i < len(site.Servers); i++ {
+		site.Servers[i].AbsentStations = max(site.Servers[i].AbsentStations, total.All-total.Held)
+	}
 }
 
 // NewLevel is the body of PUT /v1/level.
@@ -52,6 +72,7 @@ func (a *Admin) siteLevels(ctx context.Context) *SiteLevels {
 		site.Servers = append(site.Servers, told)
 	})
 	slices.SortFunc(site.Servers, func(a, b ServerLevels) int { return cmp.Compare(a.Server, b.Server) })
+	site.countUnheld()
 	return site
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"weak"
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/registry"
@@ -16,6 +17,8 @@ const maxLabelValues = 1000
 type Catalog struct {
 	InventoryVersion uint64     `json:"inventory_version"`
 	Quantities       []Quantity `json:"quantities"`
+	// of is what it describes. Two logs that have diverged use the same versions.
+	of weak.Pointer[inventory.Site]
 }
 
 // Quantity has, in Min and Max, the widest physical limits of its sensors.
@@ -40,8 +43,8 @@ func (h *Handler) describeCatalog(w http.ResponseWriter, _ *http.Request, _ *reg
 		return err
 	}
 	state, catalog := h.Registry.State(), h.catalog.Load()
-	if catalog == nil || catalog.InventoryVersion != state.InventoryVersion {
-		catalog = &Catalog{state.InventoryVersion, quantitiesOf(state.Site)}
+	if catalog == nil || catalog.InventoryVersion != state.InventoryVersion || catalog.of.Value() != state.Site {
+		catalog = &Catalog{state.InventoryVersion, quantitiesOf(state.Site), weak.Make(state.Site)}
 		h.catalog.Store(catalog)
 	}
 	writeJSON(w, catalog)

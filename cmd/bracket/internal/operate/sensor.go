@@ -2,9 +2,11 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/server/admin"
@@ -21,9 +23,20 @@ type sensorFlags struct {
 	ID string `arg:"" help:"The sensor."`
 }
 
-func (f *sensorFlags) mark(ctx context.Context, method string, body any, state string) error {
+func (f *sensorFlags) mark(ctx context.Context, method, reason, state string) error {
 	var changed admin.Changed
-	if err := f.CallJSON(ctx, method, "/v1/out-of-service/"+url.PathEscape(f.ID), body, &changed); err != nil {
+	var body any
+	path := "/v1/out-of-service/" + url.PathEscape(f.ID)
+	switch {
+	case method == http.MethodPut && strings.TrimSpace(reason) == "":
+		return errors.New("a sensor that is taken out of service needs a reason")
+	case f.ID == "." || f.ID == ".." || f.ID == "/": // No path can end in these.
+		method, path = http.MethodPost, "/v1/inventory/set"
+		body = admin.Assignment{Where: fmt.Sprintf("{id=%q}", f.ID), Set: map[string]string{"out_of_service": reason}}
+	case method == http.MethodPut:
+		body = admin.OutOfService{Reason: reason}
+	}
+	if err := f.CallJSON(ctx, method, path, body, &changed); err != nil {
 		return err
 	}
 	fmt.Printf("Inventory version %d: %s is %s.\n", changed.InventoryVersion, f.ID, state)
@@ -36,11 +49,11 @@ type sensorOutCommand struct {
 }
 
 func (c *sensorOutCommand) Run(ctx context.Context) error {
-	return c.mark(ctx, http.MethodPut, admin.OutOfService{Reason: c.Reason}, "out of service")
+	return c.mark(ctx, http.MethodPut, c.Reason, "out of service")
 }
 
 type sensorInCommand struct{ sensorFlags }
 
 func (c *sensorInCommand) Run(ctx context.Context) error {
-	return c.mark(ctx, http.MethodDelete, nil, "in service")
+	return c.mark(ctx, http.MethodDelete, "", "in service")
 }

@@ -61,11 +61,17 @@ func (c *credentialsIssue) Run() error {
 	if c.Replace {
 		issue = site.Reissue
 	}
+	done := 0 // by an earlier run, which may have been interrupted
 	for _, p := range parties {
-		if err := issue(p); err != nil {
+		switch err := issue(p); {
+		case err == nil:
+			printParties(site, p)
+		case errors.Is(err, creds.ErrIssued) && done+1 < len(parties):
+			done++
+			fmt.Printf("%s\twas issued before, and keeps its key\n", site.Folder(p.Name))
+		default:
 			return err
 		}
-		printParties(site, p)
 	}
 	if c.Replace {
 		fmt.Println(copyReminder)

@@ -139,7 +139,7 @@ func (l *life) tickPartitions(now clock.Time) {
 
 func (l *life) place(table *placement.Table) {
 	l.world.tracef("server %d proposes %+v", l.number, *table)
-	l.member.ProposeAside(mustCode(gobs.Encode(tableEntry, table, 0)))
+	l.member.ProposeFleeting(mustCode(gobs.Encode(tableEntry, table, 0)))
 }
 
 // demandPlacement is for a healed site, whose replicas must all have finished moving to its present servers.
