@@ -196,13 +196,13 @@ func (q *opcuaRequest) fail(cause error, began time.Time) {
 	q.requests.Failed(&q.rest, cause, began)
 }
 
-// isSpoilt reports whether a read was refused for one of its nodes. It was if the session still gives the server's own.
+// isSpoilt reports whether a read failed for one of its nodes. It did if the session still gives the server's own.
 func (q *opcuaRequest) isSpoilt(ctx context.Context, err error) bool {
-	if isSessionOver(err) {
+	if isSessionOver(err) || errors.Is(err, line.ErrMayBeOld) {
 		return false
 	}
-	if _, refused := errors.AsType[ua.StatusCode](err); !refused || isUndecodable(err) {
-		return refused
+	if isUndecodable(err) {
+		return true
 	}
 	_, err = q.read(ctx, []*ua.NodeID{namespaceArray})
 	return err == nil
