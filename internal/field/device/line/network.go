@@ -157,6 +157,9 @@ type Network struct {
 	twins twins
 	// records has what each Record remembers, since debts outlast the readers of their line.
 	records sync.Map
+	// unsynced has the paths of the records that wait for syncing.
+	unsynced sync.Map
+	syncing  sync.Mutex
 	// lessons has what Learnt returns.
 	lessons     sync.Map
 	descriptors *descriptors

@@ -81,12 +81,24 @@ func (r *Record) IsInherited(device string) bool {
 // A device that stays dead must not wear out the disk.
 func (r *Record) Secure(device string, unanswered int) {
 	const mostSynced = 16
-	if unanswered == 0 || unanswered > mostSynced {
+	if path := r.Path(device); path != "" && 0 < unanswered && unanswered <= mostSynced {
+		r.network.syncSoon(path)
+	}
+}
+
+// syncSoon works in the background, one file at a time, so that a disk that hangs holds up no line.
+func (n *Network) syncSoon(path string) {
+	if _, waits := n.unsynced.LoadOrStore(path, nil); waits {
 		return
 	}
-	if file, err := os.Open(r.Path(device)); err == nil { // Save has told of a folder that fails.
-		_ = errors.Join(r.network.Sync(file), file.Close())
-	}
+	go func() {
+		n.syncing.Lock()
+		defer n.syncing.Unlock()
+		n.unsynced.Delete(path)
+		if file, err := os.Open(path); err == nil { // Save has told of a folder that fails.
+			_ = errors.Join(n.Sync(file), file.Close())
+		}
+	}()
 }
 
 func (r *Record) recall(device string) remembered {

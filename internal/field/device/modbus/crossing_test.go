@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/internal/field/device/devicetest"
@@ -150,6 +151,7 @@ func TestRecordIsSyncedOnlyAsAUnitFallsSilent(t *testing.T) {
 		for range 100 {
 			s.Read()
 		}
+		synctest.Wait()
 		if whileSound != 0 || syncs != 16 {
 			t.Errorf("%d syncs, of which %d while the unit was sound", syncs, whileSound)
 		}

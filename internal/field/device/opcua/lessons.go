@@ -30,8 +30,7 @@ type lessons struct {
 	path            string
 	stored, unsaved map[string]lesson
 	failedAt        time.Time
-	// saving is held during a write.
-	saving sync.Mutex
+	saving          bool
 }
 
 // lessonsOf is the same however the server's address is spelt.
@@ -87,7 +86,8 @@ func (l *lessons) judge(name string, data *ua.DataValue, node source.Node, c ser
 func (l *lessons) saveSoon() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.unsaved) > 0 && time.Since(l.failedAt) > saveAgainAfter && l.saving.TryLock() {
+	if len(l.unsaved) > 0 && time.Since(l.failedAt) > saveAgainAfter && !l.saving {
+		l.saving = true
 		go func() {
 			for l.saveOrEnd() {
 			}
@@ -100,7 +100,7 @@ func (l *lessons) saveOrEnd() (again bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.unsaved) == 0 || time.Since(l.failedAt) <= saveAgainAfter {
-		l.saving.Unlock()
+		l.saving = false
 		return false
 	}
 	news := maps.Clone(l.unsaved)
@@ -117,10 +117,19 @@ func (l *lessons) saveOrEnd() (again bool) {
 	return true
 }
 
-// wait returns once no write is under way.
+// wait gives a write that is under way a second to end, since the process may be about to.
 func (l *lessons) wait() {
-	l.saving.Lock()
-	defer l.saving.Unlock()
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(time.Millisecond) {
+		if !l.isSaving() {
+			return
+		}
+	}
+}
+
+func (l *lessons) isSaving() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.saving
 }
 
 // mergeLessons keeps those of the other processes that share the folder.

@@ -57,7 +57,9 @@ func (s *cachingServer) run(seconds int, act func(), check func(line.Reading)) {
 		data := &ua.DataValue{Value: ua.MustVariant(s.value), SourceTimestamp: s.stamp, ServerTimestamp: s.time()}
 		check(s.request.readingOf(0, "i=1", data, serverClock{repliedAt: s.time(), asked: clock.Time(0).Add(s.now)}))
 		s.request.lessons().saveSoon()
-		s.request.lessons().wait()
+		for s.request.lessons().isSaving() {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
