@@ -13,3 +13,4 @@
 **Wrong guess.** I first counted a trial that left late as noise. A meter that needs 800 ms then lost 40% of its samples to trials.
 
 `bracket check` also left the pause out of the period that it asks for, and now adds it (`TestTimeThatARequestTakesIncludesItsPause`).
+Two pauses for each value were not enough: a value that changes during one is read a third time, and a third of the questions were still refused. It allows three.

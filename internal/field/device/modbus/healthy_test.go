@@ -189,8 +189,8 @@ func TestNoisySpellLeavesNoPause(t *testing.T) {
 func TestTimeThatARequestTakesIncludesItsPause(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
 		g.serve = (&pausing{gateway: g, needs: 100 * time.Millisecond}).serve
-		if got := devicetest.Eventually(t, g.open(t, "10?unit=1"))[0]; got.Takes < 240*time.Millisecond {
-			t.Errorf("two requests of 20 ms, each with a pause of 100 ms, are said to take %v", got.Takes)
+		if got := devicetest.Eventually(t, g.open(t, "10?unit=1"))[0]; got.Takes < 360*time.Millisecond {
+			t.Errorf("three requests of 20 ms, each with a pause of 100 ms, are said to take %v", got.Takes)
 		}
 	})
 }

@@ -163,6 +163,17 @@ func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
 	return words[0], nil
 }
 
+// requestsFor is how many a changed value takes. A pause gives it time to change again before it is confirmed.
+func (q *modbusRequest) requestsFor(r source.Register) int {
+	switch {
+	case r.Path.OneMaster:
+		return 1
+	case q.units[r.Unit].pace.gap > 0:
+		return restlessAfter
+	}
+	return 2
+}
+
 // readOrHalve gets past a unit's limit on the size of a read, and keeps one wrong address from costing its neighbours their values.
 // The readings are of the registers from that index on.
 func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []line.Reading) error {
@@ -176,10 +187,7 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []li
 		replies, err := q.readToOutvote(ctx, registers[0].Unit, block{registers[0].Table, span}, registers[0].Path)
 		switch {
 		case err == nil:
-			trip := q.tripTo(registers[0].Unit)
-			if q.takes += trip; !registers[0].Path.OneMaster {
-				q.takes += trip
-			}
+			q.takes += time.Duration(q.requestsFor(registers[0])) * q.tripTo(registers[0].Unit)
 			for i, r := range registers {
 				var words []uint16
 				readings[i], words = middleOf(r, span, replies)
