@@ -47,3 +47,20 @@ func TestLateConfirmationWaitsForRoom(t *testing.T) {
 	forEach(w, func(h *host) { h.disk.SetFull(false); h.disk.Sync() })
 	w.expect("a confirmation", time.Second, func() bool { return w.leader().member.Witness().Confirmed.Index != 0 })
 }
+
+func TestPermitOfAServerThatMissedTheRollbackMakesNoSecond(t *testing.T) {
+	w := quietWorld(t, 3)
+	late := w.follower()
+	late.kill()
+	check(w.call(10*time.Second, w.leader().member.AcceptRollback))
+	first := w.leader().member.Witness().RolledBack
+	late.start()
+	check(w.call(5*time.Second, late.member.AcceptRollback))
+	if late.member.Witness().RolledBack != first {
+		w.fail("there was a second rollback")
+	}
+	check(w.call(5*time.Second, late.member.AcceptRollback))
+	if late.member.Witness().RolledBack == first {
+		w.fail("a new permit made no rollback")
+	}
+}

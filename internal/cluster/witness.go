@@ -29,13 +29,16 @@ type witnessed struct {
 	// fieldKeepsNone says that a process which keeps no witness has been heard, so none is worth waiting for.
 	fieldKeepsNone bool
 	// rolledBack is the highest history.RolledBack that an operator has asked for. rollback is this server's own request.
-	rolledBack uint64
-	rollback   *rollback
+	rolledBack        uint64
+	rollback          *rollback
+	rolledBackAtStart uint64
 }
 
 type rollback struct {
 	begun bool
-	done  func(error)
+	// leftOver says that it was asked for before this server started.
+	leftOver bool
+	done     func(error)
 }
 
 // Witness is what the field should remember. It is zero until the seat has seen its group commit. A group's first snapshot may hold changes that only its founder's disk has.
@@ -162,11 +165,15 @@ func (m *Member) foundingWait() time.Duration {
 }
 
 // AcceptRollback voids every witness so far, by founding a group whose log says so. It calls done once that is committed.
-func (m *Member) AcceptRollback(done func(error)) { m.rollback = &rollback{done: done} }
+func (m *Member) AcceptRollback(done func(error)) {
+	m.rollback = &rollback{done: done, leftOver: m.now < m.listenUntil}
+}
 
 func (m *Member) runRollback() {
 	switch r := m.rollback; {
 	case r == nil || m.now < m.listenUntil:
+	case !r.begun && r.leftOver && m.heard.First(m.leadsAfterARollback) != 0: // Another server's has done what was asked.
+		r.begun = true
 	case !r.begun:
 		// The wall clock is a floor, for a rollback that these disks have forgotten and no station has yet told of.
 		r.begun = true
@@ -178,6 +185,10 @@ func (m *Member) runRollback() {
 		m.rollback = nil
 		m.finish(r.done, nil)
 	}
+}
+
+func (m *Member) leadsAfterARollback(w *lineage.Word) bool {
+	return w.Leads && m.hasLeader() && w.Disk.Group == m.seat.group && w.Disk.History.RolledBack > m.rolledBackAtStart
 }
 
 func (m *Member) voidWitnessesBelow(epoch uint64) {

@@ -5,10 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // issuedFolder, in the authority's, has each party's certificate without its key. So a party can be revoked when its own folder has been moved away.
@@ -73,4 +75,19 @@ func (s *Site) issueAgain(had *x509.Certificate, wanted []byte) error {
 		return fmt.Errorf("%s %w", p.Name, ErrIssued)
 	}
 	return s.writeFolder(p, begun)
+}
+
+// Holders lists all who have a live key, even if their folders have been moved away.
+func (s *Site) Holders() ([]Party, error) {
+	parties, err := s.Parties()
+	dir := filepath.Join(s.Folder(authorityFolder), issuedFolder)
+	records, _ := fs.Glob(os.DirFS(dir), "*.pem") // The pattern is sound.
+	for _, record := range records {
+		c, unreadable := readCertificate(filepath.Join(dir, record))
+		if err = errors.Join(err, unreadable); unreadable == nil {
+			parties = append(parties, partyIn(c))
+		}
+	}
+	slices.SortStableFunc(parties, func(a, b Party) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(parties, func(a, b Party) bool { return a.Name == b.Name }), err
 }

@@ -27,3 +27,12 @@ func TestInterruptedIssueLeavesNoUnrecordedKeyAndCanBeRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyIsListedUntilItIsRevoked(t *testing.T) {
+	site := testtool.MustGet(Create(filepath.Join(t.TempDir(), "site"), Party{Name: "a", Device: true}, Party{Name: "b", Device: true}, Party{Name: "c", Device: true}))
+	testtool.Must(t, os.RemoveAll(site.Folder("a")))
+	testtool.Must(t, site.Revoke("b"))
+	if got := testtool.MustGet(site.Holders()); len(got) != 2 || got[0].Name != "a" || got[1].Name != "c" {
+		t.Errorf("got %v", got)
+	}
+}

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
@@ -28,7 +30,7 @@ import (
 // The log on this server's disk may have breaches that the cluster has lost, and joining the cluster replaces that log.
 // So the server first copies them to a file, and keeps that until the cluster's log has all that still apply.
 
-const recalledFormat = 1
+const recalledFormat, recallEvery = 1, 200 * time.Millisecond
 
 func (c *Config) recalledFile() string { return filepath.Join(c.Data, "recalled-breaches") }
 
@@ -39,6 +41,7 @@ type recalled struct {
 	damage error
 
 	mutex sync.Mutex
+	marks marks
 	// held is what it should hold, or nil. additions counts the calls that may have added to that.
 	held      *breach.Ledger
 	additions int
@@ -55,7 +58,8 @@ func (s *server) recall(c *Config, replay func(cluster.LogReader)) error {
 		return cmp.Or(err, r.damage)
 	}
 	r.blocked = r.damage != nil
-	warnUnsaved(r.keepLog(replay))
+	logged, _ := stateOf(replay) // What cannot be read is left for the registry to report.
+	warnUnsaved(r.keep(logged.Breaches.Amended(r.marks.read(logged.Site).Under(logged.Site))))
 	s.engine.Node.Recalled = []*breach.Ledger{r.held, {Breaches: old}}
 	return nil
 }
@@ -65,7 +69,7 @@ func (r *recalled) keepLog(replay func(cluster.LogReader)) error {
 	if replay == nil {
 		return r.keep(nil)
 	}
-	logged, _ := stateOf(replay) // What cannot be read is left for the registry to report.
+	logged, _ := stateOf(replay)
 	return r.keep(logged.Breaches)
 }
 
@@ -87,6 +91,35 @@ func (r *recalled) keep(l *breach.Ledger) error {
 	return err
 }
 
+// keepUnlogged adds breaches that the log cannot take. If the file cannot either, it marks them.
+func (r *recalled) keepUnlogged(logged *breach.Ledger, unlogged []breach.Breach) error {
+	all := &breach.Amendment{Breaches: unlogged}
+	if r.keep(logged.Amended(all)) == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.marks.add(new(breach.Ledger).Amended(all).Breaches)
+}
+
+// watchUnlogged keeps the breaches that wait while the log takes none, so that a restart does not go back to denying them.
+func (s *server) watchUnlogged(ctx context.Context) {
+	var waitedFor *breach.Ledger
+	complain := rate.Sometimes{Interval: time.Minute}
+	for clock.Sleep(ctx, recallEvery) {
+		logged := s.registry.State().Breaches
+		unlogged, _ := inspect(ctx, s.host, wire.SitePartition, func(n *node.Node, _ clock.Time) []breach.Breach { return n.Unlogged() })
+		if len(unlogged) == 0 {
+			logged = nil
+		} else if logged == waitedFor {
+			if err := s.recalled.keepUnlogged(logged, unlogged); err != nil {
+				complain.Do(func() { warnUnsaved(err) })
+			}
+		}
+		waitedFor = logged
+	}
+}
+
 // dropIf deletes the file if it has served, and nothing was added while that was being found out.
 func (r *recalled) dropIf(served func() bool) (dropped bool) {
 	r.mutex.Lock()
@@ -100,6 +133,7 @@ func (r *recalled) dropIf(served func() bool) (dropped bool) {
 	if dropped = r.additions == additions; dropped {
 		r.held, r.unsaved = nil, false
 		dropRecalled(r.path)
+		r.marks.drop()
 	}
 	return dropped
 }
@@ -117,13 +151,12 @@ func (r *recalled) setDamageAside() {
 
 // tendRecalled adds to the copy whenever the leader is lost, and deletes it when it has served.
 func (s *server) tendRecalled(ctx context.Context, c *Config) {
-	const lookEvery = 200 * time.Millisecond
 	served := func() bool {
 		led := s.engine.Leader() != 0
 		owes, err := inspect(ctx, s.host, wire.SitePartition, (*node.Node).OwesTheLog)
 		return led && err == nil && !owes
 	}
-	for led := false; clock.Sleep(ctx, lookEvery); {
+	for led := false; clock.Sleep(ctx, recallEvery); {
 		wasLed := led
 		switch led = s.engine.Leader() != 0; {
 		case wasLed && !led:

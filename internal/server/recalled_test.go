@@ -2,8 +2,15 @@ package server
 
 import (
 	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
 	"testing"
+	"time"
 
+	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/testtool"
 )
 
@@ -15,4 +22,25 @@ func TestServerWithADamagedCopyOfItsBreachesRejoins(t *testing.T) {
 	testtool.Must(t, os.WriteFile(config.recalledFile(), []byte("damaged"), 0o600))
 	s.startAndAwait(3)
 	testtool.Eventually(t, "the file is set aside", func() bool { _, err := os.Stat(config.recalledFile() + ".corrupt"); return err == nil })
+}
+
+func TestUnloggedBreachesOutlastARestartEvenIfNoFileCanBeWritten(t *testing.T) {
+	sensors := testtool.MustGet(sheet.Read(strings.NewReader(sensorsCSV)))
+	for _, file := range []string{"copy", "missing/copy"} {
+		dir, b := t.TempDir(), breach.Breach{Key: breach.Key{ID: "c"}, Rate: &breach.Rate{MaxRate: 0.1, Period: time.Second}}
+		r := &recalled{path: filepath.Join(dir, file), marks: marks{dir: dir}}
+		for _, high := range []float64{150, 1.5e30} {
+			b.Stretch = &breach.Stretch{Low: -0.3, High: high}
+			testtool.Must(t, r.keepUnlogged(&breach.Ledger{}, []breach.Breach{b}))
+		}
+		read := func() []breach.Breach {
+			return testtool.MustGet(loadRecalled(r.path)).Amended((&marks{dir: dir}).read(inventory.SiteOf(sensors))).Breaches
+		}
+		if got := read(); !reflect.DeepEqual(got, []breach.Breach{b}) {
+			t.Errorf("%s gave %+v", file, got)
+		}
+		if r.dropIf(func() bool { return true }); len(read()) > 0 {
+			t.Errorf("%s still gives %+v", file, read())
+		}
+	}
 }

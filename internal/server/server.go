@@ -191,6 +191,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 	s.registry.OnRevoked(guards.revoke)
+	s.registry.OnInventory(s.host.Expect)
 	grid := node.Prepare(query.NewSiteCatalog(s.registry.State().Site, 0, nil), 0, nil)
 	config := node.Config{Self: c.ID, Machine: clock.Machine(), Policy: c.Policy, Grid: grid, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}
 	if e.Runner, err = s.host.Add(wire.SitePartition, config, e); err != nil {
@@ -198,7 +199,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, guards.field), newPeers(s.mesh, s.host)
 	s.coordinators = s.openFront(ctx)
-	s.recalled = &recalled{path: c.recalledFile()}
+	s.recalled = &recalled{path: c.recalledFile(), marks: marks{dir: c.Data}}
 	preview := func(replay func(cluster.LogReader)) error {
 		replay(registry.RevocationReader(guards.revoke))
 		return s.recall(c, replay)
@@ -254,6 +255,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	s.peers.start(ctx, parts)
 	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.tendRecalled(ctx, c) })
+	parts.Go(func() { s.watchUnlogged(ctx) })
 	parts.Go(func() { s.keepRecord(ctx) })
 	parts.Go(func() { s.handler.Admin.KeepSplit(ctx) })
 	parts.Go(func() { s.repeatQuestions(ctx) })

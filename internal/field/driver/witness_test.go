@@ -30,3 +30,20 @@ func TestWitnessOutlastsARestartUnlessItsFileIsDamaged(t *testing.T) {
 		t.Errorf("a damaged file gave %+v", got)
 	}
 }
+
+func TestWitnessOutlastsChangesOfStations(t *testing.T) {
+	dir := t.TempDir()
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	for generation, stations := range [][]string{{"north"}, {"bridge", "north"}, {"north"}, {"north", "yard"}, {"yard"}} {
+		file := NewWitnessFile(dir, stations...)
+		if got := file.Load(); got.Generation != uint64(generation) {
+			t.Errorf("%v got %+v", stations, got)
+		}
+		if generation == 0 {
+			file.stations = nil // as an earlier release saved it
+		}
+		file.Keep(&fieldlink.Witness{Generation: uint64(generation + 1)})
+		file.Run(stopped)
+	}
+}

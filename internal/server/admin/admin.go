@@ -109,7 +109,7 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(Restore, a.restore)
 	a.whenLeading(TakeOut, a.takeOut)
 	a.whenLeading(PutBack, a.putBack)
-	a.whenLeading(PutQuestion, a.putQuestion)
+	a.whenLeading(PutQuestion, a.withoutBudget(a.putQuestion))
 	a.whenLeading(RemoveQuestion, a.removeQuestion)
 	a.whenLeading(AddToken, a.addToken)
 	a.whenLeading(RevokeToken, a.revokeToken)

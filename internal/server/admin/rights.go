@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -101,6 +102,16 @@ func checkOwnsQuestion(operator *registry.Token, state *registry.State, name str
 	return nil
 }
 
+// withoutBudget keeps an operation from the tokens that have one, whatever their role.
+func (a *Admin) withoutBudget(perform Operation) Operation {
+	return func(ctx context.Context, call *rpc.Call) (any, error) {
+		if token := a.Registry.State().Token(call.Token); token != nil && token.Budget > 0 {
+			return nil, forbid("%s has a budget, which would not limit a standing question, so a token with none must add it", token.Name)
+		}
+		return perform(ctx, call)
+	}
+}
+
 // claimQuestion makes an operator the owner of a question, if it is one that an operator may keep.
 func claimQuestion(operator *registry.Token, state *registry.State, wanted *api.Standing) error {
 	if operator == nil {
@@ -110,8 +121,6 @@ func claimQuestion(operator *registry.Token, state *registry.State, wanted *api.
 	switch {
 	case wanted.Owner != "" && wanted.Owner != operator.Name:
 		return forbid("only an administrator may give a question to %.70q", wanted.Owner)
-	case operator.Budget > 0:
-		return forbid("%s has a budget, which would not limit a standing question, so an administrator must add it", operator.Name)
 	case wanted.EveryMs < minOwnEveryMs:
 		return forbid("an operator's question needs an every_ms of at least %d", minOwnEveryMs)
 	case len(others) >= maxOwnQuestions:

@@ -80,3 +80,11 @@ func TestRepeatWithAVersionTellsWhetherTheChangeIsConfirmed(t *testing.T) {
 func (c soloCluster) ProposeUnasked(ctx context.Context, data []byte) error {
 	return c.Propose(ctx, data, false)
 }
+
+func TestAdministratorWithABudgetAddsNoQuestion(t *testing.T) {
+	a, _ := newAdmin(t)
+	setTokens(a, registry.Token{Name: "script", Role: registry.Admin, Budget: 1, Hash: stolen.Hash})
+	if got := a.Peers.Perform(t.Context(), &rpc.Call{Operation: PutQuestion, Token: stolen.Hash}); got.Status != http.StatusForbidden {
+		t.Errorf("got %d %s", got.Status, got.Body)
+	}
+}

@@ -29,3 +29,6 @@ func (s *State) breachesAfter(c *Change) *breach.Ledger {
 	}
 	return ledger.Amended(breach.Amendment{Breaches: c.Restore.Breaches}.Under(s.Site))
 }
+
+// OnInventory has expect given the breaches that come with each new inventory, before that is adopted. Call it before the registry is used.
+func (r *Registry) OnInventory(expect func(*breach.Ledger)) { r.expect = expect }

@@ -62,3 +62,15 @@ func TestBreachLastsUntilItsRowIsMended(t *testing.T) {
 		t.Errorf("a new source and a late amendment left %+v", r.State().Breaches)
 	}
 }
+
+func TestRestoredBreachesAreToldBeforeTheirInventory(t *testing.T) {
+	told, toldAtAdoption := 0, 0
+	r := testtool.MustGet(New(func(*inventory.Site, uint64) { toldAtAdoption = told }, func(err error) { t.Fatal(err) }))
+	r.OnInventory(func(l *breach.Ledger) { told = len(l.Breaches) })
+	row := inventory.Sensor{ID: "a", Station: "s", Quantity: "load", Limits: interval.Interval{Hi: 100}, Period: time.Second, Cost: 1}
+	sensors := testtool.MustGet(testtool.MustGet(inventory.New([]inventory.Sensor{row}, nil)).MarshalBinary())
+	restore := &Restore{Breaches: []breach.Breach{{Key: breach.KeyOf(&row), Stretch: &breach.Stretch{Low: 150, High: 150}}}}
+	if r.Apply(testtool.MustGet((&Change{Inventory: sensors, Restore: restore}).Encode())); toldAtAdoption != 1 {
+		t.Error("the inventory came first")
+	}
+}

@@ -158,6 +158,7 @@ type Registry struct {
 	fail    func(error)
 	revoke  func(fingerprints []string)
 	enforce func(level uint32)
+	expect  func(*breach.Ledger)
 	// encoded is the latest state as a snapshot, or nil. Every server that rejoins needs one, and making a large one
 	// can hold up a garbage collection, and with it the heartbeats, for long enough to cause an election.
 	encoded []byte
@@ -247,6 +248,9 @@ func (r *Registry) publish(next State, err error) {
 		next.byHash[next.Tokens[i].Hash] = &next.Tokens[i]
 	}
 	if next.Site != r.State().Site {
+		if r.expect != nil {
+			r.expect(next.Breaches)
+		}
 		r.adopt(next.Site, next.InventoryVersion)
 	}
 	if r.revoke != nil && !slices.Equal(next.Revoked, r.State().Revoked) {

@@ -116,7 +116,7 @@ func (c *credentialsList) Run() error {
 	if err != nil {
 		return err
 	}
-	parties, err := site.Parties()
+	parties, err := site.Holders()
 	printParties(site, parties...)
 	return err
 }

@@ -67,7 +67,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 			}
 		}
 		slog.Info("station process started", "stations", len(stations), "servers", c.Server)
-		witness := driver.NewWitnessFile(c.DeviceDir, stations[0])
+		witness := driver.NewWitnessFile(c.DeviceDir, stations...)
 		kept := witness.Load()
 		var saving sync.WaitGroup
 		defer saving.Wait()
