@@ -48,6 +48,13 @@ func (p *pipe) looked(at clock.Time, wasEmpty bool) {
 	}
 }
 
+// stopped says that the clock has just been found to have stood still, which hid a stall.
+// What comes until the program has caught up is dated before now, so that the stop is added to its age.
+func (p *pipe) stopped(now clock.Time) {
+	p.emptyAt = min(p.emptyAt, now.Add(-LookEvery))
+	p.quietSince, p.catchUpUntil = clock.Never, now.Add(longestCatchUp)
+}
+
 // cut visits each line that data ends, and one that is too long as soon as that shows.
 func (p *pipe) cut(data []byte, visit func(line []byte, after clock.Time)) {
 	for p.quietSince = clock.Never; len(data) > 0; {

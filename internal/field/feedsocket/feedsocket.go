@@ -20,6 +20,8 @@ import (
 
 const (
 	maxPrograms = 64
+	// longestBurst is how long samples may be held up by programs that are waiting for room.
+	longestBurst = 500 * time.Millisecond
 	// At most queuedEvents of chunkBytes each wait for the station. Then the programs wait.
 	chunkBytes, queuedEvents = 16 << 10, 16
 	// maxPathBytes is what every system allows.
@@ -35,6 +37,8 @@ type Socket struct {
 	// programs has a *program for each id.
 	programs  sync.Map
 	connected atomic.Int32
+	// fullSince is when a program first found no room, since one last did, or Never.
+	fullSince clock.Time
 }
 
 // Listen makes a socket that its owner and its group may use. It replaces one that a dead process has left.
@@ -47,7 +51,7 @@ func Listen(path string) (*Socket, error) {
 	if err := removeDead(path); err != nil {
 		return nil, err
 	}
-	s := &Socket{Since: clock.Now(), events: make(chan feed.Event, queuedEvents)}
+	s := &Socket{Since: clock.Now(), fullSince: clock.Never, events: make(chan feed.Event, queuedEvents)}
 	var err error
 	if s.listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: path}); err != nil && len(path) > maxPathBytes {
 		return nil, fmt.Errorf("%w; keep the path to %d bytes", err, maxPathBytes)
@@ -92,7 +96,7 @@ func (s *Socket) Run(ctx context.Context) {
 		const longestQueue = 4096
 		at := clock.Now()
 		for n := 0; n < longestQueue && ctx.Err() == nil && awaitInput(s.listener, 0); n++ {
-			if p := s.accept(ctx, id); p != nil {
+			if p := s.accept(ctx, id, at.Add(longestBurst)); p != nil {
 				id++
 				serving.Go(func() { s.serve(ctx, p) })
 			}
@@ -102,18 +106,14 @@ func (s *Socket) Run(ctx context.Context) {
 	}
 }
 
-func (s *Socket) accept(ctx context.Context, id uint64) *program {
+func (s *Socket) accept(ctx context.Context, id uint64, waitUntil clock.Time) *program {
 	_ = s.listener.SetDeadline(time.Now().Add(feed.LookEvery))
 	conn, err := s.listener.AcceptUnix()
 	if err != nil {
 		clock.Sleep(ctx, feed.LookEvery) // The process may be out of descriptors.
 		return nil
 	}
-	// A burst of programs that each write a line and leave is soon over.
-	for end := clock.Now().Add(feed.LookEvery); s.connected.Load() >= maxPrograms && clock.Now() < end; {
-		clock.Sleep(ctx, time.Millisecond)
-	}
-	if s.connected.Load() >= maxPrograms {
+	if !s.awaitRoom(ctx, waitUntil) {
 		_, _ = conn.Write(feed.Refusal(fmt.Sprintf("%d programs are connected, which is the most", maxPrograms))) // An empty pipe has room.
 		_ = conn.Close()
 		return nil
@@ -123,6 +123,19 @@ func (s *Socket) accept(ctx context.Context, id uint64) *program {
 	s.programs.Store(id, p)
 	s.tell(ctx, feed.Event{Kind: feed.Opened, Program: id})
 	return p
+}
+
+// awaitRoom lets through a burst of programs that each write a line and leave. Once nobody leaves, it waits no more.
+func (s *Socket) awaitRoom(ctx context.Context, until clock.Time) bool {
+	for s.connected.Load() >= maxPrograms {
+		now := clock.Now()
+		if s.fullSince = min(s.fullSince, now); now >= min(until, s.fullSince.Add(feed.LookEvery)) {
+			return false
+		}
+		clock.Sleep(ctx, time.Millisecond)
+	}
+	s.fullSince = clock.Never
+	return true
 }
 
 func (s *Socket) serve(ctx context.Context, p *program) {

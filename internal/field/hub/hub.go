@@ -122,6 +122,9 @@ func (h *Hub) join(now clock.Time, p *point) {
 	if len(d.listed) >= sensorwire.MaxPoints {
 		h.Warn(fmt.Errorf("sensor %s is left out, since device %s already has %d points", p.spec.ID, d.name, sensorwire.MaxPoints))
 	}
+	if !p.fitsTheLink() {
+		h.Warn(fmt.Errorf("sensor %q is unknown, since a device counts whole milliseconds; set its period_ms to %d", p.spec.ID, p.spec.Period.Round(ms).Milliseconds()))
+	}
 	p.device, p.memory = d, d.recall(p)
 	h.relist(now, d, append(d.listed, p))
 }

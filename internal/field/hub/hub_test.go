@@ -21,6 +21,7 @@ type bench struct {
 	holder   string
 	sent     []*sensorwire.Message
 	samples  []station.Sampled
+	reports  []*wire.Report
 	warnings []error
 	stopped  int
 }
@@ -28,13 +29,17 @@ type bench struct {
 const noon, period = clock.Time(100 * time.Minute), time.Hour
 
 func newBench(points int) *bench {
+	return newBenchOf(slices.Repeat([]time.Duration{period}, points)...)
+}
+
+func newBenchOf(periods ...time.Duration) *bench {
 	b := &bench{holder: "d"}
 	b.Hub = New(Config{Stations: 1, Host: b, Warn: func(cause error) { b.warnings = append(b.warnings, cause) }})
 	var list []wire.Spec
-	for i := range points {
+	for i, period := range periods {
 		list = append(list, wire.Spec{Min: -math.Pi, Max: math.Pi, Period: period, MaxRate: 1, Source: fmt.Sprintf("sensor://d/%032d?heartbeat_ms=604800000", i)})
 	}
-	b.Enrol(noon, 0, list, slices.Repeat([]int{-1}, points))
+	b.Enrol(noon, 0, list, slices.Repeat([]int{-1}, len(list)))
 	b.say(sensorwire.Message{Kind: sensorwire.Hello, Device: "d", KeepAlive: 1000})
 	return b
 }
@@ -55,7 +60,7 @@ func (b *bench) Sampled(_ clock.Time, _ int, _ uint16, news station.Sampled) {
 func (b *bench) SpeaksFor(device string) bool                      { return device == b.holder }
 func (b *bench) Stops() int                                        { return b.stopped }
 func (*bench) Signal(clock.Time, int, uint16, wire.Signal)         {}
-func (*bench) Report(clock.Time, int, *wire.Report)                {}
+func (b *bench) Report(_ clock.Time, _ int, r *wire.Report)        { b.reports = append(b.reports, r) }
 func (*bench) Trip(clock.Time, int, uint16, time.Duration)         {}
 func (*bench) Expect(clock.Time, int, uint16, clock.Time)          {}
 func (*bench) Withdraw(clock.Time, int, uint16)                    {}
@@ -96,6 +101,20 @@ func TestLargestSetupFitsADatagramAndMorePointsAreNamed(t *testing.T) {
 	b := newBench(sensorwire.MaxPoints + 1)
 	if len(b.sent[0].Points) != sensorwire.MaxPoints || len(b.warnings) != 1 || !strings.Contains(b.warnings[0].Error(), "already has 16 points") {
 		t.Errorf("got %+v and %v", b.sent[0], b.warnings)
+	}
+}
+
+func TestPeriodThatASetupCannotGiveShowsOnlyExcursions(t *testing.T) {
+	for period, fits := range map[time.Duration]bool{167 * ms: true, time.Second / 6: false} {
+		for value, outside := range map[float64]bool{1: false, 7: true} {
+			b := newBenchOf(period)
+			news := b.news(0)
+			news.Reports = []sensorwire.Report{{Number: 1, Values: []float64{value}}}
+			b.say(news)
+			if got := b.reports[0].Values; slices.Contains(got, value) != (fits || outside) || (len(b.warnings) == 0) != fits {
+				t.Errorf("with a period of %v, %v was told as %v, with warnings %v", period, value, got, b.warnings)
+			}
+		}
 	}
 }
 

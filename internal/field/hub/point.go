@@ -83,6 +83,20 @@ func newPoint(station int, spec wire.Spec) *point {
 
 func (p *point) promises() bool { return !p.band.Empty }
 
+// fitsTheLink is false for a period that a setup cannot give. The device's samples then begin at other times than the station's.
+func (p *point) fitsTheLink() bool { return p.spec.Period%ms == 0 }
+
+// withhold makes bad readings of values, apart from those that show the limits to be wrong.
+func (p *point) withhold(values []float64) {
+	for i, v := range values {
+		if p.inLimits(v) {
+			values[i] = math.NaN()
+		}
+	}
+}
+
+func (p *point) inLimits(v float64) bool { return p.spec.Min <= v && v <= p.spec.Max }
+
 func (p *point) described(now clock.Time) sensorwire.Point {
 	deadband := float32(p.source.Deadband)
 	if p.source.Deadband > 0 {
@@ -170,8 +184,8 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 	if r.Number <= p.report || !p.sampled || p.remote.Knows(k+1) {
 		return
 	}
-	if p.twin {
-		r.Values = slices.Repeat([]float64{math.NaN()}, len(r.Values))
+	if p.twin || !p.fitsTheLink() {
+		p.withhold(r.Values)
 	}
 	first := k - int64(len(r.Values)) + 1
 	from, answers := k, p.probe.open && k >= p.probe.soonest && (r.Reply && !p.probe.widened || first <= p.probe.from)
@@ -194,7 +208,7 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 		report.Promise = wire.Promise{}
 	}
 	last := r.Values[len(r.Values)-1]
-	p.promised, p.spoiled = report.Promise.Live(), !(p.spec.Min <= last && last <= p.spec.Max)
+	p.promised, p.spoiled = report.Promise.Live(), !p.inLimits(last)
 	p.exchange = exchange{sampled: true, report: r.Number, seq: report.Seq, through: k, bandAt: clock.Never, wantedAt: clock.Never}
 	if p.band = (sensorwire.Band{Number: 2 * r.Number, Empty: !p.promised, Promise: report.Promise}); p.band.Empty {
 		p.band.Promise.Start = k

@@ -57,6 +57,19 @@ func (s *station) endRecalledExcursion(sensor int, value float64, sampling clock
 	}
 }
 
+// Outside takes a value that may be a sensor's latest, but is no sample. It reports whether that is outside the limits, and then tells the servers.
+func (h *Host) Outside(now clock.Time, station int, sensor uint16, value float64) bool {
+	s, m, sampling := h.member(now, station, sensor)
+	if m == nil || m.limits.Stretch(value) == m.limits {
+		return false
+	}
+	if m.outOfRange == nil || !m.limits.Stretch(*m.outOfRange).Contains(value) {
+		m.bad, m.outOfRange, m.outsideUntold, s.speakBy = true, &value, true, min(s.speakBy, sampling)
+		s.noteExcursion(int(sensor))
+	}
+	return true
+}
+
 // noteExcursion must follow each change of a member's outOfRange or excused.
 func (s *station) noteExcursion(sensor int) {
 	m, x := &s.members[sensor], &s.excursions

@@ -43,3 +43,21 @@ func TestExcursionThatWiderLimitsHoldLastsUntilAValue(t *testing.T) {
 		}
 	}
 }
+
+func TestValueOutsideThatIsNoSampleIsToldOnce(t *testing.T) {
+	y := newYard()
+	y.stations[0].members[0].limits.Hi = 100
+	var told []float64
+	for _, v := range []float64{50, 150, 150, 140, 160} {
+		y.Outside(y.now, 0, 0, v)
+		y.Tick(y.now)
+		for _, f := range y.frames() {
+			for _, health := range f.Health {
+				told = append(told, *health.OutOfRange)
+			}
+		}
+	}
+	if !slices.Equal(told, []float64{150, 160}) {
+		t.Errorf("it told %v", told)
+	}
+}

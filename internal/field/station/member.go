@@ -56,6 +56,8 @@ type member struct {
 	outOfRange      *float64
 	toldLag         time.Duration
 	toldSilent      bool
+	// outsideUntold says that outOfRange is in no report, and has been in no frame.
+	outsideUntold bool
 	// excused says that its last value was outside its earlier limits, and is inside these.
 	excused bool
 
@@ -226,10 +228,10 @@ func (m *member) recovered(sampling clock.Time) bool {
 func (m *member) health(index int, sampling clock.Time, always bool) (wire.Health, bool) {
 	silentFor := m.silentFor(sampling)
 	moved := (m.lag-m.toldLag).Abs() > m.toldLag/4+lagFloor || m.toldLag == 0 && m.lag > 0
-	if !always && !moved && !m.rate.changed && m.toldSilent == (silentFor > 0) {
+	if !always && !moved && !m.rate.changed && !m.outsideUntold && m.toldSilent == (silentFor > 0) {
 		return wire.Health{}, false
 	}
-	m.toldLag, m.toldSilent, m.rate.changed = m.lag, silentFor > 0, false
+	m.toldLag, m.toldSilent, m.rate.changed, m.outsideUntold = m.lag, silentFor > 0, false, false
 	return wire.Health{
 		Sensor: uint16(index), Lag: m.lag, SilentFor: silentFor, Bad: m.bad, OutOfRange: m.outOfRange,
 		RateBroken: m.rateBroken || m.rate.broken, RateDoubted: m.rate.doubted, JumpExcused: m.rate.doubted && m.rate.excess == 0,
