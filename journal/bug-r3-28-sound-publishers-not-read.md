@@ -1,6 +1,6 @@
 # Sound publishers were not read
 
-The checks of brokers, and of what people have met with real ones, found nine forms.
+The checks of brokers, and of what people have met with real ones, found nine forms. A check of edits under load found the last.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -11,8 +11,9 @@ The checks of brokers, and of what people have met with real ones, found nine fo
 | Clocks that were set back together blinded a broker. | Timestamps from before were kept. | Those in the future are forgotten. |
 | A compressed birth stalled the station. | Each metric was formatted for a digest. | That digest is gone. |
 | Silent nodes took every request for a birth. | Each round began at the top. | It goes on from where it stopped. |
-| One forbidden topic blinded its broker. | The broker closed each connection that asked for it. | Suspect filters are tried singly, on a connection of their own (`trial.go`). |
+| One forbidden topic blinded its broker. | The broker closed each connection that asked for it. | Suspect filters are tried on a connection of their own (`trial.go`), and so are requests for births (`errand.go`). |
 | RabbitMQ's topics were called silent. | It turns dots into slashes. | The station allows for that, and reports any other stray topic. |
+| After many quick edits, a new metric was unknown for 25 s. | Each edit's request lengthened the wait for the next. | A node that has answered is asked again within a second. |
 
 The tests are in `mqtt/node_test.go` and `mqtt/broker_test.go`. `TestSoundNodesAreAnsweredBesideAnotherStation` demands answers from lagging, coarse and old-stamped nodes that lose a message.
 
@@ -20,5 +21,4 @@ A forbidden topic costs a connection every 10 s.
 
 ## What remains
 
-- A broker that closes the connection at a forbidden request for a birth still does so at each request. `rebirth=wait` avoids that.
 - A metric stays unknown if every birth is followed by a different value that is stamped before it, and by no later one. Nothing shows which is the newer. The first draft of the search had such a node by accident.

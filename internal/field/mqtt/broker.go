@@ -90,9 +90,12 @@ type broker struct {
 	// dotted has the filters with dots, by their names without. strays says that a message has matched no filter.
 	dotted map[string]string
 	strays bool
+	// leaving says that messages may still come for a filter that has been removed.
+	leaving bool
 
 	lookout        lookout
 	trial          trial
+	errand         errand
 	lastConnection *uint64
 	// session is nil until retryAt. failure is what ended the last, until another is accepted.
 	session *session
@@ -104,7 +107,8 @@ type broker struct {
 func newBroker(config *Config, at source.Broker, lastConnection *uint64) *broker {
 	return &broker{
 		Broker: at, config: config, subscriptions: map[string]*subscription{}, dotted: map[string]string{}, pingEvery: longestPingGap,
-		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, lastConnection: lastConnection, retryAt: -clock.Never, retryIn: firstRetry,
+		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, errand: errand{aside: newAside()},
+		lastConnection: lastConnection, retryAt: -clock.Never, retryIn: firstRetry,
 	}
 }
 
@@ -137,6 +141,7 @@ func (b *broker) add(from source.Published, address string, heartbeat time.Durat
 
 func (b *broker) remove(from source.Published) {
 	if filter := filterOf(from); b.subscriptions[filter].remove(from) == 0 {
+		b.leaving = true
 		if delete(b.subscriptions, filter); b.dotted[withoutDots(filter)] == filter {
 			delete(b.dotted, withoutDots(filter))
 		}
@@ -163,7 +168,8 @@ func (b *broker) close() {
 	}
 	b.lookout.close()
 	b.trial.close()
-	b.session, b.trial.trying = nil, false
+	b.errand.close()
+	b.session, b.trial.trying = nil, 0
 }
 
 func (b *broker) wants(filter string) bool {
@@ -180,6 +186,7 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 		return min(settled, b.session.ping(now))
 	}
 	b.session.sendChanges(b.wants)
+	b.errand.tick(now, b.dial, nil)
 	b.lookout.tick(now, b.dial, b.lookout.wants)
 	if b.tryNext(now); !b.birthWouldCount(now) || len(b.session.settling) > 0 {
 		b.session.dating.pingBy(now.Add(feed.LookEvery))
@@ -199,6 +206,8 @@ func (b *broker) take(now clock.Time, e *Event) {
 		b.takeFromLookout(now, e)
 	case is(b.trial.session):
 		b.takeFromTrial(now, e)
+	case is(b.errand.session):
+		b.errand.take(now, e)
 	case is(b.session):
 		if err := b.session.take(now, e, func(p packets.ControlPacket, whole bool) error { return b.takePacket(now, e, p, whole) }); err != nil {
 			b.fail(now, err)
@@ -217,6 +226,7 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 	case *packets.PingrespPacket:
 		b.session.dating.pingBy(b.session.dating.askedAt.Add(b.pingEvery))
 		b.lookout.answered(now, b.session.dating.after, b.subscriptions)
+		b.leaving = b.leaving && len(b.session.changed)+len(b.session.requests) > 0
 		b.settle(b.arrivalOf(now, e))
 		b.askForWhatIsMissing(now, e.Wall)
 	case *packets.PublishPacket:
@@ -224,7 +234,7 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 		if to := b.subscriptions[filter]; to != nil {
 			to.take(m)
 			b.lookout.follow(filter, to, m)
-		} else if now.Sub(b.enrolledAt) > subscribeAfter {
+		} else if !b.leaving {
 			b.strays = true
 			b.config.Unused(m.topic, ErrRenamed)
 		}
@@ -239,7 +249,9 @@ func (b *broker) arrivalOf(now clock.Time, e *Event) arrival {
 func (b *broker) messageOf(now clock.Time, e *Event, p *packets.PublishPacket, whole bool) (filter string, _ *message) {
 	topic := p.TopicName
 	if b.subscriptions[topic] == nil {
-		topic = cmp.Or(b.dotted[topic], topic)
+		if !b.leaving {
+			topic = cmp.Or(b.dotted[topic], topic)
+		}
 		if rest, renamed := strings.CutPrefix(topic, withoutDots(source.SparkplugPrefix)); renamed {
 			topic = source.SparkplugPrefix + rest
 		}
@@ -280,7 +292,7 @@ func (b *broker) takeGrants(at arrival, filters []string, codes []byte) error {
 
 func (b *broker) askForWhatIsMissing(now clock.Time, wall time.Time) {
 	s, room := b.session, birthsPerPing
-	if now.Sub(s.refusedAt) > askAgain {
+	if s.published = false; now.Sub(s.refusedAt) > askAgain {
 		s.changed, s.refused = append(s.changed, s.refused...), nil
 	}
 	b.nodes = slices.DeleteFunc(b.nodes, func(to *subscription) bool { return len(to.listener.(*node).devices) == 0 })
@@ -289,8 +301,14 @@ func (b *broker) askForWhatIsMissing(now clock.Time, wall time.Time) {
 	}
 	for i, to := range b.nodes {
 		if n := to.listener.(*node); to.state == granted && n.birthIsDue(now) {
-			s.publish(n.commands, n.births.ask(now, wall))
-			room--
+			carrier := b.errand.carrier(now, s)
+			if carrier == nil {
+				return
+			}
+			carrier.publish(n.commands, n.births.ask(now, wall))
+			if room--; b.errand.wasEnded && n.births.unanswered > 1 {
+				room = 0 // It may be the forbidden one, and any that followed it would be lost.
+			}
 		}
 		if room == 0 {
 			b.nodes = slices.Concat(b.nodes[i+1:], b.nodes[:i+1]) // Otherwise silent nodes would take every turn.
@@ -319,6 +337,7 @@ func (b *broker) fail(now clock.Time, cause error) {
 			b.retryIn = firstRetry
 		}
 	}
+	b.errand.mainEnded(s, cause)
 	b.restLookout(now)
 	b.close()
 	b.config.Changed(b.Broker, cause)

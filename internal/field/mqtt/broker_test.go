@@ -88,6 +88,11 @@ func (b *oddBroker) run(d time.Duration) {
 }
 
 func (b *oddBroker) serve(l *link, request packets.ControlPacket) {
+	if r, publishes := request.(*packets.PublishPacket); publishes && r.TopicName == b.private {
+		b.Take(b.now, &Event{Kind: Closed, Connection: l.connection, Err: io.EOF})
+	} else if publishes && slices.Contains(b.links, l) {
+		b.rebirths++
+	}
 	if r, subscribes := request.(*packets.SubscribePacket); subscribes {
 		for _, topic := range r.Topics {
 			if payload, kept := b.retained[topic]; topic == b.private {
@@ -188,6 +193,14 @@ func TestForbiddenTopicCostsNoOtherAndReturnsOnceAllowed(t *testing.T) {
 	b.run(askAgain + time.Second)
 	b.publish("private", "1")
 	b.expect(t, "mqtt://b/private", "1 of")
+}
+
+func TestForbiddenRequestForABirthEndsOnlyOneConnection(t *testing.T) {
+	b := newOddBroker(strings.Replace(metricSource, "/n?", "/a?", 1)+"m", metricSource+"m")
+	b.private = "spBv1.0/g/NCMD/a"
+	if b.run(time.Minute); b.links[0].connection != 2 || b.rebirths < 3 {
+		t.Errorf("it is on connection %d, and the other node was asked %d times", b.links[0].connection, b.rebirths)
+	}
 }
 
 func TestSilentNodesLeaveATurnForOthers(t *testing.T) {

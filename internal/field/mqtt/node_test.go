@@ -74,6 +74,17 @@ func TestHealthyNodeIsAuditedAndStaysKnown(t *testing.T) {
 	}
 }
 
+func TestManyQuickEditsDoNotPutABirthOff(t *testing.T) {
+	y := newYard(metricSource + "m")
+	for i := range 8 {
+		y.tell(Received, fromNode("NBIRTH", 0))
+		y.rebirths = 0
+		if y.enrol(1, metricSource+strings.Repeat("a", i+1)); y.rebirths == 0 {
+			t.Fatalf("no birth was asked for in the 2 s after edit %d", i)
+		}
+	}
+}
+
 func TestNodeThatIgnoresRequestsIsStillRead(t *testing.T) {
 	y := newYard(metricSource + "m")
 	y.tell(Received, append(fromNode("NBIRTH", 0, int16Metric("m", 1, 10)), publication("spBv1.0/g/NCMD/n", sparkplug.Rebirth(1))...))

@@ -37,6 +37,8 @@ type session struct {
 	lastRequest uint16
 	refused     []string
 	refusedAt   clock.Time
+	// published says that it has done so since the last answer to a ping.
+	published bool
 	// settling has the filters whose retained messages may yet come, oldest first.
 	settling []grant
 }

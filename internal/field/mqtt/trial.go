@@ -8,23 +8,25 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// trial tries filters one at a time on a connection of its own, since some brokers end a connection that asks for a forbidden one.
+// trial tries filters on a connection of its own, since some brokers end a connection that asks for a forbidden one.
 type trial struct {
 	aside
 	// suspects were being asked for when the main connection ended.
 	suspects []string
-	trying   bool
+	// It is trying so many of the first. That is one more than have passed on this connection, so it doubles.
+	trying, passed int
 }
 
 func (b *broker) tryNext(now clock.Time) {
 	t := &b.trial
-	for !t.trying && len(t.suspects) > 0 && (b.subscriptions[t.suspects[0]] == nil || !b.subscriptions[t.suspects[0]].suspect) {
+	for t.trying == 0 && len(t.suspects) > 0 && (b.subscriptions[t.suspects[0]] == nil || !b.subscriptions[t.suspects[0]].suspect) {
 		t.suspects = t.suspects[1:]
 	}
 	if len(t.suspects) == 0 {
 		t.close()
-	} else if t.need(now) && !t.trying {
-		t.trying, t.session.changed = true, slices.Clone(t.suspects[:1])
+	} else if t.need(now) && t.trying == 0 {
+		t.trying = min(t.passed+1, len(t.suspects), filtersPerRequest)
+		t.session.changed = slices.Clone(t.suspects[:t.trying])
 	}
 	t.tick(now, b.dial, func(string) bool { return true })
 }
@@ -35,20 +37,23 @@ func (b *broker) takeFromTrial(now clock.Time, e *Event) {
 		p, answers := packet.(*packets.SubackPacket)
 		if !answers || t.session.answered(p.MessageID) == nil {
 			return nil
-		} else if len(p.ReturnCodes) != 1 || p.ReturnCodes[0] >= refusal {
+		} else if len(p.ReturnCodes) != t.trying || slices.Max(p.ReturnCodes) >= refusal {
 			return errRefused
 		}
-		b.acquit(1)
+		t.passed += t.trying
+		b.acquit(t.trying)
 		return nil
 	})
 	if err == nil {
 		return
 	}
-	if t.close(); t.trying {
+	switch t.close(); t.trying {
+	case 1:
 		b.convict(now)
-	} else {
+	case 0:
 		b.acquit(len(t.suspects)) // The broker may allow only one connection.
 	}
+	t.trying, t.passed = 0, 0
 }
 
 // acquit gives the first n suspects back to the main connection.
@@ -60,7 +65,7 @@ func (b *broker) acquit(n int) {
 			b.noteChange(filter)
 		}
 	}
-	t.trying, t.suspects = false, t.suspects[n:]
+	t.trying, t.suspects = 0, t.suspects[n:]
 }
 
 // convict sends the first suspect to the back. Only one that has been refused before must wait for its turn.
@@ -70,7 +75,7 @@ func (b *broker) convict(now clock.Time) {
 		s.state = refused
 		b.config.Unused(t.suspects[0], errRefused)
 	}
-	t.trying, t.suspects, t.restUntil = false, append(t.suspects[1:], t.suspects[0]), now.Add(firstRetry)
+	t.suspects, t.restUntil = append(t.suspects[1:], t.suspects[0]), now.Add(firstRetry)
 	if next := b.subscriptions[t.suspects[0]]; next != nil && next.state == refused {
 		t.restUntil = now.Add(askAgain)
 	}
