@@ -36,6 +36,8 @@ It also dropped a whole node at each doubt. A doubt now only stops renewals, and
 ## Wrong guesses
 
 - One flushed queue made a metric seem 3 s late for a minute, which refused `sampled_after`. A prompt change now ends a backlog.
+- One historical value made its whole device seem a minute late, which the test with the Tahu client showed. History, and anything from before the birth, no longer counts for a device.
+- A request that was lost long ago still counted as owed, and caused a needless birth. A later request from any host now takes its place.
 - A change with the same timestamp as its birth can be the older, if the node stamps whole seconds and lags.
 
 ## Cost

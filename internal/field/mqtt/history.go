@@ -18,6 +18,8 @@ type report struct {
 	// stamped says that its metrics have some. measured is the latest of those that is not ahead, and ahead says that one is.
 	measured       time.Time
 	stamped, ahead bool
+	// isHistory says that the metric with that timestamp is marked so.
+	isHistory bool
 	// made is the earliest time at which it can have been made, once it is known to be in sequence.
 	made time.Time
 }
