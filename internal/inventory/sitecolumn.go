@@ -9,6 +9,9 @@ import (
 type SiteColumn struct {
 	name    string
 	columns []*Column
+	// byLength counts the cells by their WrittenBytes, once they have been measured.
+	byLength []int
+	measured sync.Once
 }
 
 func (s *Site) newColumn(name string, of func(*Inventory) *Column) *SiteColumn {

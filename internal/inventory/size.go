@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"math"
+	"slices"
 	"strconv"
 )
 
@@ -64,6 +65,27 @@ func (v *Inventory) measure() (b Bulk) {
 		}
 	}
 	return b
+}
+
+// WrittenBytes is at least what some text takes in a file or a reply.
+func WrittenBytes(text string) int { return bulkOf(text).File }
+
+// MostBytes is what the longest cells of so many sensors take there. It reads the column only the first time.
+func (c *SiteColumn) MostBytes(sensors int) (bytes int) {
+	c.measured.Do(func() {
+		for _, column := range c.columns {
+			for code, value := range column.Values() {
+				length := WrittenBytes(value)
+				c.byLength = append(c.byLength, make([]int, max(0, length+1-len(c.byLength)))...)
+				c.byLength[length] += len(column.Sensors(code))
+			}
+		}
+	})
+	for length, cells := range slices.Backward(c.byLength) {
+		taken := min(cells, sensors)
+		bytes, sensors = bytes+taken*length, sensors-taken
+	}
+	return bytes
 }
 
 // bulkOf allows for a guarding apostrophe, for quotes, and for the escapes of JSON.

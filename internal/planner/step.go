@@ -63,7 +63,9 @@ func (p *pieces) spend(work int) {
 
 func (p *Planner) piece() int { return cmp.Or(p.Piece, usualPiece) }
 
-func (p *Planner) isLarge(l *lane) bool { return l.openingTime > time.Duration(p.piece())*sensorTime }
+func (p *Planner) isLarge(l *lane) bool {
+	return l.openingTime*time.Duration(l.Question.DecimalWork()) > time.Duration(p.piece())*sensorTime
+}
 
 // mustPause reports whether large work has had its share of this tick. The time since the last charge is then nobody else's.
 func (p *Planner) mustPause() bool {

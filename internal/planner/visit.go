@@ -11,9 +11,14 @@ import (
 
 // eachSensor visits every sensor of a group.
 func (rd *reader) eachSensor(now clock.Time, r *round, g *group, visit func(s *prospect.Setting, sensor int32)) {
+	rd.eachSensorAt(now, r, g, 1, visit)
+}
+
+// eachSensorAt is eachSensor for visits that each take as long as reading so many sensors.
+func (rd *reader) eachSensorAt(now clock.Time, r *round, g *group, work int, visit func(s *prospect.Setting, sensor int32)) {
 	var s prospect.Setting
 	for i := range g.parts {
-		rd.spend(g.parts[i].work())
+		rd.spend(work * g.parts[i].work())
 		s.Set(rd.store, now, r.outlook(), g.parts[i].sampleGroup)
 		for _, sensor := range g.members[g.parts[i].first:g.parts[i].end] {
 			visit(&s, sensor)

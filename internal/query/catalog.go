@@ -72,6 +72,8 @@ func (c *Catalog) Slice(partition uint64) *Catalog {
 	return c.slices[partition]
 }
 
+func (c *Catalog) isWhole() bool { return c.slices != nil || !c.site.IsSplit() }
+
 // Inventory returns the inventory that the sets' members index.
 func (c *Catalog) Inventory() *inventory.Inventory { return c.inventory }
 
@@ -130,7 +132,7 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (_ *Q
 	if err != nil {
 		return nil, err
 	}
-	c.cache.add(&entry{key: cacheKey{text: text, skip: skipOutOfService}, question: q, base: base, bytes: q.bytes()})
+	c.cache.add(&entry{key: cacheKey{text: text, skip: skipOutOfService}, question: q, base: base, bytes: q.Size.OwnBytes})
 	return q, nil
 }
 
@@ -138,6 +140,9 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (_ *Q
 func (q *Question) bytes() int {
 	const perLimit, perPart = 16, 320
 	total := len(q.Key) + perLimit*len(q.Limits) + q.bytesOfNumbers()
+	for _, ends := range q.limitEnds {
+		total += perLimit * (len(ends.Lows) + len(ends.Highs))
+	}
 	for _, part := range q.Parts {
 		total += perPart + part.Question.bytes()
 	}
@@ -160,7 +165,7 @@ func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q
 			return nil, nil, base.err
 		}
 		// One slice cannot tell whether another has the sensors of a sum that it lacks.
-		if isWhole := c.slices != nil || !c.site.IsSplit(); len(base.selection.sets) == 0 && (isWhole || !st.isCombination()) {
+		if len(base.selection.sets) == 0 && (c.isWhole() || !st.isCombination()) {
 			return nil, nil, s.noMatch(base.selection)
 		}
 		sums, units = append(sums, base.selection), append(units, c.site.UnitOf(s.quantity))
@@ -201,7 +206,17 @@ func (c *Catalog) questionOf(sel *selection, sums []*selection, st *statement, u
 	if q.Aggregate.Ranks() {
 		q.findRankLimits(sel)
 	}
-	return q, c.limitGroups(q, st.decision, m)
+	if err := c.limitGroups(q, st.decision, m); err != nil {
+		return nil, err
+	}
+	if q.Size = (Size{SelectionBytes: sel.bytes(), OwnBytes: q.bytes()}); c.isWhole() {
+		steps := m.spent
+		for _, sum := range sums {
+			steps += sum.steps
+		}
+		q.Size.Work = time.Duration(steps) * stepCost
+	}
+	return q, nil
 }
 
 func (c *Catalog) selection(s *selector, m *meter) (*selection, error) {

@@ -81,7 +81,7 @@ func (c *Catalog) join(tooManyGroups func() error, find func(slice *Catalog) (*s
 			return nil, tooManyGroups()
 		}
 		whole.parts, whole.grouped = append(whole.parts, selectionPart{selection: part}), part.grouped
-		whole.skippedIDs = append(whole.skippedIDs, part.skippedIDs...)
+		whole.skippedIDs, whole.steps = append(whole.skippedIDs, part.skippedIDs...), whole.steps+part.steps
 	}
 	groupOf := make(map[string]int32, len(byValue))
 	for group, value := range slices.Sorted(maps.Keys(byValue)) {

@@ -51,7 +51,7 @@ func (p *Proposal) mistakeIn(site *inventory.Site, text string, skipOutOfService
 	if p.catalogs[site] == nil {
 		p.catalogs[site] = p.inUse.For(site)
 	}
-	_, err := p.catalogs[site].Resolve(text, skipOutOfService)
+	_, err := p.catalogs[site].Within(text, skipOutOfService, new(p.catalogs[site].StoredWork()))
 	return err
 }
 

@@ -103,6 +103,7 @@ type Question struct {
 	Decision         *Comparison
 	Unit             string
 	InventoryVersion uint64
+	Size             Size
 	// Grouped says that the query has a by clause. Without one there is exactly one set.
 	Grouped bool
 	Sets    []*Set

@@ -31,6 +31,8 @@ type selection struct {
 	skippedIDs []string
 	// parts is nil unless this is joined from those of a split site's slices.
 	parts []selectionPart
+	// steps is the work of finding it.
+	steps int
 	// kinds has a *kinds for each number that a count has used.
 	kinds sync.Map
 }
@@ -57,11 +59,12 @@ func brief(text string) string {
 }
 
 func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error) {
+	before := m.spent
 	members, err := s.match(&f.bitmaps, m)
 	if err != nil {
 		return nil, err
 	}
-	sel := &selection{grouped: s.by != nil}
+	sel := &selection{grouped: s.by != nil, steps: s.stepsToPrepare + m.spent - before}
 	if s.skip && f.outOfService != nil {
 		members = slices.DeleteFunc(slices.Clone(members), func(i int32) bool {
 			out := f.outOfService.has(uint32(i))
@@ -199,7 +202,7 @@ func (sel *selection) bytes() int {
 		total += len(sel.weights.masks) + 8*len(sel.weights.byMask)
 	}
 	for _, set := range sel.sets {
-		total += perSet + len(set.Key) + perMember*cap(set.Members)
+		total += perSet + len(set.Key) + len(set.Value) + perMember*cap(set.Members)
 	}
 	for _, limits := range sel.limits {
 		total += perLimit * (len(limits.lows) + len(limits.highs))

@@ -20,6 +20,8 @@ type selector struct {
 	// prepared is empty until prepare has succeeded. It is then equal for selectors that take the same sensors
 	// of a slice, whatever the other slices have.
 	prepared string
+	// stepsToPrepare is each slice's share of that work.
+	stepsToPrepare int
 	// skip says to leave out the sensors that are out of service.
 	skip bool
 }
@@ -100,7 +102,7 @@ func (s *selector) prepare(m *meter) error {
 	if err := prepareAll(all, m); err != nil {
 		return err
 	}
-	s.filters = all[:len(s.filters)]
+	s.filters, s.stepsToPrepare = all[:len(s.filters)], m.spent/len(s.quantities.Slices())
 	var listed []string
 	for i := range s.filters {
 		// Which spelling a name in a pattern stands for depends on the whole site.

@@ -9,7 +9,8 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-const maxShown = 8
+// A name in show is repeated for each listed sensor, and may be padded as a heading may.
+const maxShown, maxShownName, maxShownBytes = 8, 200 + len(inventory.NumberMark), 32 << 20
 
 // Lists reports whether a reply to the request has sensors in Listed.
 func (q *Question) Lists(r *api.Request) bool { return r.List || q.Aggregate.Lists() }
@@ -36,9 +37,15 @@ func (c *Catalog) checkShow(r *api.Request, q *Question) error {
 		return mistake(CodeBadList, "show adds labels to a list of sensors; ask for list too")
 	}
 	for _, name := range r.Show {
+		if len(name) > maxShownName {
+			return mistake(CodeBadList, "a name in show may have %d bytes, not %d", maxShownName, len(name))
+		}
 		if _, err := findLabel(c.site, name); err != nil {
 			return err
 		}
+	}
+	if len(r.Show) > 0 && q.ReplySize(r).Shown > maxShownBytes {
+		return mistake(CodeBadList, "the labels in show could take over %d MiB; list fewer sensors, or show fewer labels", maxShownBytes>>20)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/internal/peer"
@@ -20,6 +21,8 @@ import (
 const (
 	// maxCalls bounds the calls from other servers that are being performed at once.
 	maxCalls = 256
+	// A call of more than one piece is turned away while the bodies of those have over maxPieces together.
+	maxPieces = 128 << 20 / bodyPiece
 	// inquireEvery is about how long it takes to notice that a call or its outcome was lost.
 	inquireEvery = 500 * time.Millisecond
 )
@@ -66,6 +69,7 @@ type calls struct {
 	perform func(context.Context, *rpc.Call) *rpc.Outcome
 	send    func(server int, e *envelope)
 	slots   chan struct{}
+	pieces  atomic.Int64
 	pending sync.Map // ID to chan *envelope
 	inHand  sync.Map // ID to context.CancelFunc
 }
@@ -124,14 +128,22 @@ func (c *calls) receive(from int, e *envelope) {
 }
 
 func (c *calls) start(from int, e *envelope) {
+	slots, pieces := c.slots, int64(len(e.Body))
+	if pieces > 1 && c.pieces.Load() > maxPieces {
+		slots = nil
+	}
 	select {
-	case c.slots <- struct{}{}:
+	case slots <- struct{}{}:
+		c.pieces.Add(pieces)
 		ctx, cancel := context.WithCancel(c.ctx)
 		c.inHand.Store(e.ID, cancel)
 		go func() {
 			defer cancel()
-			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(ctx, e.opened())})
+			call := e.opened()
+			e.Body = nil // One copy is enough while the call waits.
+			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(ctx, call)})
 			c.inHand.Delete(e.ID)
+			c.pieces.Add(-pieces)
 			<-c.slots
 		}()
 	default:

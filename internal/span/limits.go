@@ -1,6 +1,8 @@
 package span
 
 import (
+	"cmp"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/interval"
@@ -16,6 +18,7 @@ type limits struct {
 	outOfRange []string
 	sensors    int
 	listed     bool
+	partial    map[int]*partialSum
 }
 
 // limitsOf is kept with the lane, since a partition that is lost is so for many rounds.
@@ -28,7 +31,7 @@ func (s *share) limitsOf(server Server) *limits {
 
 func newLimits(q *query.Question, stretched *query.Stretched) *limits {
 	refusal := q.AtLimits(api.TooSlow, stretched)
-	l := &limits{Arithmetic: tally.ArithmeticOf(q), stretched: stretched, groups: make([]deal.Group, len(q.Sets)), outOfRange: refusal.OutOfRange, sensors: refusal.Sensors}
+	l := &limits{Arithmetic: tally.ArithmeticOf(q), stretched: stretched, partial: map[int]*partialSum{}, groups: make([]deal.Group, len(q.Sets)), outOfRange: refusal.OutOfRange, sensors: refusal.Sensors}
 	for i, set := range q.Sets {
 		terms, n := interval.Interval{Lo: refusal.Low, Hi: refusal.High}, len(set.Members)
 		if q.Grouped {
@@ -71,15 +74,34 @@ func (l *limits) blockers(group int) []tally.Blocker {
 	return g.Blockers
 }
 
+// partialSum is that of a group's first sensors.
+type partialSum struct {
+	query.DecimalSum
+	sensors int
+}
+
+// decimalsPortion is the work of one call of decimals, in the unit of DecimalWork. It is enough for a plain sum of a usual partition.
+const decimalsPortion = 300_000
+
+// decimals is nil until enough calls have done the work, since a coordinator cannot pause.
 func (l *limits) decimals(group int) []string {
 	g := &l.groups[group]
-	if g.Decimals == nil {
-		var sum query.DecimalSum
-		for m := range l.Question.MembersAtLimits(group, l.stretched) {
-			sum.AddSensor(l.Question.Weights, m.Sensor, m.Limits)
-		}
-		g.Decimals = sum.Ends()
+	if g.Decimals != nil {
+		return g.Decimals
 	}
+	sum, passed := cmp.Or(l.partial[group], new(partialSum)), 0
+	until := sum.sensors + decimalsPortion/l.Question.DecimalWork()
+	for m := range l.Question.MembersAtLimits(group, l.stretched) {
+		if passed++; passed > until {
+			l.partial[group] = sum
+			return nil
+		} else if passed > sum.sensors {
+			sum.AddSensor(l.Question.Weights, m.Sensor, m.Limits)
+			sum.sensors++
+		}
+	}
+	delete(l.partial, group)
+	g.Decimals = sum.Ends()
 	return g.Decimals
 }
 

@@ -13,7 +13,8 @@ import (
 
 const (
 	thresholdMemory = 10 * time.Minute
-	maxThresholds   = 4096
+	// One count may keep maxThresholds. Once all together have mostThresholds, each is sure of only fewThresholds.
+	maxThresholds, mostThresholds, fewThresholds = 4096, 1 << 18, 8
 	// sideMarks is how many thresholds a sensor is told of on each side, beyond those it may already straddle.
 	sideMarks = 12
 	maxMarks  = 96
@@ -95,8 +96,9 @@ func (t *thresholds) forgetOlderHalf() {
 		lasts[i] = t.seen[i].last
 	}
 	slices.Sort(lasts)
-	t.seen = slices.DeleteFunc(t.seen, func(s threshold) bool { return s.last <= lasts[len(lasts)/2] })
-	t.places, t.prices, t.pricedAt = t.places[:len(t.seen)], t.prices[:len(t.seen)], -clock.Never
+	// The lists are made anew, so that their memory is given back.
+	t.seen = slices.Clone(slices.DeleteFunc(t.seen, func(s threshold) bool { return s.last <= lasts[len(lasts)/2] }))
+	t.places, t.prices, t.pricedAt = make([]float64, len(t.seen)), make([][costLevels]float32, len(t.seen)), -clock.Never
 	for i := range t.seen {
 		t.places[i] = t.seen[i].at
 	}

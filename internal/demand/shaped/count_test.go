@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
@@ -48,5 +49,37 @@ func TestRushOfRandomThresholdsIsPricedWithinSeconds(t *testing.T) {
 	}
 	if near < len(known.seen)*9/10 {
 		t.Errorf("only %d of %d prices are near a third", near, len(known.seen))
+	}
+}
+
+func TestMovingThresholdOverManyGroupsTakesBoundedMemory(t *testing.T) {
+	const groups = 1000
+	s := newSite(t, groups)
+	q := &query.Question{Aggregate: query.Count}
+	for i := range int32(groups) {
+		q.Sets = append(q.Sets, set(i, i+1))
+	}
+	for turn := range 1000 {
+		s.now, q.Test.Limit = s.now.Add(30*time.Millisecond), 50+float64(turn)/1000
+		for i := range q.Sets {
+			s.Policy.Asked(s.now, &evidence.Asked{Question: q, Set: int32(i), Deadline: time.Second})
+		}
+	}
+	kept := 0
+	for _, d := range s.demands {
+		if _, found := d.thresholds.find(q.Test.Limit); !found {
+			t.Fatal("the latest threshold is not known")
+		}
+		kept += cap(d.thresholds.seen)
+	}
+	if kept > 2*mostThresholds {
+		t.Errorf("there is room for %d thresholds", kept)
+	}
+	for range 3 {
+		s.now = s.now.Add(time.Hour)
+		s.Work(s.now, 1<<30)
+	}
+	if s.thresholds != 0 {
+		t.Errorf("%d thresholds are still counted for %d demands", s.thresholds, len(s.demands))
 	}
 }

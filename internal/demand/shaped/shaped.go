@@ -40,6 +40,8 @@ type Policy struct {
 	late time.Duration
 	// held is the memory that the demands take, in members.
 	held int
+	// thresholds counts those of all the demands.
+	thresholds int
 	// renewals is the sensors whose promises are worth a contact to change.
 	renewals        []int32
 	nextSampleGroup int
@@ -88,9 +90,19 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 	}
 	eachTest(q, set, func(k key, test query.Comparison, own *query.OwnTest) {
 		if d := p.note(now, k, asked); d != nil {
-			p.thresholdsOf(now, d, own, test.Limit).asked(now, test)
+			p.noteThreshold(now, p.thresholdsOf(now, d, own, test.Limit), test)
 		}
 	})
+}
+
+// noteThreshold makes room at the cost of the count that wants more, once all together have too many.
+func (p *Policy) noteThreshold(now clock.Time, t *thresholds, test query.Comparison) {
+	had := len(t.seen)
+	if _, known := t.find(test.Cut()); !known && had >= fewThresholds && p.thresholds >= mostThresholds {
+		t.forgetOlderHalf()
+	}
+	t.asked(now, test)
+	p.thresholds += len(t.seen) - had
 }
 
 // note returns the demand that it has entered a query in, or nil if there is no room for that.

@@ -273,7 +273,9 @@ func (p *Policy) finish(now clock.Time) {
 		p.held, d.members, d.due = p.held-len(d.members), nil, d.last.Add(remembered)
 		if now >= d.due || 2*p.held > p.room() {
 			delete(p.demands, d.key)
-			p.held -= demandSize
+			if p.held -= demandSize; d.thresholds != nil {
+				p.thresholds -= len(d.thresholds.seen)
+			}
 			return
 		}
 	case (d.kind == query.Min || d.kind == query.Max) && now.Sub(d.began) < d.period/4 && !p.behind():

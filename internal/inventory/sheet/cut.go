@@ -13,7 +13,7 @@ import (
 // checkLastCell is for a file with no stamp, or an earlier release's, in which no endMark follows that cell.
 func (t *table) checkLastCell(rows rowReader, cells []string) error {
 	last := len(cells) - 1
-	if t.saved || !rows.lacksLineEnd() || rows.in.last == '"' || last != t.width()-1 || isBlank(cells) {
+	if t.saved || !rows.lacksLineEnd() || rows.in.last == '"' || last != t.width()-1 {
 		return nil
 	}
 	whole, found := t.cutFrom(cells)

@@ -23,7 +23,9 @@ const (
 type header struct {
 	line      int
 	separator rune
-	columns   []heading
+	// columns leaves out the last ones, if they have no heading. Those are counted as spare, so that no row has to walk them.
+	columns []heading
+	spare   int
 	// stamp is the index of an export's stamp, or -1. Once its digest is taken, that column counts as having no heading.
 	stamp        int
 	exportedFrom inventory.Stamp
@@ -70,6 +72,9 @@ func findHeader(in *bufio.Reader, required []*inventory.Field) (header, error) {
 			h := splitHeader(string(text), line, separator)
 			if len(h.missing(required)) == 0 {
 				err := h.takeStamp()
+				for h.columns[len(h.columns)-1].name == "" {
+					h.columns, h.spare = h.columns[:len(h.columns)-1], h.spare+1
+				}
 				return h, err
 			}
 			if len(h.missing(required)) < len(closest.missing(required)) {
@@ -120,14 +125,8 @@ func (h *header) idColumn() int {
 	return slices.IndexFunc(h.columns, func(c heading) bool { return c.field != nil && c.name == inventory.FieldID })
 }
 
-// width leaves out trailing columns that have no heading.
-func (h header) width() int {
-	width := len(h.columns)
-	for h.columns[width-1].name == "" {
-		width--
-	}
-	return width
-}
+// width is how many cells a row must have.
+func (h *header) width() int { return len(h.columns) }
 
 func (h header) labels() []heading {
 	return slices.DeleteFunc(slices.Clone(h.columns), func(c heading) bool { return c.field != nil || c.name == "" })

@@ -91,3 +91,10 @@ func TestLabelWithAFieldsNameIsStillALabel(t *testing.T) {
 		t.Errorf("an operator may not change %v", edit)
 	}
 }
+
+func TestRowsDoNotWalkEmptyColumns(t *testing.T) {
+	file := testtool.MustGet(openTable(strings.NewReader("id,feeder"+strings.Repeat(",", 20_000)+"\n"), inventory.FieldNamed(inventory.FieldID)))
+	if len(file.columns) != 2 {
+		t.Errorf("each row would walk %d columns", len(file.columns))
+	}
+}

@@ -124,7 +124,7 @@ func (r *review) keep(s *inventory.Sensor) {
 func checkQuote(h *header, cells []string, column int) error {
 	// A swallowed row's separators are in the cell, or else make this row too long.
 	cell := cells[column]
-	if strings.Contains(cell, "\n") && strings.Count(cell, string(h.separator))+max(0, len(cells)-len(h.columns)) >= h.width()-1 {
+	if strings.Contains(cell, "\n") && strings.Count(cell, string(h.separator))+max(0, len(cells)-h.width()-h.spare) >= h.width()-1 {
 		return fmt.Errorf("the quote in column %d runs over %d lines, which look like rows; close or remove it", column+1, 1+strings.Count(cell, "\n"))
 	}
 	return nil

@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
@@ -30,7 +29,7 @@ var errUnended = fmt.Errorf("the row lacks the word %[1]s in its %[2]s column. I
 
 // takeEnd removes the endMark from a row that must have one.
 func (h *header) takeEnd(cells []string) error {
-	if !h.ended || isBlank(cells) {
+	if !h.ended {
 		return nil
 	}
 	if h.stamp >= len(cells) {
@@ -50,7 +49,7 @@ var errCutRow = errors.New("the export stops in this row with no line break, so 
 
 // checkLastRow covers the cells of an export that no endMark follows. Every release wrote a cell under the stamp, and a line break.
 func (t *table) checkLastRow(rows rowReader, cells []string) error {
-	if t.stamp < 0 || !rows.lacksLineEnd() || isBlank(cells) {
+	if t.stamp < 0 || !rows.lacksLineEnd() {
 		return nil
 	}
 	// A row that was typed into an old export, or into a patch of a few columns, may lack both.
@@ -77,10 +76,4 @@ func stampIn(heading string) (inventory.Stamp, bool) {
 	digest, _ := strconv.ParseUint(match[1], 16, 64)
 	point, _ := strconv.ParseUint("0"+match[2], 16, 32)
 	return inventory.Stamp{Digest: inventory.Digest(digest), Point: uint32(point)}, true
-}
-
-// IsExport reports whether a file that starts so has a stamp.
-func IsExport(start []byte) bool {
-	t, err := openTable(bytes.NewReader(start), inventory.FieldNamed(inventory.FieldID))
-	return err == nil && t.stamp >= 0
 }

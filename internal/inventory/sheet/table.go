@@ -70,6 +70,9 @@ func (t *table) scan(take func(line int, s *inventory.Sensor, labels []string) e
 		if line += t.line; err != nil {
 			return atLine(line, err)
 		}
+		if isBlank(cells) {
+			continue
+		}
 		if err := cmp.Or(t.takeEnd(cells), t.checkLastRow(rows, cells)); err != nil {
 			return atLine(line, err)
 		}
@@ -147,8 +150,8 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 		}
 	}
 	// The cell too many may be any of them, and an empty last one hides it.
-	if len(cells) > len(t.columns) {
-		return false, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator, or remove the one too many", len(t.columns), len(cells))
+	if len(cells) > t.width()+t.spare {
+		return false, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator, or remove the one too many", t.width()+t.spare, len(cells))
 	}
 	return false, nil
 }

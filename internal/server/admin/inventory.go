@@ -14,7 +14,7 @@ import (
 	"halden.example/bracket/internal/server/rpc"
 )
 
-// MaxInventoryBytes is the most that a patch may have, unless it is an export. A whole file that is larger must pass the same check of growth.
+// MaxInventoryBytes is the most that a whole file may have without the check of growth that a patch must pass.
 const MaxInventoryBytes = 200 << 20
 
 // OutOfService is the body of PUT /v1/out-of-service/{id}.

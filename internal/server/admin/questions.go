@@ -3,9 +3,9 @@ package admin
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/standing"
@@ -43,35 +43,8 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 		if _, err := catalog.Check(&wanted.Request); err != nil {
 			return nil, err
 		}
-		return change, checkGroupsInAll(catalog, state, &wanted)
+		return change, checkTotals(catalog, state, &wanted)
 	})
-}
-
-// checkGroupsInAll bounds what every server keeps and is sent. A question that adds nothing to that always passes.
-func checkGroupsInAll(catalog *query.Catalog, state *registry.State, wanted *api.Standing) error {
-	load := func(q *api.Standing) (groups, perS float64) {
-		if question, err := catalog.Resolve(q.Query, q.SkipOutOfService); err == nil && question.Grouped {
-			groups = float64(len(question.Sets))
-		}
-		return groups, groups * 1000 / float64(q.EveryMs)
-	}
-	groups, perS := load(wanted)
-	if had, found := state.Question(wanted.Name); found {
-		if hadGroups, hadPerS := load(had); groups <= hadGroups && perS <= hadPerS {
-			return nil
-		}
-	}
-	for i := 0; i < len(state.Questions) && groups > 0; i++ {
-		if other := &state.Questions[i]; other.Name != wanted.Name {
-			more, morePerS := load(other)
-			groups, perS = groups+more, perS+morePerS
-		}
-	}
-	if max(groups, perS) > standing.MaxGroupsInAll {
-		return rpc.Mistake("bad_question", "the standing questions may have %d groups in all, and ask as many each second; with this one they would have %.0f, and ask %.0f",
-			standing.MaxGroupsInAll, groups, perS)
-	}
-	return nil
 }
 
 func (a *Admin) checkStanding(wanted *api.Standing) error {
@@ -85,8 +58,11 @@ func (a *Admin) checkStanding(wanted *api.Standing) error {
 		return rpc.Mistake("bad_question", "explain, spent_ms and a reply's id in sampled_after are for a single query")
 	case len(question.Sets) > standing.MaxGroups:
 		return rpc.Mistake("bad_question", "a standing question may have %d groups, and this has %d", standing.MaxGroups, len(question.Sets))
+	case question.Size.Work > a.host.Catalog().StoredWork():
+		return rpc.Mistake("bad_question", "finding this question's sensors takes about %v, which each change of the inventory would wait for; the most is %v, so list the names, or use a label",
+			question.Size.Work.Round(time.Millisecond), a.host.Catalog().StoredWork())
 	}
-	return nil
+	return CheckStandingLists(question, &wanted.Request)
 }
 
 func (a *Admin) removeQuestion(ctx context.Context, call *rpc.Call) (any, error) {

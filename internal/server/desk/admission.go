@@ -7,7 +7,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/share"
 )
@@ -23,8 +22,12 @@ const (
 	// firstPlanCost is for each sensor of a selection that is new. It is twice what BenchmarkNewQuestion gives for a sum with probes,
 	// since one goroutine pays it and the limiter counts several cores. Selections of up to fewSensors cost about what their query does.
 	firstPlanCost, fewSensors = 250 * time.Nanosecond, 4000
-	// plannedSelections is how many large ones are remembered as paid for.
-	plannedSelections = 1 << 14
+	// A reply's text is in memory textCopies times while it is encoded and sent.
+	textCopies = 4
+	// tableCost is for each byte of a new question's own tables. It paces them, since the engine keeps each for some seconds after its last query.
+	tableCost = 10 * time.Nanosecond
+	// mostPaid is how many large selections and questions are remembered as paid for.
+	mostPaid = 1 << 14
 )
 
 // Admit charges the caller for a query, and reports false if it is over its share. That needs no look at the question.
@@ -64,12 +67,16 @@ func (d *Desk) Release(q *Query) {
 			d.limiter.Release(work)
 		}
 	}
+	for _, h := range q.holdings {
+		d.letGo(h)
+	}
+	q.holdings = nil
 }
 
 // admitQuestion charges for what the question adds to an admitted query.
 func (d *Desk) admitQuestion(now clock.Time, q *Query) bool {
 	if work := q.times.Work; work > workPerMemory {
-		q.replyWork = share.Work{Caller: q.work.Caller, Cost: work, Memory: min(int(work/workPerMemory), mostMemory)}
+		q.replyWork = share.Work{Caller: q.work.Caller, Cost: work, Memory: min(max(int(work/workPerMemory), textCopies*q.times.Text/bytesPerMemory), mostMemory)}
 		if work > timetable.LongestBriefReply {
 			q.replyWork.Kind = share.LongReply
 		}
@@ -81,24 +88,28 @@ func (d *Desk) admitQuestion(now clock.Time, q *Query) bool {
 	for _, set := range q.question.Sets {
 		sensors += set.Size()
 	}
-	if sensors <= fewSensors {
+	// A selection is known by its first set, which the questions about it share.
+	size, selection := q.question.Size, q.question.Sets[0]
+	return d.hold(now, q, selection, size.SelectionBytes) && d.hold(now, q, q.question, size.OwnBytes+bytesPerGroup*len(q.question.Sets)) &&
+		(sensors <= fewSensors || d.payOnce(now, q, weak.Make(selection), time.Duration(sensors)*firstPlanCost)) &&
+		(size.OwnBytes <= fewBytes || d.payOnce(now, q, weak.Make(q.question), time.Duration(size.OwnBytes)*tableCost))
+}
+
+// payOnce charges for what a weak pointer names, unless some query has paid for that.
+func (d *Desk) payOnce(now clock.Time, q *Query, what any, cost time.Duration) bool {
+	if _, paid := d.paid.Get(what); paid {
 		return true
 	}
-	selection := weak.Make(q.question.Sets[0])
-	if _, paid := d.planned.Get(selection); paid {
-		return true
-	}
-	if !d.reserve(now, q, &share.Work{Caller: q.work.Caller, Cost: time.Duration(sensors) * firstPlanCost, Kind: share.FirstPlan}) {
+	if !d.reserve(now, q, &share.Work{Caller: q.work.Caller, Cost: cost, Kind: share.FirstPlan}) {
 		return false
 	}
-	d.planned.Add(selection, struct{}{})
+	d.paid.Add(what, struct{}{})
 	return true
 }
 
-// selections are known by their first set, which the questions about one selection share.
-type selections = lru.Cache[weak.Pointer[query.Set], struct{}]
+type receipts = lru.Cache[any, struct{}]
 
-func newSelections() *selections {
-	cache, _ := lru.New[weak.Pointer[query.Set], struct{}](plannedSelections) // It fails only for a size below 1.
+func newReceipts() *receipts {
+	cache, _ := lru.New[any, struct{}](mostPaid) // It fails only for a size below 1.
 	return cache
 }

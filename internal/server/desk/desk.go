@@ -43,10 +43,11 @@ const lagLooks = 10 * time.Millisecond
 
 // Desk is safe for concurrent use.
 type Desk struct {
-	host    Host
-	limiter *share.Limiter
-	planned *selections
-	shed    atomic.Uint64
+	host     Host
+	limiter  *share.Limiter
+	paid     *receipts
+	holdings holdings
+	shed     atomic.Uint64
 
 	mutex sync.Mutex
 	// unsettled holds each query until it is settled. Whoever takes it out calls its Settled.
@@ -63,7 +64,7 @@ type Desk struct {
 
 // New returns a desk that charges its callers' work to limiter.
 func New(host Host, limiter *share.Limiter) *Desk {
-	return &Desk{host: host, limiter: limiter, planned: newSelections(), unsettled: map[uint64]*Query{}}
+	return &Desk{host: host, limiter: limiter, paid: newReceipts(), holdings: holdings{all: map[any]*holding{}}, unsettled: map[uint64]*Query{}}
 }
 
 // Unsettled is the number of queries that wait for their turn, the engine or a barrier.

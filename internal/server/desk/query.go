@@ -46,6 +46,7 @@ type Query struct {
 
 	// Work that holds memory was admitted. The query may go to the engine at startAt.
 	work, replyWork share.Work
+	holdings        []*holding
 	startAt         clock.Time
 
 	question *query.Question

@@ -3,14 +3,19 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
+
+// The token of a query that has waited over recheckAfter is checked again before its reply is sent.
+const recheckAfter = 50 * time.Millisecond
 
 // activeQuery is a query at the desk, with what is needed to send and record its reply.
 type activeQuery struct {
@@ -18,6 +23,10 @@ type activeQuery struct {
 	conn *connection
 	// gone is closed when the client no longer waits.
 	gone <-chan struct{}
+	// vet, unless it is nil, may turn the question away before it is asked.
+	vet func(*query.Question, *api.Request) error
+	// revoked, unless it is nil, returns an error if the caller's token has stopped working.
+	revoked func() error
 	// watched says that the reply is to name its question.
 	watched bool
 	reply   *api.Reply
@@ -71,6 +80,9 @@ func (qs *Queries) begin(q *activeQuery) error {
 		giveUp = q.ResolveBy()
 	}
 	question, err := qs.check(q, giveUp, max(giveUp, q.BarrierBy()))
+	if err == nil && q.vet != nil {
+		err = q.vet(question, &q.Request)
+	}
 	if err != nil {
 		qs.desk.Release(&q.Query)
 		return err
@@ -100,6 +112,11 @@ func (qs *Queries) conclude(now clock.Time, q *activeQuery) record.Record {
 // encode concludes a query and records it.
 func (qs *Queries) encode(now clock.Time, q *activeQuery) ([]byte, error) {
 	made := qs.conclude(now, q)
+	if q.revoked != nil && now.Sub(q.Received) > recheckAfter {
+		if err := q.revoked(); err != nil {
+			return nil, err
+		}
+	}
 	qs.Record.Add(&made)
 	reply := *q.reply
 	if q.watched {

@@ -3,29 +3,46 @@ package httpapi
 import (
 	"errors"
 	"io"
+	"math"
 	"net/http"
+	"os"
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
 
 const (
-	maxBodyBytes      = api.MaxRequestBytes
-	maxInventoryBytes = admin.MaxInventoryBytes
+	maxBodyBytes = api.MaxRequestBytes
+	// maxExportBytes holds any export, since the registry takes no inventory that could have a larger one.
+	maxExportBytes = registry.MaxBackup
+	// bySite stands for the limit that patchLimit gives.
+	bySite = math.MaxInt64
+	// A body that is too large is read to its end if it has up to mostDiscarded. Most clients look for no response until then.
+	mostDiscarded = 256 << 20
 )
+
+// patchLimit holds an export of the site, even as UTF-16, and some new columns. So it grows as the servers' memory must.
+func patchLimit(site *inventory.Site) int64 {
+	const least, perSensor = 16 << 20, 256
+	return int64(min(least+2*site.Bulk().File+perSensor*site.Size(), maxExportBytes))
+}
 
 // bodyPatience is 10 s, and 1 s more for each MiB that a body may have.
 func bodyPatience(limit int64) time.Duration { return time.Duration(10+limit>>20) * time.Second }
 
 func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
 	tooLarge := func() error { return rpc.Mistake("body_too_large", "the request body is larger than %d bytes", limit) }
-	if r.ContentLength > limit {
-		return nil, tooLarge()
-	}
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(bodyPatience(limit))) // It fails only on a closed connection.
+	if r.ContentLength > limit {
+		if limit > maxBodyBytes && r.ContentLength <= mostDiscarded && r.Header.Get("Expect") == "" {
+			_, _ = io.Copy(io.Discard, r.Body) // It is refused either way.
+		}
+		return nil, tooLarge()
+	}
 	var body []byte
 	var err error
 	if r.ContentLength > maxBodyBytes { // Growing a buffer to this size takes copies that the runtime cannot interrupt.
@@ -36,6 +53,9 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, tooLarge()
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) { // The link may be at fault, and clients take a mistake as final.
+		return nil, rpc.Unavailable("the request's body did not arrive in time")
 	}
 	if err != nil {
 		return nil, rpc.Mistake("bad_body", "cannot read the request body: %v", err)

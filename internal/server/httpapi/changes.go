@@ -14,16 +14,16 @@ import (
 // routeToLeader adds a route that any server accepts and the leader carries out.
 func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit int64) {
 	h.route(pattern, role, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+		limit := min(bodyLimit, maxBodyBytes)
 		if bodyLimit > maxBodyBytes && (r.ContentLength < 0 || r.ContentLength > maxBodyBytes) {
 			release, err := h.holdRoom(r, who, vast)
 			if err != nil {
 				return err
 			}
 			defer release()
-		}
-		limit := bodyLimit
-		if limit == maxInventoryBytes {
-			limit = inventoryLimit(w, r)
+			if limit = bodyLimit; limit == bySite {
+				limit = patchLimit(h.Registry.State().Site)
+			}
 		}
 		body, err := readBody(w, r, limit)
 		if err != nil {

@@ -119,7 +119,7 @@ func New(c Config) *Handler {
 	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))
 
 	h.routeToLeader(admin.ApplyInventory, registry.Admin, maxExportBytes)
-	h.routeToLeader(admin.PatchInventory, registry.Operator, maxInventoryBytes)
+	h.routeToLeader(admin.PatchInventory, registry.Operator, bySite)
 	h.routeToLeader(admin.SetCells, registry.Operator, maxBodyBytes)
 	h.routeToLeader(admin.Restore, registry.Admin, registry.MaxBackup)
 	h.routeToLeader(admin.TakeOut, registry.Operator, maxBodyBytes)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -34,7 +36,18 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 	h.turnstile.Pass(share.Caller{Owner: who.Name, Name: request.Client}, conn.pauses.Asked(sent), sent.Add(timetable.ToResolve(&request)/2))
 	defer func() { conn.pauses.Replied(clock.Now()) }()
 	q := newQuery(who, conn, request, sent, received)
+	q.revoked = h.revocationOf(r)
 	return h.Queries.ask(r.Context(), &q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
+}
+
+// revocationOf returns a check of a request's token. A server that has left its cluster owes a refusal, which tells nothing.
+func (h *Handler) revocationOf(r *http.Request) func() error {
+	return func() error {
+		if _, err := h.authorize(r, registry.Reader); !errors.Is(err, admin.ErrWithdrawn) {
+			return err
+		}
+		return nil
+	}
 }
 
 func decodeRequest(body []byte) (api.Request, error) {

@@ -24,12 +24,17 @@ type QuestionList struct {
 func (qs *Queries) AskStanding(ctx context.Context, question *api.Standing) (reply *api.Reply, record func(), err error) {
 	now := clock.Now()
 	q := newQuery(standingCaller, new(connection), question.Request, now, now)
-	q.Request.Client = question.Name
+	q.Request.Client, q.vet = question.Name, admin.CheckStandingLists
 	if err := qs.await(ctx, &q); err != nil {
 		return nil, nil, err
 	}
 	made := qs.conclude(clock.Now(), &q)
 	qs.finish(&q, q.LateAt(clock.Now()))
+	// How many sensors certain and possible name is known only now. The rest of the reply must not be lost for them.
+	if standing.ListBytes(q.reply) > 2*standing.MaxListBytes {
+		q.reply = new(*q.reply)
+		q.reply.Certain, q.reply.Possible = nil, nil
+	}
 	return q.reply, func() { qs.Record.Add(&made) }, nil
 }
 

@@ -27,7 +27,11 @@ const (
 )
 
 // party is whose a connection is: the token of its first good request, and until then a stranger's at an address.
-type party struct{ token, address string }
+// A token that is revoked and added again has another secret, and so is not charged for the connections of the old one.
+type party struct {
+	token, address string
+	secret         registry.Hash
+}
 
 // connections always has room for a new one, and makes it at the cost of whoever holds most.
 // If it stopped accepting instead, whoever leaks connections would hang every other caller, and /healthz.
@@ -96,7 +100,7 @@ func (h *Handler) letIn(w http.ResponseWriter, r *http.Request, need registry.Ro
 	if err != nil || c.known.Load() {
 		return who, err
 	}
-	closing, ok := h.connections.claim(c, party{token: who.Name}, clock.Now())
+	closing, ok := h.connections.claim(c, party{token: who.Name, secret: who.Hash}, clock.Now())
 	if closeAll(closing); !ok {
 		w.Header().Set("Connection", "close")
 		return nil, rpc.Unavailable(fmt.Sprintf("%s has %d connections in use at this server, which is the most: reuse them, or send queries on a stream", who.Name, h.connections.mostEach()))

@@ -10,19 +10,20 @@ import (
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 )
 
 func TestBackupMayBeLargerThanAnInventoryFile(t *testing.T) {
 	h, _ := newHandler(t, nil)
-	for size, tooLarge := range map[int64]bool{maxInventoryBytes + 1: false, registry.MaxBackup + 1: true} {
+	for size, tooLarge := range map[int64]bool{admin.MaxInventoryBytes + 1: false, registry.MaxBackup + 1: true} {
 		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "http://localhost/v1/backup", http.NoBody), httptest.NewRecorder()
 		request.ContentLength = size
 		if h.ServeHTTP(response, request); strings.Contains(response.Body.String(), "body_too_large") != tooLarge {
 			t.Errorf("%d bytes got %s", size, response.Body)
 		}
 	}
-	if registry.MaxBackup < 7*maxInventoryBytes {
+	if registry.MaxBackup < 7*admin.MaxInventoryBytes {
 		t.Error("the backup of a file within its limit may be too large")
 	}
 	if registry.MaxBackup > min(cluster.MaxProposal, peer.MaxMessage) {
@@ -30,10 +31,14 @@ func TestBackupMayBeLargerThanAnInventoryFile(t *testing.T) {
 	}
 }
 
-func TestExportMayBeLargerThanOtherPatches(t *testing.T) {
+func TestPatchMayBeAsLargeAsItsSiteCallsFor(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	var export strings.Builder
 	testtool.Must(t, sheet.Export(&export, h.Registry.State().Site, 0))
+	limit := patchLimit(h.Registry.State().Site)
+	if limit < 2*int64(export.Len()) || limit > 20<<20 {
+		t.Errorf("a site of two sensors takes patches of %d bytes", limit)
+	}
 	for _, method := range []string{http.MethodPut, http.MethodPatch} {
 		for _, c := range []struct {
 			start string
@@ -41,9 +46,9 @@ func TestExportMayBeLargerThanOtherPatches(t *testing.T) {
 			want  string
 		}{
 			{export.String(), -1, `"sensors"`},
-			{export.String(), maxInventoryBytes + 1, "bad_body"}, // It is read, and ends early.
+			{export.String(), limit, "bad_body"}, // It is read, and ends early.
 			{export.String(), maxExportBytes + 1, "body_too_large"},
-			{"id,quantity,min,max\n", maxInventoryBytes + 1, map[string]string{http.MethodPut: "bad_body", http.MethodPatch: "body_too_large"}[method]},
+			{"id,quantity,min,max\n", limit + 1, map[string]string{http.MethodPut: "bad_body", http.MethodPatch: "body_too_large"}[method]},
 		} {
 			request, response := httptest.NewRequestWithContext(t.Context(), method, "http://localhost/v1/inventory", strings.NewReader(c.start)), patientRecorder{httptest.NewRecorder()}
 			request.ContentLength = c.size

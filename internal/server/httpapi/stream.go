@@ -44,13 +44,14 @@ type stream struct {
 	delays               transit
 	warned, wantsInterim bool
 	gone                 <-chan struct{}
+	revoked              func() error
 	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
 	stalledUntil clock.Time
 }
 
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
-		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r),
+		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r), revoked: h.revocationOf(r),
 		gone: r.Context().Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 	}
 	s.wantsInterim = r.Header[api.InterimHeader] != nil
@@ -168,7 +169,7 @@ func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed 
 		return err
 	}
 	q := newQuery(who, s.conn, request, came.sent, came.read)
-	q.gone = s.gone
+	q.gone, q.revoked = s.gone, s.revoked
 	admitted := !overdue(came.queued, request.DeadlineMs) && s.Queries.desk.Admit(now, &q.Query, desk.LineCost, 1)
 	// A new selector can take milliseconds, which the lines behind it must not wait for, even if it is only to be refused.
 	isNew := (admitted || known == nil) && !grounds.Catalog.Remembers(request.Query, request.SkipOutOfService)

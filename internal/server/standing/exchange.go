@@ -35,6 +35,8 @@ type peer struct {
 	owed   map[*entry]detail
 	behind bool
 	unsent []*entry
+	// Long lists stay owed until their turn. Those of decisions never wait for those of figures.
+	decisions, figures listTurn
 }
 
 // detail is which of an entry's two results are posted with their replies.
@@ -114,15 +116,25 @@ func (b *Scheduler) updates(now clock.Time, c Condition) map[int]*Update {
 			p.posts++
 			post.Serial, post.Edition, post.YourEdition = p.posts, b.edition+p.gaps, p.last.Edition
 			post.Results, p.behind = b.resultsFor(now, server, p), false
-			if post.More = len(p.unsent) > 0; post.More {
+			if post.More = len(p.unsent) > 0 || p.awaitsDecision(); post.More {
 				b.postSoon()
 			}
 		} else {
 			p.behind = true
+			clear(p.owed)
 		}
-		clear(p.owed)
 	}
 	return posts
+}
+
+// awaitsDecision reports whether long lists hold up a result that the peer may need for its briefing.
+func (p *peer) awaitsDecision() bool {
+	for e, owed := range p.owed {
+		if owed == bothReplies && e.isDecision() {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *Scheduler) resultsFor(now clock.Time, server int, p *peer) (results []Result) {
@@ -141,11 +153,20 @@ func (b *Scheduler) resultsFor(now clock.Time, server int, p *peer) (results []R
 		room -= questionWeight + p.unsent[0].latest.groups()
 	}
 	for e, owed := range p.owed {
+		before, turn := len(results), &p.figures
+		if e.isDecision() {
+			turn = &p.decisions
+		}
 		if e.shown != nil && !e.shown.sameRound(e.latest) {
 			add(e, e.shown, owed < bothReplies)
 		}
 		if e.latest != nil {
 			add(e, e.latest, owed < latestReply)
+		}
+		if turn.takes(now, results[before:]) {
+			delete(p.owed, e)
+		} else {
+			results = results[:before]
 		}
 	}
 	return results
@@ -190,7 +211,7 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.Time) {
 	p, sent := b.peers[from], -clock.Never
 	if p == nil || p.last.Start != post.Start {
-		p = &peer{heardAt: -clock.Never, reached: clock.Time(post.Sent), reachedAt: now, owed: map[*entry]detail{}}
+		p = &peer{heardAt: -clock.Never, reached: clock.Time(post.Sent), reachedAt: now, decisions: listTurn{now}, figures: listTurn{now}, owed: map[*entry]detail{}}
 		b.peers[from] = p
 	}
 	if p.isSilent(now) {

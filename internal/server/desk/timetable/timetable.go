@@ -15,6 +15,10 @@ const (
 	perListed      = 300 * time.Nanosecond
 	// perValue is for a listed sensor's interval, and for each of its labels.
 	perValue = 1500 * time.Nanosecond
+	// Those allow for shortText bytes of names and labels. Each one more takes perByte.
+	shortText, perByte = 64 << 10, 3 * time.Nanosecond
+	// The Python client takes perRanked longer than that to read each sensor of a ranking. The usual margin covers the first fewRanked.
+	fewRanked, perRanked = 100, 5500 * time.Nanosecond
 )
 
 // LongestBriefReply is the most Work of a reply that is not lengthy.
@@ -32,18 +36,24 @@ type Timetable struct {
 	GiveUpStarved time.Duration
 	// Work is what the reply's size adds to the way back.
 	Work time.Duration
+	// Text is the most bytes that the reply's names and labels take.
+	Text int
 }
 
 // For returns the timetable of a request that has passed Catalog.Check.
 func For(request *api.Request, question *query.Question) Timetable {
 	allowed := time.Duration(request.DeadlineMs) * time.Millisecond
-	work := replyWork(request, question)
+	size := question.ReplySize(request)
+	work, reading := replyWork(request, question, size), time.Duration(0)
+	if question.Aggregate.Lists() {
+		reading = perRanked * time.Duration(max(0, size.Listed-fewRanked))
+	}
 	// The two margins together stay under 50 ms,
 	// so that any sensor whose round trip fits the deadline with that much to spare can still be probed.
-	wayBack := api.WayBack(allowed) + min(allowed/2, work)
+	wayBack := api.WayBack(allowed) + min(allowed/2, work+reading)
 	slack := min(max(allowed/11, 2*time.Millisecond), 19*time.Millisecond) + min(allowed/10, work/4)
 	giveUp := allowed - wayBack
-	return Timetable{Engine: giveUp - slack, GiveUp: giveUp, GiveUpStarved: giveUp - min(allowed/5, 60*time.Millisecond), Deadline: allowed, Work: work}
+	return Timetable{Engine: giveUp - slack, GiveUp: giveUp, GiveUpStarved: giveUp - min(allowed/5, 60*time.Millisecond), Deadline: allowed, Work: work, Text: size.Text}
 }
 
 // ToResolve is how long the search for a request's sensors may go on. The request has not been checked yet.
@@ -86,7 +96,7 @@ func (t Timetable) Interim(starved bool) time.Duration {
 	return t.GiveUpStarved
 }
 
-func replyWork(request *api.Request, question *query.Question) time.Duration {
+func replyWork(request *api.Request, question *query.Question, size query.ReplySize) time.Duration {
 	var perSensor, work time.Duration
 	if request.Explain {
 		perSensor += perExplanation
@@ -94,13 +104,8 @@ func replyWork(request *api.Request, question *query.Question) time.Duration {
 	if request.List {
 		perSensor += perListed
 	}
-	sensors := 0
 	for _, set := range question.Sets {
-		work, sensors = work+perGroup+perSensor*time.Duration(set.Size()), sensors+set.Size()
-		work += perValue * time.Duration(min(question.Rank.K, set.Size())*(1+len(request.Show)))
+		work += perGroup + perSensor*time.Duration(set.Size())
 	}
-	if request.List {
-		work += perValue * time.Duration(min(sensors, api.MaxListed)*(1+len(request.Show)))
-	}
-	return work
+	return work + perValue*time.Duration(size.Listed*(1+len(request.Show))) + perByte*time.Duration(max(0, size.Text-shortText))
 }
