@@ -12,6 +12,7 @@
 **What failed.** The first release's exports have three decimals and no stamp, so no digest can vouch for them. They are told by their columns, and pass unless a number ends in a zero, which that release never wrote.
 The old guess from likeness would refuse sound new rows that have `end`, so those get the exact rule above instead.
 [An earlier entry](bug-cut-and-shifted-files.md) rejected the rule about prefixes because a patch from 100 to 10 is sound. That still passes, since a patch of one column would hardly repeat the stored value.
+My first rule also compared a new source with other rows' sources, and refused a sound file. Every source is unlike the others, so that is no sign of a cut.
 
 **Tests.** Those of `misread_test.go`, one of which cuts four files at every byte, and `TestEmptyClusterTakesAChangedExportOnlyOnceConfirmed`.
 

@@ -42,7 +42,10 @@ func (t *table) cutFrom(cells []string) (whole string, found bool) {
 			return stored, stored != written
 		}
 	}
-	// Otherwise it must be a value that no other sensor has.
+	// Otherwise it must be a value that no other sensor has, which says nothing of an id or a source.
+	if name := t.nameOf(last); name == inventory.FieldID || name == inventory.FieldSource {
+		return "", false
+	}
 	same := 0
 	note := func(other string) bool {
 		if other == cell {

@@ -64,6 +64,7 @@ func TestLastCellThatBeginsAnotherSensorsNeedsItsLineBreak(t *testing.T) {
 		_, err := Read(strings.NewReader(file + last))
 		checkRefusal(t, last, err, want)
 	}
+	mustRead(t, "id,quantity,min,max,source\na,load,0,1,feed://t10\nb,load,0,1,feed://t1")
 	for patch, want := range map[string]string{
 		"id,feeder\nb,1": "cut short", "id,feeder,max\nb,17,10": "cut short", "id,feeder\nb,17": "", "id,feeder\nb,": "", "id,max\nb,10": "",
 	} {
