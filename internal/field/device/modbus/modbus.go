@@ -174,7 +174,8 @@ func (m *modbus) step(ctx context.Context, u *served, r *read) error {
 		return err
 	}
 	// Further trials would add debts for good to a unit that ignores markers.
-	switch byChance := answerable && u.ignored == 0; {
+	answeredBefore := r.marking() && u.MarkerAnswered || !r.marking() && u.blocks[r.want].words != nil
+	switch byChance := answeredBefore && u.ignored == 0; {
 	case u.unheard == 0:
 		if u.heardAt = time.Now(); paced {
 			u.pace.heardAfter(gap, len(u.blocks)-1)

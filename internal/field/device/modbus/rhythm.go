@@ -16,8 +16,8 @@ type rhythm struct {
 	fours int
 }
 
-// stalled takes each reply, and reports whether its time stands out.
-func (h *rhythm) stalled(took time.Duration, reply frame, marker bool) bool {
+// stalled takes each reply, and reports whether its time stands out. alone says that no earlier request was owed.
+func (h *rhythm) stalled(took time.Duration, reply frame, marker, alone bool) bool {
 	code, _ := reply.exception()
 	usual := leastStall + 3*h.spread
 	stalled := h.mean > 0 && took > h.mean+usual
@@ -31,6 +31,9 @@ func (h *rhythm) stalled(took time.Duration, reply frame, marker bool) bool {
 		h.mean = took
 	case marker:
 		h.fours = 0
+	}
+	if took < h.mean && !alone { // An earlier request's reply can come at once.
+		return false
 	}
 	off := min(max(took-h.mean, -usual/2), usual/2)
 	h.mean, h.spread = h.mean+off/8, h.spread+(off.Abs()-h.spread)/8

@@ -26,7 +26,7 @@ func (u *served) repliedAfter(took time.Duration, r *read, reply frame) {
 		u.timeData(max(took, time.Nanosecond), r)
 	}
 	timeouts := u.timeoutsWithin(took)
-	if u.rhythm.stalled(took, reply, r.marking()) && !u.rtu && u.endsDebts(1+r.path.Retries) {
+	if u.rhythm.stalled(took, reply, r.marking(), u.Owed.Len() == uint64(1+r.path.Retries)) && !u.rtu && u.endsDebts(1+r.path.Retries) {
 		timeouts = max(timeouts, r.path.Retries, 1)
 	}
 	if r.replied(timeouts, reply); r.isLagging(reply) {

@@ -55,7 +55,8 @@ type polling struct {
 	prompt, even int
 	// pauses counts those since a renewal that ended with a change, and unstamped the changes under the present stamp.
 	pauses, unstamped int
-	paused            bool
+	// stood says that the last read found the stamp unmoved, and paused that it was then over a period old.
+	stood, paused bool
 }
 
 // followsPolls is the one rule: some run of renewals has been longer than chance explains.
@@ -91,7 +92,7 @@ func (p *polling) date(data *ua.DataValue, c serverClock, period time.Duration) 
 		}
 	}
 	age = p.stamp.of(stamp, age, c)
-	if p.value, p.last, p.paused = value, c, !moved && age > period; !p.followsPolls() {
+	if p.value, p.last, p.stood, p.paused = value, c, !moved, !moved && age > period; !p.followsPolls() {
 		age = 0
 	}
 	if lag <= period+c.roundTrip {
@@ -107,7 +108,7 @@ func (p *polling) date(data *ua.DataValue, c serverClock, period time.Duration) 
 // move takes a new stamp, which is step after the last, in a reply that is elapsed after the last.
 func (p *polling) move(value any, sameStatus bool, step, elapsed, period time.Duration) {
 	p.movedAfter, p.unstamped = p.last.asked, 0
-	if p.moves.add(step, period, p.paused, p.value, value); p.paused && step < 4*period && p.moves.dither() {
+	if p.moves.add(step, period, p.stood, p.value, value); p.paused && step < 4*period && p.moves.dither() {
 		if p.Dither = min(p.Dither+runPerDither, longRun-shortRun); !p.followsPolls() {
 			p.Run = 0
 		}
