@@ -22,6 +22,6 @@ A value from a cache passed for one measured after `sampled_after`. The other wa
 | --- | --- |
 | Learn only from a long run (argued) | The dithering case makes runs of 8 within a minute, and a gateway must be learnt from 10. |
 | Never learn from a value that goes back and forth (argued) | A polled value may dither too, and its death would then be missed. |
-| Count pauses among the uneven steps | The search unlearnt a polled, dithering value at its second seed, after a few short outages. |
+| Count pauses among the uneven steps | The search unlearnt a polled, dithering value at its second seed, after a few short outages. One seed in thousands needed even shorter ones left out. |
 
 **Left.** A value that froze before it was first read sends the same bytes as a steady one. So does very fast dither that settles, and a polled one that dies: that is refused.

@@ -7,6 +7,7 @@
 **Cause.** A trial of a shorter pause that was lost by chance put off the next for 512 replies, and then for 32,768.
 
 **Fix.** A needed pause loses nothing once it is kept. So a loss at the full pause shows noise, and failed trials do not count for 16 replies after one.
+That alone left 9 seeds of 2,000 slow, and failed the real case twice in three runs. So a lost marker is noise too, and during noise a trial has no pause at all, and may be a marker.
 
 **Test.** `TestNoisySpellLeavesNoPause`, which is seeded.
 

@@ -143,7 +143,10 @@ func (m *modbus) readNow(ctx context.Context, u *served, want block, path source
 
 // step makes a read's next request. It fails if the read cannot go on.
 func (m *modbus) step(ctx context.Context, u *served, r *read) error {
-	answerable := u.blocks[r.want].words != nil && u.rests.Get(r.want).Failure == nil && !r.needsMarker()
+	answerable := u.blocks[r.want].words != nil && u.rests.Get(r.want).Failure == nil
+	if r.needsMarker() {
+		answerable = u.MarkerAnswered && u.unheard == 0 && u.pace.noisy > 0
+	}
 	gap := u.pace.next(answerable)
 	if rest := max(gap.duration()-time.Since(u.heardAt), retryPauses[r.retries], time.Until(u.caughtUpAt)); rest > 0 && !clock.Sleep(ctx, rest) || ctx.Err() != nil {
 		return line.Broken{Cause: ctx.Err()}

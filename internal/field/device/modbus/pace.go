@@ -41,7 +41,11 @@ type pace struct {
 // next is the gap, or now and then a trial of a shorter one, since the silences may have had another cause.
 // Only a request that the unit is known to answer is a fair trial.
 func (p *pace) next(answerable bool) gap {
-	if answerable && p.gap > 0 && p.replies >= trialAfter[p.failedTrials] {
+	switch {
+	case !answerable || p.gap == 0:
+	case p.noisy > 0 && p.replies >= trialAfter[0]/2: // Noise may have made all of it.
+		return 0
+	case p.replies >= trialAfter[p.failedTrials]:
 		return p.gap - 1
 	}
 	return p.gap
