@@ -64,6 +64,9 @@ func (d *draft) add(line int, s *inventory.Sensor, cells []string) error {
 
 func (d *draft) finish() (*inventory.Patch, *inventory.Site, error) {
 	next, err := d.site.Patched(d.patch)
+	if err == nil && roundPeriods(d.patch, next) {
+		next, err = d.site.Patched(d.patch)
+	}
 	if err == nil {
 		err = reviewPatch(d.patch, d.site, next, d.labels, d.lines)
 	}

@@ -39,6 +39,7 @@ func newReview(labels []heading) *review {
 
 // row is called before the sensor is added to b.
 func (r *review) row(b *inventory.Builder, s *inventory.Sensor, labels []string) error {
+	s.Period = keptPeriod(s)
 	err := cmp.Or(checkSpelling(b, b.IDs(), s.ID), checkSpelling(b, b.Stations(), s.Station), checkSpelling(b, b.Quantities(), s.Quantity))
 	for j, c := range b.Labels() {
 		err = cmp.Or(err, checkSpelling(b, c, labels[j]))
