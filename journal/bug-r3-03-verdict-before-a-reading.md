@@ -12,6 +12,9 @@
 **Fix.** Each group is tested against its own limit, and each kind of query has its own survey. A verdict by limits is withheld for any sensor that is neither heard nor silent, which removed the special case for absent stations.
 Every decision, min and max waits, for up to half its deadline, for the first read of each on-demand sensor. That read was being made anyway.
 
+A later check of the core broke that fix. A station that has never timed a sensor's reply calls a slow one silent, and any silence ended the wait. It now ends only when the sensor is unreachable, as the manual says.
+`TestFirstReadIsAwaitedAlthoughItsStationTakesItForSilent` shows that.
+
 **Tests.** `TestVerdictByLimitsNeverComesBeforeTheFirstRead` and `TestLimitsOfAnUnreadSensorDoNotCompleteADecision` in `internal/node`, and `TestEachGroupIsSettledByItsOwnLimit` in `internal/query`.
 
 **Cost.** The first such decision about a slow sensor is refused if its read does not fit three quarters of the deadline.

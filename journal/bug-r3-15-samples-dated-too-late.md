@@ -15,6 +15,8 @@ The 100 ms remains only where a stop voids a fed sample: most have no date of th
 **A needless refusal had the same cause.** When a slow link recovered, a lone server's doubt about its own clock ended. That fall was taken for a stop, and voided linked samples for up to a period.
 Stops are now measured from a level that follows drift and proven rises, but not doubts. Short stops also add up now.
 
+Seed 900302 of the feeding search showed one more form. Samples that were kept through an edit were checked against a new stop before the snapshot had dated them. They are now checked after it too.
+
 **Tests.** `TestNoStopIsTooShortOrTooOldToDateASample`, `TestShortStopsAddUpButADoubtThatEndsIsNoStop` and `TestAgeOfAReadCountsFromWhenItWasAskedFor`.
 
 **Cost.** `sample_age_ms` can be too high by a stop that came just before the sample, and now includes the time by which a heartbeat dates a read back. A copy has up to 600 bytes more for each station.

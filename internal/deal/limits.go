@@ -2,7 +2,6 @@ package deal
 
 import (
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 )
@@ -20,16 +19,4 @@ func (g *Group) ListAtLimits(request *api.Request, a tally.Arithmetic, set int, 
 			g.Contenders = append(g.Contenders, a.Contender(m.Sensor, m.ID, m.Limits))
 		}
 	}
-}
-
-// List adds the lists of all the shares of one set to a reply. whole joins the set's terms.
-func List(lists *tally.Lists, set int, whole interval.Interval, shares ...*Group) {
-	var contenders []tally.Contender
-	for _, g := range shares {
-		for _, x := range g.Explained {
-			lists.Reply.Explain = append(lists.Reply.Explain, api.Explanation(x))
-		}
-		contenders = append(contenders, g.Contenders...)
-	}
-	lists.Add(set, contenders, whole)
 }

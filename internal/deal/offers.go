@@ -46,8 +46,9 @@ func Widths(shares []*Group, target float64) (widths []float64, spend, dearest f
 		spend += b.Spend * min(1, need/b.Gain)
 		widths[b.share], need = max(0, widths[b.share]-min(b.Gain, need)), need-b.Gain
 	}
-	if target == 0 {
-		clear(widths) // Taking every gain off would leave its rounding.
+	// Each share must see that the target is out of reach, or it would read its devices again for every query.
+	for i := 0; i < len(widths) && need > 0; i++ {
+		widths[i] = max(0, widths[i]-need)
 	}
 	return widths, spend, dearest
 }

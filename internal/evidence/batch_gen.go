@@ -826,11 +826,11 @@ func (z *Requests) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spent)))
 	for za0008 := range z.Spent {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Spent[za0008].Client)
-		o = msgp.AppendFloat64(o, z.Spent[za0008].Budget)
-		o = msgp.AppendFloat64(o, z.Spent[za0008].Cost)
+		o, err = z.Spent[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent", za0008)
+			return
+		}
 	}
 	return
 }
@@ -1071,44 +1071,10 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Spent = make([]Spent, zb0011)
 		}
 		for za0008 := range z.Spent {
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Spent[za0008].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spent", za0008)
 				return
-			}
-			for zb0012 > 0 {
-				z.Spent[za0008].Client, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Spent", za0008, "Client")
-					return
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				z.Spent[za0008].Budget, bts, err = msgp.ReadFloat64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Spent", za0008, "Budget")
-					return
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				z.Spent[za0008].Cost, bts, err = msgp.ReadFloat64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Spent", za0008, "Cost")
-					return
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				for ; zb0012 > 0; zb0012-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1150,19 +1116,21 @@ func (z *Requests) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0008 := range z.Spent {
-		s += 1 + msgp.StringPrefixSize + len(z.Spent[za0008].Client) + msgp.Float64Size + msgp.Float64Size
+		s += z.Spent[za0008].Msgsize()
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Spent) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Spent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendFloat64(o, z.Budget)
 	o = msgp.AppendFloat64(o, z.Cost)
+	o = msgp.AppendUint64(o, z.Question)
+	o = msgp.AppendFloat64(o, z.Streaming)
 	return
 }
 
@@ -1199,6 +1167,22 @@ func (z *Spent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Question, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Question")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Streaming, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Streaming")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1212,8 +1196,8 @@ func (z *Spent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Spent) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Float64Size + msgp.Float64Size
+func (z *Spent) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size
 	return
 }
 

@@ -104,7 +104,14 @@ func (l *leads) adopt(theirs []Lead, stoppedBy *clock.Time) {
 // noteLead takes the bounds on a station's clock that a frame has left.
 func (s *Store) noteLead(station int32, lead Lead, least time.Duration) {
 	state := &s.Stations[station]
-	if state.Process == nil || !state.leads.note(state.Process.Key, lead, least) || !state.fed {
+	if state.Process != nil && state.leads.note(state.Process.Key, lead, least) {
+		s.voidOutlived(station)
+	}
+}
+
+// voidOutlived must follow a stop, and the dating of samples that were kept through an edit.
+func (s *Store) voidOutlived(station int32) {
+	if !s.Stations[station].fed {
 		return
 	}
 	s.revise(station)

@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
 )
 
 // This file is the store's dealings with the ledger: what it takes from it, and what it asks to have added.
@@ -266,4 +267,15 @@ func (s *Store) Stretched() *query.Stretched {
 func (s *Store) BrokenRates() []int32 {
 	slices.Sort(s.brokenRates)
 	return s.brokenRates
+}
+
+// Unbounded yields the on-demand sensors that nothing bounds between reads, since their rates or their limits are false.
+func (s *Store) Unbounded(yield func(sensor int32) bool) {
+	for _, index := range s.breached {
+		sensor := &s.Sensors[index]
+		unbounded := s.breaches[index].logged.Rate != nil || sensor.OutOfRange && sensor.SilentSince == clock.Never
+		if unbounded && s.SampleGroups[sensor.SampleGroup].Kind != wire.Periodic && !yield(index) {
+			return
+		}
+	}
 }

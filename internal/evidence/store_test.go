@@ -270,3 +270,12 @@ func TestUnreachableSensorLosesEvenASampleThatIsStillItsLatest(t *testing.T) {
 	b.vouch(9)
 	b.expect(slow, midway(9), 45, 55)
 }
+
+func TestProbeIsNotRepeatedToAProcessThatIsBehind(t *testing.T) {
+	b := newBench(t)
+	probe := func(k int64) bool { return b.RecordProbe(midway(k), ProbeRequest{Sensor: rated, From: k, Through: k}) }
+	b.Stations[0].Process.addBacklog(midway(1), 2*mostBacklog)
+	if first, repeat, later := probe(1), probe(2), probe(10); !first || repeat || !later {
+		t.Errorf("the first is sent: %v, its repeat: %v, and one when the backlog has faded: %v", first, repeat, later)
+	}
+}

@@ -52,6 +52,7 @@ type Front struct {
 	site         atomic.Pointer[siteState]
 	coordinators []*coordinator
 	pacer        span.Pacer
+	voices       span.Voices
 	replies      atomic.Uint64
 	// barrierAt is when a barrier was last asked for, or Never while the site's node has yet to hear of that.
 	barrierAt atomic.Int64
@@ -80,6 +81,7 @@ func NewFront(config FrontConfig) *Front {
 	}
 	f.relayed = &frontServer{front: f}
 	f.relay = span.NewRelay(id|relayIndex, config.Self, f.relayed)
+	f.relay.Voices = &f.voices
 	return f
 }
 

@@ -125,3 +125,7 @@ func (s *frontServer) Stretched(partition uint64) *query.Stretched {
 func (s *frontServer) Affords(caller deal.Caller, cost float64) bool {
 	return s.front.site.Load().budgets.Affords(s.front.Now(), caller.Client, caller.Budget, cost)
 }
+
+func (s *frontServer) MayShape(caller deal.Caller, question string, streaming float64) bool {
+	return s.front.site.Load().budgets.MayShape(s.front.Now(), caller.Client, caller.Budget, question, streaming)
+}

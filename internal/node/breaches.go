@@ -79,7 +79,7 @@ func (n *Node) OwesTheLog(now clock.Time) bool {
 	return len(n.Recalled) > 0 || !n.unlogged.empty() || !n.Ready(now) || n.store.MayOweTheLog || n.store.OwesAnEnd()
 }
 
-// tendBreaches asks for the values that would end excursions, and for those that a broken rate can no longer stand in for.
+// tendBreaches asks for the values that would end excursions, and for those that a false rate or limit can no longer stand in for.
 func (n *Node) tendBreaches() {
 	perhapsBack := n.store.Review(n.now)
 	if !n.Ready(n.now) {
@@ -89,7 +89,7 @@ func (n *Node) tendBreaches() {
 	for _, sensor := range perhapsBack {
 		n.planner.Prober.Renew(n.now, sensor)
 	}
-	for _, sensor := range n.store.BrokenRates() {
+	for sensor := range n.store.Unbounded {
 		if n.gateway.Holds(n.store.StationOf(sensor)) {
 			n.planner.Prober.ReadEachPeriod(n.now, sensor)
 		}

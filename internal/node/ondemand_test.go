@@ -401,3 +401,45 @@ func TestAgeOfAReadCountsFromWhenItWasAskedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestSensorOutsideItsLimitsIsFollowedUntilItIsBack(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	over := api.Request{Query: `max(level{id="p000"}) > 300`, DeadlineMs: 1000}
+	m.offset = 100
+	m.request(over)
+	m.offset = 400
+	m.pass(2 * time.Second)
+	if reply := m.request(over); reply.Verdict == api.No {
+		t.Errorf("got %+v", reply)
+	}
+	m.offset = 0
+	if m.pass(3 * time.Second); m.readsDuring(time.Minute) > 0 {
+		t.Error("it is still read, although it is back")
+	}
+}
+
+func TestFirstReadIsAwaitedAlthoughItsStationTakesItForSilent(t *testing.T) {
+	m := newMeters(t, meterCount, 3*time.Second)
+	m.offset = 200
+	ticket := m.send(api.Request{Query: `max(level{meter="0"}) > 150`, DeadlineMs: 10000})
+	m.pass(100 * ms)
+	m.trip = 20 * ms
+	m.repeat(8, 500*ms, `sum(level{meter="1"})`, 0, 400*ms)
+	if reply := m.replies[ticket]; reply == nil || reply.Verdict != api.Unknown {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestFirstReadsKeepToABudget(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	for ticket, request := range []api.Request{{Query: "sum(level)", Accuracy: api.Within(100)}, {Query: "max(level) > 150"}} {
+		request.DeadlineMs = 1000
+		m.node.Ask(m.now, uint64(100+ticket), Ask{Request: request, Left: 900 * ms, Client: "frugal", Budget: 0.3})
+		if m.pass(time.Second); m.reads > 3 || m.replies[uint64(100+ticket)].Status != api.Refusal {
+			t.Errorf("%d reads gave %+v", m.reads, m.replies[uint64(100+ticket)])
+		}
+	}
+	if reply := m.request(api.Request{Query: "max(level) > 150", DeadlineMs: 1000}); reply.Verdict != api.No || m.reads != meterCount {
+		t.Errorf("without a budget, %d reads gave %+v", m.reads, reply)
+	}
+}

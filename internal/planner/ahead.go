@@ -23,7 +23,7 @@ func (n *notes) noteRecurring(r *round, g *group) {
 	asked := evidence.Asked{Ahead: true, Width: math.Inf(1), Deadline: r.lane.deadline}
 	for _, w := range r.waiters {
 		// Nobody is billed for reading ahead, so a client with a budget gets it only if it could pay for the worst case.
-		if w.shapesDemand(r.lane) {
+		if w.shapesDemand(r) {
 			asker, asked.Width = w, min(asked.Width, w.wanted(r.lane.Arithmetic, g))
 		}
 	}

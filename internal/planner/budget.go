@@ -1,7 +1,12 @@
 package planner
 
 import (
+	"maps"
+	"slices"
 	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
@@ -14,6 +19,18 @@ const burstSeconds = 10
 type account struct {
 	budget, balance float64
 	at              clock.Time
+	// shaping has its questions that have lately shaped promises, by a hash. streaming adds up their costs.
+	shaping   map[uint64]shaping
+	streaming float64
+	nextLapse clock.Time
+}
+
+// shapingLife is about how long a question's demand outlasts it.
+const shapingLife = 30 * time.Second
+
+type shaping struct {
+	streaming float64
+	at        clock.Time
 }
 
 // Budgets has the account of each client that has a limit. All the planners of a server spend from one, or a budget
@@ -37,13 +54,20 @@ func (b *Budgets) accountOf(now clock.Time, client string, budget float64) *acco
 func (b *Budgets) topUp(now clock.Time, client string, budget float64) *account {
 	a := b.accounts[client]
 	if a == nil {
-		if a = (&account{balance: burstSeconds * budget, at: now}); b.accounts == nil {
+		if a = (&account{balance: burstSeconds * budget, at: now, shaping: map[uint64]shaping{}, nextLapse: now}); b.accounts == nil {
 			b.accounts = map[string]*account{}
 		}
 		b.accounts[client] = a
 	}
 	a.budget, now = budget, max(now, a.at) // Another planner's tick may have begun later.
 	a.balance, a.at = min(burstSeconds*a.budget, a.balance+a.budget*now.Sub(a.at).Seconds()), now
+	if now >= a.nextLapse {
+		a.nextLapse, a.streaming = now.Add(time.Second), 0
+		maps.DeleteFunc(a.shaping, func(_ uint64, s shaping) bool { return now.Sub(s.at) > shapingLife })
+		for _, key := range slices.Sorted(maps.Keys(a.shaping)) {
+			a.streaming += a.shaping[key].streaming
+		}
+	}
 	return a
 }
 
@@ -56,9 +80,29 @@ func (b *Budgets) Affords(now clock.Time, client string, budget, cost float64) b
 
 func (a *account) affords(cost float64) bool { return cost <= max(0, a.balance) }
 
-// affordsStreaming reports whether the waiter's budget could stream the sensors of all its question's groups.
-func (w *waiter) affordsStreaming(l *lane) bool {
-	return w.account == nil || w.Budget >= l.streamingCost
+// MayShape reports whether a client's question may shape promises and be read ahead for. Nobody is billed for those,
+// so its budget must be able to stream the sensors of all its questions that have lately done so.
+func (b *Budgets) MayShape(now clock.Time, client string, budget float64, question string, streaming float64) bool {
+	if budget <= 0 {
+		return true
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	a, key := b.topUp(now, client, budget), xxhash.Sum64String(question)
+	last, known := a.shaping[key]
+	if a.streaming-last.streaming+streaming > budget {
+		return false
+	}
+	if !known || now.Sub(last.at) > shapingLife/8 {
+		a.shape(now, key, streaming)
+		b.untold = append(b.untold, evidence.Spent{Client: client, Budget: budget, Question: key, Streaming: streaming})
+	}
+	return true
+}
+
+func (a *account) shape(now clock.Time, question uint64, streaming float64) {
+	a.streaming += streaming - a.shaping[question].streaming
+	a.shaping[question] = shaping{streaming, now}
 }
 
 // spend reports whether the cost was paid.
@@ -87,7 +131,10 @@ func (b *Budgets) tell(requests *evidence.Requests) {
 func (p *Planner) Spent(now clock.Time, s evidence.Spent) {
 	p.budgets.mutex.Lock()
 	defer p.budgets.mutex.Unlock()
-	p.budgets.topUp(now, s.Client, s.Budget).balance -= s.Cost
+	a := p.budgets.topUp(now, s.Client, s.Budget)
+	if a.balance -= s.Cost; s.Question != 0 {
+		a.shape(now, s.Question, s.Streaming)
+	}
 }
 
 // Budgets are those that this planner keeps in step with its peers'. The site replica's serve the whole server.

@@ -63,6 +63,7 @@ func (ch *chooser) offersOf(now clock.Time, r *round, g *group) (offers deal.Off
 		return nil
 	}
 	ch.reset()
+	ch.offers.ForOthers = true
 	ch.findCandidates(now, r, g, g.total.Expected.Width())
 	for _, c := range ch.candidates {
 		if c.Gain > 0 {

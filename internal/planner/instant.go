@@ -11,6 +11,9 @@ import (
 // Near a boundary between samples either may be current, so a sensor is no tighter than the hull of two readings. No probe
 // helps with that. A few milliseconds later it is gone, and nearly all else that the round has gathered still applies.
 
+// A round that has moved hastyMoves times may never find a clear instant. From then on it gathers all that it can of each, for its refusal.
+const hastyMoves = 3
+
 // mover finds a later instant for a round whose own is in the way. The planner moves it there after a barrier.
 type mover struct {
 	*shared
@@ -53,7 +56,7 @@ func (m *mover) clearInstant(r *round) clock.Time {
 
 // mustMove sets a later instant, past their boundaries, if a group's spent sensors leave some waiter no room.
 func (m *mover) mustMove(now clock.Time, r *round, g *group) bool {
-	if t := &g.total; t.Spent > 0 && !r.moving() {
+	if t := &g.total; t.Spent > 0 && !r.moving() && r.moves < hastyMoves {
 		if _, target := r.strictest(g, 1); t.SpentWidth(r.lane.Arithmetic) > target {
 			m.passSpent(now, r, g, false)
 		}

@@ -23,6 +23,8 @@ type survey struct {
 	next clock.Time
 	// unread says that limits would stand in for a sensor whose read is on its way.
 	unread bool
+	// frugal says that it was made for a client with a budget, and so may have left sensors unread.
+	frugal bool
 }
 
 // readEnough is heardEnough for on-demand sensors. It also has those read that stand at their limits or are silent.
@@ -31,8 +33,11 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	if w.settledByLimits() {
 		s = &l.settledSurvey
 	}
+	if s.frugal && w.account == nil {
+		s.next = now
+	}
 	if now >= s.next {
-		*s = survey{next: now.Add(surveyEvery)}
+		*s = survey{next: now.Add(surveyEvery), frugal: w.account != nil}
 		for _, set := range l.layouts {
 			for i := 0; i < len(set.parts) && set.onDemand; i++ {
 				s.unread = pr.surveyPart(now, l, w, set, &set.parts[i]) || s.unread
@@ -56,9 +61,11 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 	view, settled := pr.store.View(part.sampleGroup, evidence.Instant{At: now}), w.settledByLimits()
 	for _, sensor := range set.members[part.first:part.end] {
 		state, last := &pr.store.Sensors[sensor], &pr.store.Probes[sensor]
-		if state.SilentSince != clock.Never {
-			pr.recheck(now, sensor, min(now.Sub(state.SilentSince)/2, recheckEvery))
-			continue
+		if silentFor := now.Sub(state.SilentSince); state.SilentSince != clock.Never {
+			// Until a station has timed a sensor's first reply, it takes a slow one for silent.
+			if pr.recheck(now, sensor, min(silentFor/2, recheckEvery)); state.Heard || silentFor >= evidence.Overdue {
+				continue
+			}
 		}
 		have, _, sample := view.Dated(sensor)
 		atLimits := l.Term(sensor, state.Limits)
@@ -66,31 +73,38 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 		if state.OutOfService || !stale || !settled && l.Term(sensor, have) != atLimits {
 			continue
 		}
-		pr.readFor(now, w, sensor)
-		awaited := now.Sub(last.SentAt) < evidence.Overdue && last.InFlight || !last.Sent || now.Sub(last.SentAt) > recheckEvery
 		// A sensor's own limits may settle its part: in a count, in a decision, or beside another sensor's extreme.
-		unread = unread || awaited && (settled || atLimits.Width() == 0 || !state.Heard && (l.Extreme || w.question.Decision != nil))
+		needed := settled || atLimits.Width() == 0 || !state.Heard && (l.Extreme || w.question.Decision != nil)
+		if needed || w.account == nil { // A budget is better spent by a plan.
+			pr.readFor(now, w, sensor)
+		}
+		awaited := now.Sub(last.SentAt) < evidence.Overdue && last.InFlight || !last.Sent || now.Sub(last.SentAt) > recheckEvery
+		unread = unread || awaited && needed
 	}
 	return unread
 }
 
 // readFor counts a read as the query's own, since its round will find it under way and ask for no other.
 func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) {
-	before := pr.sent
+	before, cost := pr.sent, pr.store.CostOf(sensor)
+	if w.account != nil && !w.budgets.Affords(now, w.Client, w.Budget, cost) {
+		return
+	}
 	if pr.recheck(now, sensor, recheckEvery); pr.sent > before {
-		w.probed, w.cost, w.readFirst = w.probed+1, w.cost+pr.store.CostOf(sensor), append(w.readFirst, pr.store.Layout.ProbedAs(sensor))
+		w.budgets.spend(w, cost)
+		w.probed, w.cost, w.readFirst = w.probed+1, w.cost+cost, append(w.readFirst, pr.store.Layout.ProbedAs(sensor))
 	}
 }
 
 // Recheck reads a silent on-demand sensor that nobody may be asking about.
 func (pr *Prober) Recheck(now clock.Time, sensor int32) { pr.recheck(now, sensor, recheckEvery) }
 
-// ReadEachPeriod keeps up with an on-demand sensor whose rate cannot be trusted to.
+// ReadEachPeriod keeps up with an on-demand sensor whose rate or limits cannot be trusted.
 func (pr *Prober) ReadEachPeriod(now clock.Time, sensor int32) {
 	silentAt, _ := pr.store.SilentAt(pr.store.StationOf(sensor))
 	switch sampleGroup := &pr.store.SampleGroups[pr.store.Sensors[sensor].SampleGroup]; {
 	case sampleGroup.Kind == wire.Periodic || now >= silentAt:
-	case pr.store.Probes[sensor].InFlight || 4*pr.store.Lag(sensor) > sampleGroup.Period:
+	case pr.store.Probes[sensor].InFlight || 4*pr.store.Sensors[sensor].Lag > sampleGroup.Period:
 		pr.recheck(now, sensor, sampleGroup.Period) // One that is slow or failing must not keep its line from the others.
 	default:
 		pr.readAfter(now, sensor, sampleGroup.Period)

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
@@ -49,8 +47,6 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 	case reply.Status == api.Answer:
 	case !over:
 		return nil
-	case p.cutOff:
-		reply.Reason = api.NoQuorum
 	case w.overdrawn:
 		reply.Reason = api.Overloaded
 	default:
@@ -65,23 +61,26 @@ func (p *replier) finish(w *waiter, reply *api.Reply) {
 	if witness := p.round.witness; witness != nil {
 		witness.Replied(reply)
 	}
-	trouble := p.troubled()
-	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
-	for i := range reply.Groups {
-		reply.Groups[i].Unreachable = p.unreachable[i]
-	}
-	lists := tally.Lists{Arithmetic: p.round.lane.Arithmetic, Reply: reply}
-	for i := 0; i < len(p.round.groups) && w.detailed(); i++ {
-		a, g := p.round.lane.Arithmetic, &p.round.groups[i]
-		if w.Request.Explain {
-			reply.Explain = slices.Grow(reply.Explain, reply.Sensors-len(reply.Explain))
-			p.explain(g, func(x deal.Explanation) { reply.Explain = append(reply.Explain, api.Explanation(x)) })
+	a := p.round.lane.Arithmetic
+	deal.Finish(reply, &w.Request, a, p.troubled().OutOfRange, func(set int) deal.Details {
+		g, details := &p.round.groups[set], deal.Details{Unreachable: p.unreachable[set]}
+		if w.detailed() {
+			details.Shares, details.Whole = []*deal.Group{{}}, g.total.Known(a)
+			p.list(w, g, details.Shares[0])
 		}
-		if w.Request.List {
-			lists.Add(i, p.contenders(g), g.total.Known(a))
-		}
+		return details
+	})
+}
+
+// list gives a share the lists that a waiter asks for.
+func (p *replier) list(w *waiter, g *group, share *deal.Group) {
+	if w.Request.Explain {
+		share.Explained = make([]deal.Explanation, 0, len(g.members))
+		p.explain(g, func(x deal.Explanation) { share.Explained = append(share.Explained, x) })
 	}
-	lists.Finish(w.Request.Show)
+	if w.Request.List {
+		share.Contenders = p.contenders(g)
+	}
 }
 
 func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
@@ -91,6 +90,7 @@ func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 		return
 	}
 	reply, instant = w.tightest(p.tickedAt, reply, instant)
+	tally.Defer(reply, p.cutOff && instant != clock.Never)
 	reply.Probed, reply.Cost = w.probed, w.cost
 	w.done = true
 	p.pending--

@@ -69,13 +69,7 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	if g.reachable != nil {
 		report.Reachable = g.reachable.Ends()
 	}
-	if w.Request.Explain {
-		report.Explained = make([]deal.Explanation, 0, len(g.members))
-		p.explain(g, func(x deal.Explanation) { report.Explained = append(report.Explained, x) })
-	}
-	if w.Request.List {
-		report.Contenders = p.contenders(g)
-	}
+	p.list(w, g, report)
 }
 
 // offers takes a pass over a group's unsettled sensors. If those are many, it does that only once for each batch that they are asked for.

@@ -29,16 +29,13 @@ func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) { p.send(w, p.atLim
 func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
 	q := w.question
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), tally.ArithmeticOf(q)
-	lists := tally.Lists{Arithmetic: a, Reply: reply}
-	for i, set := range q.Sets {
-		reply.Unreachable += p.reader.unreachableIn(now, set)
+	deal.Finish(reply, &w.Request, a, reply.OutOfRange, func(set int) deal.Details {
 		share, whole := new(deal.Group), a.None()
-		share.ListAtLimits(&w.Request, a, i, p.Stretched(), api.WhyTooSlow)
+		share.ListAtLimits(&w.Request, a, set, p.Stretched(), api.WhyTooSlow)
 		for _, c := range share.Contenders {
 			whole = a.Join(whole, c.Term)
 		}
-		deal.List(&lists, i, whole, share)
-	}
-	lists.Finish(w.Request.Show)
+		return deal.Details{Unreachable: p.reader.unreachableIn(now, q.Sets[set]), Shares: []*deal.Group{share}, Whole: whole}
+	})
 	return reply
 }

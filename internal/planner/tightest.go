@@ -26,7 +26,7 @@ func (p *Planner) keepTightest(now clock.Time, r *round) {
 	}
 	replier := replier{Planner: p, now: now, round: r}
 	for _, w := range r.waiters {
-		if w.earlier.reply == nil || tally.Looseness(replier.bounds(w, true)) < tally.Looseness(w.earlier.reply) {
+		if w.earlier.reply == nil || replier.bounds(w, true).Looseness() < w.earlier.reply.Looseness() {
 			reply, instant := w.tightest(p.tickedAt, replier.reply(w, true), r.instant.At)
 			w.earlier = earlier{reply, instant, p.tickedAt}
 		}
@@ -36,20 +36,8 @@ func (p *Planner) keepTightest(now clock.Time, r *round) {
 // tightest chooses between a reply and the waiter's earlier one.
 func (w *waiter) tightest(now clock.Time, reply *api.Reply, instant clock.Time) (*api.Reply, clock.Time) {
 	if kept := w.earlier.reply; tally.Prefer(kept, reply) {
-		if kept.Status == api.Refusal && reply.Reason == api.NoQuorum {
-			kept.Reason = api.NoQuorum // The caller should still try another server.
-		}
 		tally.Age(kept, now.Sub(w.earlier.agedAt))
 		return kept, w.earlier.instant
 	}
 	return reply, instant
-}
-
-// gathersFirst reports whether a round that keeps moving should first take the evidence on its way. It may never find a clear instant,
-// and its refusal would otherwise be of one that it had left too soon.
-func (r *round) gathersFirst(now clock.Time) bool {
-	const hastyMoves = 2
-	return r.moves >= hastyMoves && now.Sub(r.instant.At) < r.replyBy.Sub(r.instant.At)/4 && slices.ContainsFunc(r.groups, func(g group) bool {
-		return g.total.Spent > 0 && g.total.AwaitedSensors > 0 && g.total.Unsolicited == 0
-	})
 }

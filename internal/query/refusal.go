@@ -127,11 +127,15 @@ func (q *Question) AtLimits(reason api.Reason, stretched *Stretched) *api.Reply 
 	if stretched != nil {
 		ends := slices.Clone(q.limitEnds)
 		limits = slices.Clone(limits)
-		if q.Parts == nil {
-			q.stretchPart(Part{Question: q}, stretched, limits, ends, r)
+		parts := q.Parts
+		if parts == nil {
+			parts = []Part{{Question: q}}
 		}
-		for _, part := range q.Parts {
+		for _, part := range parts {
 			q.stretchPart(part, stretched, limits, ends, r)
+		}
+		for i := 0; i < len(parts) && (q.Aggregate == Min || q.Aggregate == Max); i++ {
+			q.holdFarEnds(parts[i], stretched, limits)
 		}
 	}
 	span := q.Limits[0]
@@ -146,6 +150,43 @@ func (q *Question) AtLimits(reason api.Reason, stretched *Stretched) *api.Reply 
 	}
 	r.Low, r.High = span.Lo, span.Hi
 	return r
+}
+
+// OutOfService has the ids of each set's members that are.
+func (q *Question) OutOfService() []map[string]bool {
+	all := make([]map[string]bool, len(q.Sets))
+	for i, set := range q.Sets {
+		for _, sensor := range set.Members {
+			if q.inventory.IsOutOfService(sensor) {
+				if all[i] == nil {
+					all[i] = map[string]bool{}
+				}
+				all[i][q.inventory.ID(sensor)] = true
+			}
+		}
+	}
+	return all
+}
+
+// holdFarEnds is for a min or a max whose far end was held by a stretched sensor. It takes that back to what one part's members allow.
+// Most sets soon show another member with the same limit.
+func (q *Question) holdFarEnds(part Part, stretched *Stretched, limits []interval.Interval) {
+	for own := range part.Question.Sets {
+		group := own
+		if part.Groups != nil {
+			group = int(part.Groups[own])
+		}
+		has, declared := &limits[group], q.Limits[group]
+		for m := range part.Question.MembersAtLimits(own, stretched) {
+			if term := part.Question.TermOf(m.Sensor, m.Limits); q.Aggregate == Min && has.Hi > declared.Hi {
+				has.Hi = max(declared.Hi, min(has.Hi, term.Hi))
+			} else if q.Aggregate == Max && has.Lo < declared.Lo {
+				has.Lo = min(declared.Lo, max(has.Lo, term.Lo))
+			} else {
+				break
+			}
+		}
+	}
 }
 
 // stretchPart widens the limits of q's sets by the stretches in one part, and names their sensors in the reply.

@@ -18,7 +18,7 @@ func TestAtLimitsHoldsReadingsOutsideThem(t *testing.T) {
 	catalog := NewCatalog(read())
 	excursions := []inventory.Excursion{{ID: "hot", Reading: 150}, {ID: "cold", Reading: -30}, {ID: "plain", Source: "elsewhere", Reading: 900}, {ID: "gone", Reading: 900}}
 	for text, want := range map[string][2]float64{
-		"sum(t)": {-20, 460}, "avg(t)": {-20.0 / 3, 460.0 / 3}, "max(t)": {10, 200}, "min(t)": {-30, 150}, "count(t > 120)": {0, 2},
+		"sum(t)": {-20, 460}, "avg(t)": {-20.0 / 3, 460.0 / 3}, "max(t)": {10, 200}, "min(t)": {-30, 110}, "count(t > 120)": {0, 2},
 		"count(t >= 0)": {2, 3}, "count(t < 0 or > 120)": {0, 2}, `sum(t{id="cold"}) - 2 * sum(t{id="hot"})`: {-330, 180}, "max(t) by (id)": {-30, 200},
 	} {
 		// The list may be of another inventory, while the server changes over.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/testtool"
 )
 
@@ -13,6 +14,21 @@ func TestEachGroupIsSettledByItsOwnLimit(t *testing.T) {
 		site := siteWith(map[string][]string{"feeder": {"1", "1", "2", "2"}, "number:capacity": {"900", "900", "700", "700"}, "number:rating": {"5", "5", "5000", "5000"}})
 		if got := testtool.MustGet(NewSiteCatalog(site, 1, nil).Resolve(text, false)).SettledByLimits(api.Accuracy{}); got != want {
 			t.Errorf("%s: got %v", text, got)
+		}
+	}
+}
+
+func TestExtremeAtItsLimitsKeepsTheEndThatAnotherSensorHolds(t *testing.T) {
+	for _, catalog := range ratedCatalogs() {
+		for text, reading := range map[string]float64{"min(load)": 9000, "max(load)": -9000} {
+			q := testtool.MustGet(catalog.Resolve(text, false))
+			var stretched []*Stretched
+			for _, slice := range catalog.Site().Slices() {
+				stretched = append(stretched, NewStretched(slice, []inventory.Excursion{{ID: "t0", Reading: reading}}))
+			}
+			if r := q.AtLimits(api.TooSlow, JoinStretched(stretched...)); r.Low != 0 || r.High != 1000 || len(r.OutOfRange) != 1 {
+				t.Errorf("%s: got %+v", text, r)
+			}
 		}
 	}
 }

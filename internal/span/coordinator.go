@@ -73,9 +73,7 @@ func (c *Coordinator) admit(now clock.Time, q *Query) bool {
 
 // Take takes a replica's message.
 func (c *Coordinator) Take(now clock.Time, from int, m *deal.Message) {
-	if c.of(m.Partition, from).hear(now, m); m.Report != nil && !m.Report.Void {
-		delete(c.owedSince, m.Partition)
-	}
+	c.hear(now, from, m)
 	if r := c.byName[m.Round]; r != nil && r.shares != nil {
 		if i, found := r.lane.placeOf[m.Partition]; found && r.shares[i].take(now, from, m) {
 			if r.changed = true; r.lane.sensors > fewSensors {

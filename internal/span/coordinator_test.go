@@ -82,12 +82,13 @@ func (s *script) Servers(uint64) []int {
 	return []int{1}
 }
 
-func (*script) Confirm(clock.Time)                      {}
-func (*script) Fallback(*Query, *api.Reply, clock.Time) {}
-func (*script) Find(*Query) bool                        { return true }
-func (*script) Coordinate(*Query)                       {}
-func (*script) Stretched(uint64) *query.Stretched       { return nil }
-func (*script) Affords(deal.Caller, float64) bool       { return true }
+func (*script) Confirm(clock.Time)                         {}
+func (*script) Fallback(*Query, *api.Reply, clock.Time)    {}
+func (*script) Find(*Query) bool                           { return true }
+func (*script) Coordinate(*Query)                          {}
+func (*script) Stretched(uint64) *query.Stretched          { return nil }
+func (*script) MayShape(deal.Caller, string, float64) bool { return true }
+func (*script) Affords(deal.Caller, float64) bool          { return true }
 
 func TestBoundariesTakeTheirWidthBeforeTheRestIsDealt(t *testing.T) {
 	s := newScript(2)
@@ -220,8 +221,8 @@ func TestBusyReplicaLosesQuestionsToNearOnesInProportion(t *testing.T) {
 	moved := func(own, other uint8, trip time.Duration) (percent int) {
 		ro := newRoster(1)
 		ro.site = &deal.Vantage{Peers: []deal.Peer{{Origin: 2, Trip: trip}}}
-		ro.of(1, 1).hear(0, &deal.Message{Load: own})
-		ro.of(1, 2).hear(0, &deal.Message{Load: other})
+		ro.hear(0, 1, &deal.Message{Partition: 1, Load: own})
+		ro.hear(0, 2, &deal.Message{Partition: 1, Load: other})
 		for feeder := range 100 {
 			if ro.rank(0, fmt.Sprint("feeder ", feeder), 1, []int{1, 2})[0] == 2 {
 				percent++

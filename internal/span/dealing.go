@@ -196,14 +196,14 @@ func (r *round) wantBlockers(t *tally.Total, own *deal.Target) {
 
 // shareDemand gives each partition its share of the standing demand: a sum's accuracy in proportion to its sensors, or an extreme's whole accuracy.
 // Promises cost pushes that nobody is billed for, so a caller with a budget shapes them only if it could pay for the worst case.
-func (r *round) shareDemand() {
+func (r *round) shareDemand(server Server) {
 	streaming := 0.0
 	for i := range r.shares {
 		if report := r.shares[i].report; report != nil {
 			streaming += report.Streaming
 		}
 	}
-	if budget := r.open.Caller.Budget; budget > 0 && budget < streaming || r.unsampled || !slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.noted }) {
+	if r.unsampled || !slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.noted }) || !server.MayShape(r.open.Caller, r.Question.Key, streaming) {
 		return
 	}
 	for i := range r.shares {

@@ -70,6 +70,8 @@ type lane struct {
 }
 
 type lanePart struct {
+	// outOfService is nil until it is needed.
+	outOfService []map[string]bool
 	query.Part
 	limits *limits
 }

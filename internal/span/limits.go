@@ -54,9 +54,10 @@ func blocking(a tally.Arithmetic, terms interval.Interval, magnitude float64, se
 }
 
 // blockers names as many of a group's sensors and stations as a reply could.
+// Unless limits settle the whole group, it names even those that they do settle, since a reachable part lacks them all.
 func (l *limits) blockers(group int) []tally.Blocker {
 	g := &l.groups[group]
-	if g.Blockers != nil {
+	if g.Blockers != nil || g.Total.Blocked.Width() == 0 && !l.Ranked {
 		return g.Blockers
 	}
 	var blame tally.Blame
@@ -64,7 +65,7 @@ func (l *limits) blockers(group int) []tally.Blocker {
 		if !blame.HasRoom() && m.Station == g.Blockers[len(g.Blockers)-1].Station {
 			continue
 		}
-		if term := l.Term(m.Sensor, m.Limits); term.Width() > 0 && (blame.HasRoom() || !blame.Lists(m.Station)) {
+		if term := l.Term(m.Sensor, m.Limits); blame.HasRoom() || !blame.Lists(m.Station) {
 			g.Blockers = append(g.Blockers, tally.Blocker{Sensor: m.ID, Station: m.Station, Lowest: term.Lo})
 			if blame.Add(&g.Blockers[len(g.Blockers)-1]); blame.Full() {
 				break

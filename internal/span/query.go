@@ -36,6 +36,8 @@ type Server interface {
 	Stretched(partition uint64) *query.Stretched
 	// Affords reports whether a caller that has a budget could pay a cost.
 	Affords(caller deal.Caller, cost float64) bool
+	// MayShape reports whether a caller's question may shape promises, if streaming its sensors would cost so much.
+	MayShape(caller deal.Caller, question string, streaming float64) bool
 }
 
 // Query has passed Catalog.Check.
@@ -123,10 +125,8 @@ func passed(now clock.Time, site *deal.Vantage, server Server, at clock.Time) bo
 	return site.Confirmed.At >= at
 }
 
-// send gives a query its reply, which may be nil. A server that is cut off must not blame the field, since another is about to answer.
+// send gives a query its reply, which may be nil.
 func (q *Query) send(site *deal.Vantage, server Server, reply *api.Reply, instant clock.Time) {
-	if reply != nil && reply.Status == api.Refusal && site.CutOff {
-		reply.Reason = api.NoQuorum
-	}
+	tally.Defer(reply, site.CutOff)
 	server.Reply(q, reply, instant)
 }

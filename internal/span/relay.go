@@ -96,7 +96,7 @@ func (r *Relay) Take(now clock.Time, from int, m *deal.Message) {
 		return
 	}
 	l := r.lineTo(address{m.Partition, from})
-	l.hear(now, m)
+	r.hear(now, from, m)
 	l.owedSince = clock.Never
 	switch q := r.inHand[m.Round.Number]; {
 	case m.Reply != nil:

@@ -84,9 +84,7 @@ func (r *round) atLimits(q *Query) *api.Reply {
 	for i := range r.shares {
 		stretched = append(stretched, r.shares[i].standIn.stretched)
 	}
-	reply := q.Question.AtLimits(api.TooSlow, query.JoinStretched(stretched...))
-	reply.OutOfRange = nil // finish names those.
-	return reply
+	return q.Question.AtLimits(api.TooSlow, query.JoinStretched(stretched...))
 }
 
 // finish adds what every reply from the evidence has.
@@ -97,40 +95,30 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 		why = api.WhyTooSlow
 	}
 	var reports []*deal.Report
+	var outOfRange []string
 	for i := range r.shares {
 		s := &r.shares[i]
-		switch {
-		case s.lost:
-			reply.Unreachable += s.limitsOf(c.server).sensors
-		case s.report != nil:
-			reply.Unreachable += s.report.Unreachable
-		}
-		for own := 0; own < len(s.Groups) && reply.Groups != nil; own++ {
-			reply.Groups[s.Groups[own]].Unreachable += s.unreachableIn(own)
-		}
 		joined := s.report
 		if s.standIn != nil {
 			s.standIn.list(&q.Request, why)
-			joined, reply.OutOfRange = nil, append(reply.OutOfRange, s.standIn.outOfRange...)
+			joined, outOfRange = nil, append(outOfRange, s.standIn.outOfRange...)
 		} else {
-			reply.OutOfRange = append(reply.OutOfRange, joined.OutOfRange...)
+			outOfRange = append(outOfRange, joined.OutOfRange...)
 		}
-		if reply.OutOfRange = reply.OutOfRange[:min(len(reply.OutOfRange), api.MaxBlockers)]; c.Witness != nil {
+		if c.Witness != nil {
 			reports = append(reports, joined)
 		}
 	}
-	if q.Request.Explain {
-		reply.Explain = make([]api.Explanation, 0, reply.Sensors)
-	}
-	lists := tally.Lists{Arithmetic: r.Arithmetic, Reply: reply}
-	for i := 0; i < len(r.groups) && q.detailed(); i++ {
-		var shares []*deal.Group
-		for _, p := range r.lane.places[i] {
-			shares = append(shares, r.shares[p.part].group(p.group))
+	deal.Finish(reply, &q.Request, r.Arithmetic, outOfRange, func(set int) (details deal.Details) {
+		for _, p := range r.lane.places[set] {
+			s := &r.shares[p.part]
+			if details.Unreachable += s.unreachableIn(p.group); q.detailed() {
+				details.Shares = append(details.Shares, s.group(p.group))
+			}
 		}
-		deal.List(&lists, i, r.groups[i].total.Known(r.Arithmetic), shares...)
-	}
-	lists.Finish(q.Request.Show)
+		details.Whole = r.groups[set].total.Known(r.Arithmetic)
+		return details
+	})
 	if c.Witness != nil {
 		c.Witness(reply, nil, reports)
 	}
@@ -143,7 +131,15 @@ func (s *share) unreachableIn(own int) int {
 	case s.report != nil:
 		return s.report.Groups[own].Unreachable
 	}
-	return 0
+	return len(s.outOfServiceIn(own))
+}
+
+// outOfServiceIn is for a partition that has not reported. The inventory alone shows that those sensors are unreachable.
+func (p *lanePart) outOfServiceIn(own int) map[string]bool {
+	if p.outOfService == nil {
+		p.outOfService = p.Question.OutOfService()
+	}
+	return p.outOfService[own]
 }
 
 // blame says what was in the way. Nothing was, in the groups that are answered.
@@ -210,7 +206,7 @@ func (c *Coordinator) blameShare(now clock.Time, r *round, p place, unprobed boo
 	}
 	for _, b := range blockers {
 		if !s.live() {
-			b.SilentMs, b.Unreachable = now.Sub(s.silentSince).Milliseconds(), s.lost
+			b.SilentMs, b.Unreachable = now.Sub(s.silentSince).Milliseconds(), s.lost || s.outOfServiceIn(p.group)[b.Sensor]
 		}
 		if r.groups[s.Groups[p.group]].total.Matters(r.Arithmetic, b.Lowest) {
 			blame.Add(&b)

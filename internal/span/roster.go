@@ -39,6 +39,8 @@ type roster struct {
 	replicas map[address]*record
 	// owedSince is, for each partition that no replica would speak for, when it was first asked.
 	owedSince map[uint64]clock.Time
+	// Voices may be replaced before any use, by those of the whole server.
+	Voices *Voices
 }
 
 type record struct {
@@ -48,7 +50,7 @@ type record struct {
 }
 
 func newRoster(self int) *roster {
-	return &roster{self: self, replicas: map[address]*record{}, owedSince: map[uint64]clock.Time{}}
+	return &roster{self: self, replicas: map[address]*record{}, owedSince: map[uint64]clock.Time{}, Voices: new(Voices)}
 }
 
 func (ro *roster) of(partition uint64, server int) *record {
@@ -63,9 +65,13 @@ func (ro *roster) of(partition uint64, server int) *record {
 func (r *record) shun(now clock.Time) { r.shunnedUntil = now.Add(shunFor) }
 
 // hear counts a replica that is not ready only if it has done some work. One that is far behind is both.
-func (r *record) hear(now clock.Time, m *deal.Message) {
-	if !m.Unready || m.Report != nil && !m.Report.Void || m.Reply != nil && m.Reply.Instant != clock.Never {
+func (ro *roster) hear(now clock.Time, from int, m *deal.Message) {
+	worked := m.Report != nil && !m.Report.Void || m.Reply != nil && m.Reply.Instant != clock.Never
+	if r := ro.of(m.Partition, from); !m.Unready || worked {
 		r.heardAt, r.load = now, m.Load
+	}
+	if worked {
+		ro.Voices.hear(now, m.Partition)
 	}
 }
 
@@ -143,16 +149,22 @@ func (r *record) loadAt(now clock.Time) int {
 // lostSince is for a partition that has said nothing since it was asked. It may be known to have been lost for longer:
 // since an earlier round asked in vain, or since most of its servers were last heard.
 func (ro *roster) lostSince(asked clock.Time, partition uint64, replicas []replica) clock.Time {
-	if since, owes := ro.owedSince[partition]; owes {
+	spokeAt := ro.Voices.heardAt(partition)
+	if since, owes := ro.owedSince[partition]; owes && spokeAt <= since {
 		asked = min(asked, since)
 	}
-	if ro.owedSince[partition] = asked; len(replicas) == 0 {
-		return asked
+	mostHeardAt := ro.site.At
+	if len(replicas) > 0 {
+		heard := make([]clock.Time, 0, 4)
+		for i := range replicas {
+			heard = append(heard, ro.beatAt(replicas[i].server))
+		}
+		slices.Sort(heard)
+		mostHeardAt = heard[(len(heard)-1)/2]
 	}
-	heard := make([]clock.Time, 0, 4)
-	for i := range replicas {
-		heard = append(heard, ro.beatAt(replicas[i].server))
+	// A silence of its servers dates itself, and ends with no query to show that.
+	if ro.site.Listened(mostHeardAt, ro.site.At) <= silentAfter {
+		ro.owedSince[partition] = max(asked, spokeAt)
 	}
-	slices.Sort(heard)
-	return min(asked, heard[(len(heard)-1)/2])
+	return min(asked, mostHeardAt)
 }

@@ -196,7 +196,7 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 		r.groups[i].reachable = r.joinReachable(i)
 	}
 	if !r.joined {
-		r.shareDemand()
+		r.shareDemand(server)
 	}
 	r.joined, r.changed, r.blame = true, false, nil
 	return true

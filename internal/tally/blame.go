@@ -78,7 +78,8 @@ func (b *Blame) AddSet(a Arithmetic, set int, t *Total, others *query.DecimalSum
 		add(true)
 		return false
 	}
-	b.Unreachable = b.Unreachable || t.Unreachable > 0
+	// While there is room, all that matter to an extreme have been named.
+	b.Unreachable = b.Unreachable || t.Unreachable > 0 && (!a.Extreme || !b.HasRoom())
 	left := t.heldUp()
 	if b.HasRoom() && a.Extreme {
 		left = len(b.Sensors) - named // The others cannot hold the extreme, and so change nothing by being counted in.

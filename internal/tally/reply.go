@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -50,15 +51,15 @@ func (g Goal) outward(bounds interval.Interval) interval.Interval {
 	return told
 }
 
-// Looseness is the width of all a reply's groups together.
-func Looseness(reply *api.Reply) (width float64) {
-	if reply.Groups == nil {
-		return reply.High - reply.Low
+// Defer makes a refusal no_quorum if its server is cut off. Its caller would take any other as final, while another server could answer.
+func Defer(reply *api.Reply, cutOff bool) {
+	if cutOff && reply != nil && reply.Status == api.Refusal {
+		reply.Reason, reply.Blockers, reply.BlockedStations, reply.Reachable = api.NoQuorum, nil, nil, nil
+		reply.Groups = slices.Clone(reply.Groups) // A fallback may share them.
+		for i := range reply.Groups {
+			reply.Groups[i].Reachable = nil
+		}
 	}
-	for i := range reply.Groups {
-		width += reply.Groups[i].High - reply.Groups[i].Low
-	}
-	return width
 }
 
 // Refuse gives a refusal its reason and its blockers.
@@ -77,7 +78,7 @@ func (g Goal) Refuse(reply *api.Reply, b *Blame) {
 
 // Prefer reports whether a reply about an earlier instant, which may be nil, should be sent in place of the latest.
 func Prefer(earlier, latest *api.Reply) bool {
-	return earlier != nil && latest.Status != api.Answer && (earlier.Status == api.Answer || Looseness(earlier) < Looseness(latest))
+	return earlier != nil && latest.Status != api.Answer && (earlier.Status == api.Answer || earlier.Looseness() < latest.Looseness())
 }
 
 // Age adds the time for which a reply has been kept to the age of its samples. Whoever keeps one must do so as it passes it on.

@@ -24,6 +24,8 @@ type Offers struct {
 	slots map[int32]int
 	// HeldBack says that the last plan left out requests whose line will have room later.
 	HeldBack bool
+	// ForOthers says that a coordinator will choose among them, and alone knows whether its accuracy is within reach.
+	ForOthers bool
 }
 
 // Offer is what one request would do for a plan.
@@ -41,7 +43,7 @@ type Offer struct {
 
 // Reset begins a new plan.
 func (all *Offers) Reset() {
-	all.offers, all.HeldBack = all.offers[:0], false
+	all.offers, all.HeldBack, all.ForOthers = all.offers[:0], false, false
 	if len(all.slots) > 0 {
 		clear(all.slots)
 	}
@@ -90,7 +92,7 @@ func (all *Offers) Usable(lines *prospect.Pending, now clock.Time, plan Plan) []
 		gain += all.offers[i].Gain
 	}
 	// An accuracy that is out of reach must not cost more than reading each period would.
-	outOfReach := !plan.Extreme && gain < plan.Need
+	outOfReach := !plan.Extreme && !all.ForOthers && gain < plan.Need
 	slices.SortStableFunc(all.offers, func(x, y Offer) int {
 		if plan.Extreme {
 			return cmp.Compare(x.Lowest.Lo, y.Lowest.Lo)

@@ -1,0 +1,14 @@
+# Queries were refused although an answer, or a tighter refusal, was possible
+
+**Found by** the record of the core, a later check of the core, and seeds of the chaos search.
+
+**A later read undid a waiting query.** Only a live sensor's latest read was kept, and it was widened back to the instant. The [recent reads](bug-r3-02-false-rates-and-limits.md) are now kept. The test is `TestLaterReadDoesNotUndoAWaitingQuery`.
+
+**A divided site would not read a device again.** A device is not read twice in a period for an accuracy that is out of reach. A partition judged that by its own whole width, which no read removes, and so offered its coordinator nothing.
+It now offers those reads, and the coordinator deals widths that show each partition when the target is out of reach. The test is `TestRecentReadIsOfferedToACoordinatorWhateverItsOwnPartNeeds`.
+
+**An exact query between distant centres was refused loosely.** With no instant clear of the boundaries between samples, its round moved on at once, again and again, and never gathered the evidence of any.
+The first try had a moving round wait for what was on its way. But it sends nothing while it moves, so that hung a query with `sampled_after`, and mended only half.
+Now a round that has moved three times gathers all that it can before each further move. Of the 200 seeds from 30025000000, the last release failed two, the first try one, and this none. `TestSeedsThatOnceFailed` has them.
+
+**Overload fed itself.** Unanswered probes were repeated however far behind their field process was. They are now withheld while it owes over 512 replies. The test is `TestProbeIsNotRepeatedToAProcessThatIsBehind`.
