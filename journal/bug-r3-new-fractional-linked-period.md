@@ -17,6 +17,6 @@ For such a row the station shows no value inside the limits, and its log says wh
 
 ## Cost, and what we did not do
 
-A stored row with a fraction is unknown until it is edited or applied again.
+A stored row with a fraction is unknown until it is edited.
 
 We thought of translating the device's sample numbers at the station. Each sample would then be up to a whole period late, and a sloping band would mean different things at the two ends.

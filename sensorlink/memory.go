@@ -60,8 +60,9 @@ func (m *memory) describe(as sensorwire.Point) {
 // jumps takes a sample inside the limits, and reports whether the rate cannot explain it.
 func (m *memory) jumps(v float64, estimate, late int64) bool {
 	samples := max(1, sensorwire.SampleAt(estimate, m.of.Period)-sensorwire.SampleAt(m.goodAt, m.of.Period))
-	// The conversion forbids a fused multiply-add.
-	deadband, most := float64(m.of.Deadband), float64(m.of.Step*float64(samples))
+	// A step allows for two periods and for a value's age, which counts only once. The conversion forbids a fused multiply-add.
+	gap, age := 2*m.of.Period, m.of.Heartbeat
+	deadband, most := float64(m.of.Deadband), float64(m.of.Step*(float64(samples*gap+age)/float64(gap+age)))
 	over := m.reach.MoveTo(v-deadband, v+deadband, most)
 	if m.goodAt = estimate; over <= 0 {
 		return false

@@ -8,8 +8,8 @@ import "time"
 type Stops struct {
 	theirs Relation
 	// All messages still to come were sent after our clock read asked, once that is known.
-	asked Time
-	known bool
+	asked, firstAsked Time
+	known             bool
 	// trip is the latest round trip. So much of a stop can pass before it is proven.
 	trip time.Duration
 	// The messages that waited through a stop each show a little more of it. That lasts until one of ours from after provenAt is answered.
@@ -22,8 +22,14 @@ type Stops struct {
 // Proven counts the messages that have proved a stop.
 func (s *Stops) Proven() int { return s.proven }
 
+// Spans reports whether the other clock was known by a time, as it must be to prove a stop just after.
+func (s *Stops) Spans(t Time) bool { return s.known && s.firstAsked <= t }
+
 // Answered says that the other machine has heard a message that left at a time.
 func (s *Stops) Answered(now, left Time) {
+	if !s.known {
+		s.firstAsked = left
+	}
 	if !s.known || left > s.asked {
 		s.asked, s.known, s.trip = left, true, now.Sub(left)
 	}

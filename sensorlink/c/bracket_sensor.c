@@ -108,9 +108,10 @@ static void recall(bracket_device *d, int64_t shift) {
     }
 }
 
-static bool jumps(bracket_memory *m, double v, int64_t estimate, int64_t late) {
+static bool jumps(bracket_memory *m, double v, int64_t estimate, int64_t late, int64_t age) {
     int64_t samples = most(1, sample_at(estimate, m->period) - sample_at(m->good_at, m->period));
-    double move = product(m->step, (double)samples), from = m->lo - move, to = m->hi + move;
+    double steps = (double)(samples * 2 * m->period + age) / (double)(2 * m->period + age);
+    double move = product(m->step, steps), from = m->lo - move, to = m->hi + move;
     double lo = v - m->deadband, hi = v + m->deadband, over = fmax(lo - to, from - hi);
     m->lo = over > 0 ? lo : fmax(lo, from);
     m->hi = over > 0 ? hi : fmin(hi, to);
@@ -153,7 +154,7 @@ static void take_sample(bracket_point *p, int64_t k, int64_t estimate, double v)
     } else if (!in_limits(p, m->last)) {
         v = m->last;
     }
-    bool bad = isnan(v), jumped = in_limits(p, v) && jumps(m, v, estimate, p->late);
+    bool bad = isnan(v), jumped = in_limits(p, v) && jumps(m, v, estimate, p->late, p->heartbeat);
     bool news = jumped || (m->jump > 0 && !p->urgent) || bad != p->bad;
     if (v < p->low || v > p->high || (in_limits(p, v) && (p->low < p->min || p->high > p->max))) {
         stretch_to(p, v);

@@ -26,8 +26,10 @@ type Host interface {
 	Trip(now clock.Time, station int, sensor uint16, took time.Duration)
 	Expect(now clock.Time, station int, sensor uint16, at clock.Time)
 	Withdraw(now clock.Time, station int, sensor uint16)
-	Jumped(now clock.Time, station int, sensor uint16, over float64, since clock.Time)
+	Within(now clock.Time, station int, sensor uint16, news station.Within)
+	Compares(station int, sensor uint16) bool
 	BreakRate(now clock.Time, station int, sensor uint16)
+	BreakIsKept(station int, sensor uint16) bool
 	Vouches(station int) station.Vouches
 	Stops() int
 }
@@ -115,7 +117,7 @@ func (h *Hub) Enrol(now clock.Time, station int, sensorList []wire.Spec, kept []
 func (h *Hub) join(now clock.Time, p *point) {
 	d := h.byName[p.source.Device]
 	if d == nil {
-		d = &device{name: p.source.Device, wake: clock.Never, trip: unknownTrip, endedAt: now, memories: map[string]*memory{}}
+		d = &device{name: p.source.Device, wake: clock.Never, trip: unknownTrip, endedAt: now}
 		h.byName[d.name] = d
 		heap.Push(&h.agenda, d)
 	}
@@ -125,7 +127,7 @@ func (h *Hub) join(now clock.Time, p *point) {
 	if !p.fitsTheLink() {
 		h.Warn(fmt.Errorf("sensor %q is unknown, since a device counts whole milliseconds; set its period_ms to %d", p.spec.ID, p.spec.Period.Round(ms).Milliseconds()))
 	}
-	p.device, p.memory = d, d.recall(p)
+	p.device = d
 	h.relist(now, d, append(d.listed, p))
 }
 

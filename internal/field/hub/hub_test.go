@@ -18,12 +18,13 @@ import (
 // bench is a hub, its host, and the path of a device that has the key of holder.
 type bench struct {
 	*Hub
-	holder   string
-	sent     []*sensorwire.Message
-	samples  []station.Sampled
-	reports  []*wire.Report
-	warnings []error
-	stopped  int
+	holder       string
+	sent         []*sensorwire.Message
+	samples      []station.Sampled
+	reports      []*wire.Report
+	warnings     []error
+	stopped      int
+	broken, kept bool
 }
 
 const noon, period = clock.Time(100 * time.Minute), time.Hour
@@ -57,16 +58,18 @@ func (b *bench) Send(datagram []byte) {
 func (b *bench) Sampled(_ clock.Time, _ int, _ uint16, news station.Sampled) {
 	b.samples = append(b.samples, news)
 }
-func (b *bench) SpeaksFor(device string) bool                      { return device == b.holder }
-func (b *bench) Stops() int                                        { return b.stopped }
-func (*bench) Signal(clock.Time, int, uint16, wire.Signal)         {}
-func (b *bench) Report(_ clock.Time, _ int, r *wire.Report)        { b.reports = append(b.reports, r) }
-func (*bench) Trip(clock.Time, int, uint16, time.Duration)         {}
-func (*bench) Expect(clock.Time, int, uint16, clock.Time)          {}
-func (*bench) Withdraw(clock.Time, int, uint16)                    {}
-func (*bench) BreakRate(clock.Time, int, uint16)                   {}
-func (*bench) Jumped(clock.Time, int, uint16, float64, clock.Time) {}
-func (*bench) Vouches(int) station.Vouches                         { return station.Vouches{} }
+func (b *bench) SpeaksFor(device string) bool                 { return device == b.holder }
+func (b *bench) Stops() int                                   { return b.stopped }
+func (*bench) Signal(clock.Time, int, uint16, wire.Signal)    {}
+func (b *bench) Report(_ clock.Time, _ int, r *wire.Report)   { b.reports = append(b.reports, r) }
+func (*bench) Trip(clock.Time, int, uint16, time.Duration)    {}
+func (*bench) Expect(clock.Time, int, uint16, clock.Time)     {}
+func (*bench) Withdraw(clock.Time, int, uint16)               {}
+func (b *bench) BreakRate(clock.Time, int, uint16)            { b.broken = true }
+func (b *bench) BreakIsKept(int, uint16) bool                 { return b.kept }
+func (*bench) Within(clock.Time, int, uint16, station.Within) {}
+func (*bench) Compares(int, uint16) bool                      { return false }
+func (*bench) Vouches(int) station.Vouches                    { return station.Vouches{} }
 
 func TestNewsCountsOnlyFromItsOwnDeviceAndWhileTheClocksAgree(t *testing.T) {
 	for name, spoil := range map[string]func(*bench){

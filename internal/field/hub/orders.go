@@ -121,7 +121,10 @@ func (h *Hub) lacksSignal(p *point) bool {
 func (h *Hub) sendOrders(now clock.Time, d *device, retries bool) (wake clock.Time) {
 	m, wake := &sensorwire.Message{Kind: sensorwire.Orders}, clock.Never
 	for i, p := range d.points {
-		if now >= p.bandAt || retries && p.promises() && !p.confirmed {
+		due := now >= p.bandAt || retries && p.promises() && !p.confirmed
+		if due && !h.mayForgetJump(p) {
+			p.bandAt = now.Add(offerWait)
+		} else if due {
 			p.band.Point, p.bandAt = uint8(i), clock.Never
 			m.Bands = append(m.Bands, p.band)
 			// The signal of a sample that is taken meanwhile cannot name this band.

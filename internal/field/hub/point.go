@@ -33,11 +33,10 @@ type point struct {
 	// promised says that the host may hold a promise. spoiled says that the last report ended in no value within the limits.
 	promised, spoiled, rateBroken bool
 	probe                         probe
-	// compared says that one of its samples has been checked against the memory.
-	compared bool
+	// unsettledAt is when a jump was first told that awaits a quicker report, or Never.
+	unsettledAt clock.Time
 	// twin says that another sensor reads the same point.
 	twin bool
-	*memory
 	exchange
 }
 
@@ -77,7 +76,7 @@ func newPoint(station int, spec wire.Spec) *point {
 	}
 	from.Feeding = source.FeedingOf(spec)
 	return &point{
-		spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample, exchange: newExchange(),
+		spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample, unsettledAt: clock.Never, exchange: newExchange(),
 	}
 }
 
@@ -151,7 +150,7 @@ func (h *Hub) sampled(now clock.Time, d *device, index uint8, estimate int64, t 
 		Sample: k, Late: min(time.Duration(t.Late)*ms+behind, now.Sub(clock.StartOf(k, p.spec.Period))),
 		Earlier: min(time.Duration(t.Earlier)*ms+behind, clock.AnyLoss), Early: min(time.Duration(t.Early)*ms, p.source.Heartbeat), First: !p.sampled,
 	})
-	if !p.sampled && (p.spoiled || p.trustsRate() && p.good != noSample) {
+	if !p.sampled && (p.spoiled || h.Host.Compares(p.station, p.index)) {
 		p.ask(now, k, k) // A device that has restarted does not know that its recovery, or its jump, is news.
 	}
 	p.latest, p.sampled = k, true
@@ -184,7 +183,8 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 	if r.Number <= p.report || !p.sampled || p.remote.Knows(k+1) {
 		return
 	}
-	if p.twin || !p.fitsTheLink() {
+	settled := h.judgeJump(now, p, sent, r)
+	if !settled || p.twin || !p.fitsTheLink() {
 		p.withhold(r.Values)
 	}
 	first := k - int64(len(r.Values)) + 1
@@ -201,7 +201,9 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 			break
 		}
 	}
-	h.checkReport(now, p, k, now.Sub(sent), r)
+	if h.checkReport(now, p, k, now.Sub(sent), r); !settled {
+		p.ask(now, k+1, k+1)
+	}
 
 	report := p.remote.Report(k, r.Values, from, !answers && !r.Reply)
 	if report.Sensor, report.RateBroken = p.index, p.rateBroken; !p.worthKeeping(&report.Promise, k) {
@@ -218,5 +220,6 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 	} else if r.Urgent || p.promised {
 		p.bandAt = now
 	}
+	p.device.answerDue = p.device.answerDue || !h.mayForgetJump(p) // With no answer, the device would give up its connection.
 	h.Host.Report(now, p.station, report)
 }

@@ -4,32 +4,16 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/sensorwire"
 )
 
 // Any two good samples bound a rate, and each end compares all that it knows of. The device has those that were never reported,
 // and the station those from before the device's restart.
-
-// memory belongs to the device, so that it outlasts the point, which an edit, a move or a new generation replaces.
-type memory struct {
-	of       breach.Key
-	declared breach.Rate
-	// reach is as of sample good, the latest of any session that is known to have been inside the limits.
-	reach sensorwire.Reach
-	good  int64
-}
-
-// recall starts afresh only after the edits that also end a broken rate.
-func (d *device) recall(p *point) *memory {
-	of, declared := breach.Key{ID: p.spec.ID, Source: p.spec.Source}, breach.Rate{MaxRate: p.spec.MaxRate, Period: p.spec.Period}
-	if m := d.memories[of.ID]; m == nil || m.of != of || m.declared != declared {
-		d.memories[of.ID] = &memory{of: of, declared: declared, reach: sensorwire.Anywhere(), good: noSample}
-	}
-	return d.memories[of.ID]
-}
+//
+// A band makes a device forget its jump. So none is sent until the jump has been excused for good, or the servers have it.
 
 // trustsRate reports whether the point declares a rate, and its device has not disproved that.
 func (p *point) trustsRate() bool { return !p.rateBroken && !math.IsInf(p.spec.MaxRate, 1) }
@@ -47,30 +31,40 @@ func (p *point) leeway(late time.Duration) float64 {
 	return p.spec.MaxRate * max(0, late-p.spec.Period).Seconds()
 }
 
-// checkReport must come before the host is given the report. Its latest sample is k, and it took up to behind to come.
-func (h *Hub) checkReport(now clock.Time, p *point, k int64, behind time.Duration, r *sensorwire.Report) {
-	if p.trustsRate() && r.Jump > p.leeway(time.Duration(r.JumpLate)*ms+behind) {
+// judgeJump takes a report that left at an estimate. It returns false if only a quicker one can settle its jump:
+// this one was either held up, or comes from a device whose clock has stood still.
+func (h *Hub) judgeJump(now clock.Time, p *point, sent clock.Time, r *sensorwire.Report) (settled bool) {
+	late, behind := time.Duration(r.JumpLate)*ms, now.Sub(sent)
+	switch {
+	case !p.trustsRate() || r.Jump <= p.leeway(late):
+	case r.Jump > p.leeway(late+behind):
 		p.rateBroken = true
 		h.Host.BreakRate(now, p.station, p.index)
+	case sent.Add(2*rounding) < p.unsettledAt || behind > p.device.trip*3/2+oddTrip:
+		p.unsettledAt = min(p.unsettledAt, now)
+		return false
 	}
+	p.unsettledAt = clock.Never
+	return true
+}
+
+func (h *Hub) mayForgetJump(p *point) bool {
+	return p.unsettledAt == clock.Never && (!p.rateBroken || h.Host.BreakIsKept(p.station, p.index))
+}
+
+// checkReport must come before the host is given the report. Its latest sample is k, and it took up to behind to come.
+func (h *Hub) checkReport(now clock.Time, p *point, k int64, behind time.Duration, r *sensorwire.Report) {
 	takenBy := clock.StartOf(k, p.spec.Period).Add(time.Duration(r.Late)*ms + behind)
 	for i, v := range r.Values {
-		if p.spec.Min <= v && v <= p.spec.Max {
+		if p.inLimits(v) {
 			h.checkSample(now, p, k-int64(len(r.Values)-1-i), takenBy, interval.Point(v))
 		}
 	}
 }
 
-// checkSample takes the news that sample k lay within an interval.
 func (h *Hub) checkSample(now clock.Time, p *point, k int64, takenBy clock.Time, within interval.Interval) {
-	// A new point may take a sample again, and get another value.
-	if !p.trustsRate() || k < p.good || k == p.good && p.compared {
-		return
+	if p.trustsRate() {
+		from := clock.StartOf(k, p.spec.Period).Add(-p.source.Heartbeat)
+		h.Host.Within(now, p.station, p.index, station.Within{Interval: within, Sample: k, From: from, TakenBy: takenBy})
 	}
-	most := p.step()*float64(max(1, k-p.good)) + p.leeway(takenBy.Sub(clock.StartOf(k, p.spec.Period)))
-	truth := within.Widen(p.source.Deadband)
-	if over := p.reach.MoveTo(truth.Lo, truth.Hi, most); over > 0 {
-		h.Host.Jumped(now, p.station, p.index, over, clock.StartOf(p.good, p.spec.Period).Add(-p.source.Heartbeat))
-	}
-	p.good, p.compared = k, true
 }

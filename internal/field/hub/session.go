@@ -29,8 +29,6 @@ type device struct {
 	name source.DeviceName
 	// points is as many of those that are listed as a device may have.
 	listed, points []*point
-	// memories is by sensor.
-	memories map[string]*memory
 	// path is nil until it has been heard.
 	path            Path
 	keepAlive, trip time.Duration

@@ -66,7 +66,8 @@ func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64,
 		asked = asked.Add(-age) // A stop of the clock since it was measured could explain a jump.
 		m.timeFedValue(sample, asked, sampling)
 	}
-	s.checkRate(m, read{value: value, sample: sample, asked: asked, age: age}, sample, sampling)
+	s.checkRate(m, value, read{sample: sample, asked: asked, age: age}, sample, sampling)
+	h.excuseJump(now, s, &m.rate, sampling)
 	switch follows := m.run.Live() && sample == m.readThrough+1; {
 	case !m.limits.Contains(value):
 		m.readings = readings{}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -14,9 +15,10 @@ func TestDeadbandExcusesAJumpButNotAClimb(t *testing.T) {
 		broken bool
 	}{{[]float64{10, 15, 10, 15, 16}, false}, {[]float64{10, 15.5}, true}, {[]float64{10, 13, 16, 19}, true}, {[]float64{19, 16, 13, 10}, true}} {
 		r, broken := newRate(wire.Spec{Period: time.Second, Source: "feed://a?deadband=2"}), false
-		r.trail = newTrail(r.declared)
-		for _, v := range c.values {
-			broken = r.moveTo(read{value: v}, 1) > 0 || broken
+		r.trail, r.step, r.laterStep = newTrail(r.declared), 1, 1
+		for k, v := range c.values {
+			over, _ := r.trail.take(&r, read{truth: interval.Point(v).Widen(r.deadband), sample: int64(k)}, int64(k))
+			broken = over > 0 || broken
 		}
 		if broken != c.broken {
 			t.Errorf("%v gave %v", c.values, broken)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -57,18 +58,41 @@ func (h *Host) Sampled(now clock.Time, station int, sensor uint16, news Sampled)
 	s.endDoubt(&m.rate, sampling)
 }
 
-// Jumped says that a linked sensor has moved further than its rate allows by over, since a time on the sampling clock.
-// A stop of that clock may explain it. It must come before anything is said of the new value.
-func (h *Host) Jumped(now clock.Time, station int, sensor uint16, over float64, since clock.Time) {
-	if s, m, sampling := h.member(now, station, sensor); !m.rate.broken {
-		s.jump(&m.rate, over, since, sampling)
-	}
+// Within says that a linked sensor's sample lay in an interval inside its limits. It was measured between two times on the sampling clock.
+type Within struct {
+	interval.Interval
+	Sample        int64
+	From, TakenBy clock.Time
 }
 
-// BreakRate takes a jump that a device has timed by its own clock. The device will not tell of it again, so it is kept on disk.
+// Within checks a sample against the sensor's rate. It must come before anything else is said of that sample.
+func (h *Host) Within(now clock.Time, station int, sensor uint16, news Within) {
+	s, m, sampling := h.member(now, station, sensor)
+	// A new member may take a sample again, and get another value.
+	if t := m.rate.trail; t == nil || m.rate.broken || t.begun && (news.Sample < t.last.sample || news.Sample == t.last.sample && t.readBy == s.name) {
+		return
+	}
+	overdue := max(0, news.TakenBy.Sub(clock.StartOf(news.Sample+1, m.period)))
+	s.compare(&m.rate, read{truth: news.Interval, sample: news.Sample, length: m.period, asked: news.From, overdue: overdue}, news.Sample, sampling)
+	h.excuseJump(now, s, &m.rate, sampling)
+}
+
+// Compares reports whether a linked sensor's next sample would be checked against an earlier one.
+func (h *Host) Compares(station int, sensor uint16) bool {
+	r := &h.stations[station].members[sensor].rate
+	return r.trail != nil && r.trail.begun && !r.broken
+}
+
+// BreakRate takes a jump that a device has timed by its own clock.
 func (h *Host) BreakRate(now clock.Time, station int, sensor uint16) {
 	s, m, sampling := h.member(now, station, sensor)
 	s.breakRate(&m.rate, sampling)
+}
+
+// BreakIsKept reports whether the servers have acknowledged what BreakRate was told.
+func (h *Host) BreakIsKept(station int, sensor uint16) bool {
+	s := &h.stations[station]
+	return s.acked >= s.members[sensor].rate.frame
 }
 
 // Trip takes the time that a round trip to a linked sensor has taken.

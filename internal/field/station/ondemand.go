@@ -28,7 +28,8 @@ func (h *Host) Read(now clock.Time, station int, r *wire.Report, took time.Durat
 		if m.askedAt = clock.Never; m.kind == wire.Live {
 			m.heard = sampling.Sample(m.period)
 			m.measured, m.measuredChanged = wire.Measured{Sample: r.Sample, At: wire.WholeMillisecond(sampling.Add(time.Millisecond - took))}, m.heartbeat > 0
-			s.checkRate(m, read{value: r.Values[len(r.Values)-1], sample: r.Sample, asked: sampling.Add(-took)}, m.heard+1, sampling)
+			s.checkRate(m, r.Values[len(r.Values)-1], read{sample: r.Sample, asked: sampling.Add(-took)}, m.heard+1, sampling)
+			h.excuseJump(now, s, &m.rate, sampling)
 		}
 	}
 	h.Report(now, station, r)

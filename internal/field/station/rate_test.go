@@ -108,7 +108,7 @@ func TestJumpThatMovesBeforeItsVerdictCanStillBeExcused(t *testing.T) {
 		at, next := clock.StartOf(3, time.Second), &h.stations[1]
 		next.enrol(list, at, false)
 		h.Reading(at, 1, 0, 3, at, 0, 30)
-		next.judgeRates(next.sent+1, at, func(clock.Time) time.Duration { return stop })
+		next.judgeRates(next.sent+1, at, func(clock.Time) (time.Duration, bool) { return stop, false })
 		if r := next.members[0].rate; r.broken != broken {
 			t.Errorf("after a stop of %v, the new station has %+v", stop, r)
 		}

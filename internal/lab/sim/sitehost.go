@@ -36,8 +36,14 @@ func (h siteHost) Withdraw(_ clock.Time, _ int, sensor uint16) {
 	h.bare.Withdraw(h.now, h.station, sensor)
 }
 
-func (h siteHost) Jumped(_ clock.Time, _ int, sensor uint16, over float64, since clock.Time) {
-	h.bare.Jumped(h.now, h.station, sensor, over, since)
+func (h siteHost) Within(_ clock.Time, _ int, sensor uint16, news station.Within) {
+	h.bare.Within(h.now, h.station, sensor, news)
+}
+
+func (h siteHost) Compares(_ int, sensor uint16) bool { return h.bare.Compares(h.station, sensor) }
+
+func (h siteHost) BreakIsKept(_ int, sensor uint16) bool {
+	return h.bare.BreakIsKept(h.station, sensor)
 }
 
 func (h siteHost) BreakRate(_ clock.Time, _ int, sensor uint16) {

@@ -43,7 +43,7 @@ var linkBugs = []bug{
 	},
 	{
 		"a station leaves the rate to a device that may have restarted",
-		[]edit{{"field/hub/rate.go", "most); over > 0 {", "most); false {"}},
+		[]edit{{"field/hub/rate.go", "if p.trustsRate() {", "if false {"}},
 		catcher{"lab/sim/chaos", "JumpIsFoundAcrossAnyGap", "still trusted"},
 	},
 	{

@@ -1,0 +1,67 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/wire"
+)
+
+func TestVerdictWaitsForAServerThatKnewTheClock(t *testing.T) {
+	for name, c := range map[string]struct {
+		stop            time.Duration
+		answers, broken bool
+	}{
+		"a stop":           {4 * time.Second, true, false},
+		"no stop":          {0, true, true},
+		"a silent witness": {4 * time.Second, false, true},
+	} {
+		y := newYard()
+		s, witness := &y.stations[0], y.inUse
+		acknowledge := func(link int, lost time.Duration) {
+			y.Tick(y.now)
+			down := status(link)
+			down.Sent, down.Orders = y.now.Add(lost), []wire.Order{{Station: "s", Ack: s.sent}}
+			y.Receive(y.now, link, down)
+		}
+		sample := func(value float64) {
+			y.now = y.now.Add(time.Second)
+			y.Reading(y.now, 0, 0, y.now.Sample(time.Second), y.now, 0, value)
+		}
+		meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
+		y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{meter}}})
+		sample(10)
+		acknowledge(witness, 0)
+		for range 4 {
+			sample(15)
+			if acknowledge((witness+1)%y.Servers, c.stop); c.answers {
+				down := status(witness)
+				down.Sent = y.now.Add(c.stop)
+				y.Receive(y.now, witness, down)
+			}
+		}
+		if r := s.members[0].rate; r.broken != c.broken || r.excess != 0 {
+			t.Errorf("with %s, the station has %+v", name, r)
+		}
+	}
+}
+
+func TestJumpThatAProvenStopExplainsIsNotSaved(t *testing.T) {
+	for value, saved := range map[float64]bool{15: false, 50: true} {
+		y := newYard()
+		s := &y.stations[0]
+		meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
+		y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{meter}}})
+		y.Reading(y.now, 0, 0, y.now.Sample(time.Second), y.now, 0, 10)
+		y.Tick(y.now)
+		for _, lost := range []time.Duration{0, 4 * time.Second} {
+			down := status(y.inUse)
+			down.Sent, down.Orders = y.now.Add(lost), []wire.Order{{Station: "s", Ack: s.sent}}
+			y.Receive(y.now, y.inUse, down)
+			y.now = y.now.Add(time.Second / 2)
+		}
+		if y.Reading(y.now, 0, 0, y.now.Sample(time.Second), y.now, 0, value); (len(s.excursions.jumped) > 0) != saved || !s.members[0].rate.doubted {
+			t.Errorf("after a move to %v, it keeps %v and has %+v", value, s.excursions.jumped, s.members[0].rate)
+		}
+	}
+}
