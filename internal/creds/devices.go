@@ -10,12 +10,8 @@ import (
 	"github.com/pion/dtls/v3"
 )
 
-const (
-	// deviceUsage is not one that TLS accepts, so no server of any release takes a device's key for a field process's.
-	deviceUsage = x509.ExtKeyUsageIPSECEndSystem
-	// connectionIDBytes makes a clash among 100,000 devices unlikely. One costs a handshake.
-	connectionIDBytes = 6
-)
+// deviceUsage is not one that TLS accepts, so no server of any release takes a device's key for a field process's.
+const deviceUsage = x509.ExtKeyUsageIPSECEndSystem
 
 // The first suite has the shortest tag, and is the one that small devices have.
 var suites = dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_CCM_8, dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
@@ -25,7 +21,7 @@ func isDevice(c *x509.Certificate) bool { return slices.Contains(c.ExtKeyUsage, 
 // ForDevices returns the settings for a field process's end of the sensor link. They stay current, so call it once.
 func (i *Identity) ForDevices() []dtls.ServerOption {
 	return []dtls.ServerOption{
-		suites, dtls.WithConnectionIDGenerator(dtls.RandomCIDGenerator(connectionIDBytes)),
+		suites,
 		dtls.WithGetCertificate(func(*dtls.ClientHelloInfo) (*tls.Certificate, error) { return &i.current.Load().certificate, nil }),
 		dtls.WithClientAuth(dtls.RequireAnyClientCert), i.verifying("a device", func(p Party) bool { return p.Device }),
 	}

@@ -12,9 +12,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/pion/dtls/v3"
-	dtlsnet "github.com/pion/dtls/v3/pkg/net"
-
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/sensorwire"
@@ -51,6 +48,10 @@ type runner struct {
 	Config
 	device   *sensorlink.Device
 	identity *creds.Identity
+	// lookUp is nil for the system's resolver.
+	lookUp func(ctx context.Context, name string) (hosts []string, err error)
+	// tried is the hosts that have been dialled since the station was last heard.
+	tried []string
 }
 
 // Run returns an error if the configuration is wrong, and otherwise nil once ctx has ended.
@@ -121,43 +122,6 @@ func (r *runner) openCredentials(ctx context.Context) (err error) {
 	return nil
 }
 
-// dial uses a new port each time, since a station would give a handshake from the old one to the old connection.
-func (r *runner) dial(ctx context.Context) (net.Conn, error) {
-	plain, err := new(net.Dialer).DialContext(ctx, "udp", r.Station)
-	if err != nil || r.identity == nil {
-		return plain, err
-	}
-	conn, err := dtls.ClientWithOptions(dtlsnet.PacketConnFromConn(plain), plain.RemoteAddr(), r.identity.AsDevice()...)
-	if err != nil {
-		return nil, errors.Join(err, plain.Close())
-	}
-	greeting, stop := context.WithTimeout(ctx, handshakeWait)
-	defer stop()
-	secure := &unrevoked{Conn: conn, revokes: r.identity.Revokes}
-	if err = conn.HandshakeContext(greeting); err == nil {
-		_, secure.fingerprint, err = creds.PeerOf(conn)
-	}
-	if err != nil {
-		_ = conn.Close()
-		return nil, err
-	}
-	return secure, nil
-}
-
-// unrevoked sends nothing more once the station's certificate has been revoked.
-type unrevoked struct {
-	net.Conn
-	fingerprint string
-	revokes     func(fingerprint string) bool
-}
-
-func (c *unrevoked) Write(datagram []byte) (int, error) {
-	if c.revokes(c.fingerprint) {
-		return 0, errors.New("the station's certificate has been revoked")
-	}
-	return c.Conn.Write(datagram)
-}
-
 func now() time.Duration { return time.Duration(clock.Now()) }
 
 // converse lasts as long as one connection, and returns the last datagram that came on it, or nil.
@@ -179,7 +143,7 @@ func (r *runner) converse(ctx context.Context) (last []byte, err error) {
 		if _, fromTheSystem := errors.AsType[*os.SyscallError](err); fromTheSystem || errors.Is(err, io.EOF) {
 			return last, err
 		} else if err == nil {
-			last = buffer[:n]
+			last, r.tried = buffer[:n], nil
 			r.device.Receive(now(), last)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +28,6 @@ const (
 // secure keeps one connection for each device.
 type secure struct {
 	*Socket
-	identity *creds.Identity
 	// current has a *connection for each device's name.
 	current sync.Map
 }
@@ -40,48 +40,49 @@ type connection struct {
 func (c *connection) Send(datagram []byte)         { _, _ = c.Write(datagram) }
 func (c *connection) SpeaksFor(device string) bool { return device == c.device }
 
-func (s *Socket) listenSecurely(local *net.UDPAddr, identity *creds.Identity) error {
-	options := append(identity.ForDevices(), dtls.WithListenConfig(net.ListenConfig{Control: lengthenQueue}))
-	listener, err := dtls.ListenWithOptions("udp", local, options...)
-	s.run = func(ctx context.Context, refused func(net.Addr, error)) {
-		(&secure{Socket: s, identity: identity}).accept(ctx, listener, refused)
-	}
-	return err
-}
-
-func (s *secure) accept(ctx context.Context, listener net.Listener, refused func(net.Addr, error)) {
+func (s *secure) accept(ctx context.Context, refused func(net.Addr, error)) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
-	serving.Go(func() {
-		s.closeRevoked(ctx)
-		_ = listener.Close()
-	})
+	serving.Go(func() { s.closeRevoked(ctx) })
 	var latest [maxHandshakes]context.CancelFunc
-	for n := 0; ctx.Err() == nil; n = (n + 1) % maxHandshakes {
-		conn, err := listener.Accept()
-		if err != nil {
-			clock.Sleep(ctx, 10*time.Millisecond)
-			continue
+	board, options, n := newSwitchboard(s.port), slices.Clip(s.identity.ForDevices()), 0
+	s.port.receive(ctx, func(from route, data []byte) {
+		l := board.take(from, data)
+		if l == nil {
+			return
 		}
-		if latest[n] != nil {
+		if n = (n + 1) % maxHandshakes; latest[n] != nil {
 			latest[n]()
 		}
 		greeting, stop := context.WithTimeout(ctx, handshakeWait)
 		latest[n] = stop
 		serving.Go(func() {
-			defer func() { _ = conn.Close() }()
-			c := &connection{Conn: conn.(*dtls.Conn)}
-			err := c.HandshakeContext(greeting)
+			defer func() { _ = l.Close() }()
+			c, err := greet(greeting, l, options)
 			if stop(); err == nil {
-				c.device, c.fingerprint, err = creds.PeerOf(c.Conn)
-			}
-			if err == nil {
 				s.read(ctx, c)
 			} else if ctx.Err() == nil {
-				refused(conn.RemoteAddr(), err)
+				refused(from, err)
 			}
 		})
+	})
+}
+
+func greet(ctx context.Context, l *line, options []dtls.ServerOption) (*connection, error) {
+	conn, err := dtls.ServerWithOptions(l, l.origin, append(options, dtls.WithConnectionIDGenerator(func() []byte { return l.id[:] }))...)
+	if err != nil {
+		return nil, err
 	}
+	c := &connection{Conn: conn}
+	if err = conn.HandshakeContext(ctx); err == nil {
+		c.device, c.fingerprint, err = creds.PeerOf(conn)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	l.settle()
+	return c, nil
 }
 
 func (s *secure) read(ctx context.Context, c *connection) {

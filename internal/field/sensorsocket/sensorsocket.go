@@ -5,7 +5,6 @@ package sensorsocket
 import (
 	"context"
 	"net"
-	"net/netip"
 	"slices"
 
 	"halden.example/bracket/internal/creds"
@@ -14,7 +13,7 @@ import (
 )
 
 const (
-	// At most maxQueued datagrams wait for the station, which is 39 MB. Any more are lost.
+	// At most maxQueued datagrams wait for the station, which is 39 MB, and as many to be sent. Any more are lost.
 	maxQueued = 1 << 15
 	// All devices speak at the start of a period, so the system's own queue must be long too. It may grant less.
 	systemQueueBytes = 16 << 20
@@ -28,8 +27,9 @@ type Datagram struct {
 
 // Socket listens for devices.
 type Socket struct {
-	inbox chan Datagram
-	run   func(ctx context.Context, refused func(net.Addr, error))
+	inbox    chan Datagram
+	port     *port
+	identity *creds.Identity
 }
 
 // Listen uses DTLS, unless identity is nil. Only a loopback address may do without.
@@ -38,20 +38,16 @@ func Listen(address string, identity *creds.Identity) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{inbox: make(chan Datagram, maxQueued)}
-	if identity != nil {
-		return s, s.listenSecurely(local, identity)
+	if identity == nil {
+		if err := creds.RequireLoopback(address); err != nil {
+			return nil, err
+		}
 	}
-	if err := creds.RequireLoopback(address); err != nil {
-		return nil, err
-	}
-	conn, err := net.ListenUDP("udp", local)
+	p, err := openPort(local)
 	if err != nil {
 		return nil, err
 	}
-	_ = conn.SetReadBuffer(systemQueueBytes)
-	s.run = func(ctx context.Context, _ func(net.Addr, error)) { s.readPlainly(ctx, conn) }
-	return s, nil
+	return &Socket{make(chan Datagram, maxQueued), p, identity}, nil
 }
 
 // Inbox has what the devices have sent.
@@ -59,7 +55,15 @@ func (s *Socket) Inbox() <-chan Datagram { return s.inbox }
 
 // Run serves devices until ctx ends, and then closes the socket. It tells refused of each failed handshake, from any goroutine.
 func (s *Socket) Run(ctx context.Context, refused func(from net.Addr, cause error)) {
-	s.run(ctx, refused)
+	s.port.sendDuring(func() {
+		if s.identity != nil {
+			(&secure{Socket: s}).accept(ctx, refused)
+			return
+		}
+		s.port.receive(ctx, func(from route, data []byte) {
+			s.deliver(plainPath{s.port, from}, data[:min(len(data), sensorwire.MaxBytes+1)])
+		})
+	})
 }
 
 func (s *Socket) deliver(from hub.Path, data []byte) {
@@ -69,20 +73,10 @@ func (s *Socket) deliver(from hub.Path, data []byte) {
 	}
 }
 
-func (s *Socket) readPlainly(ctx context.Context, conn *net.UDPConn) {
-	defer func() { _ = conn.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	for buffer := make([]byte, sensorwire.MaxBytes+1); ctx.Err() == nil; {
-		if n, from, err := conn.ReadFromUDPAddrPort(buffer); err == nil {
-			s.deliver(plainPath{conn, from}, buffer[:n])
-		}
-	}
-}
-
 type plainPath struct {
-	conn *net.UDPConn
-	to   netip.AddrPort
+	port *port
+	to   route
 }
 
-func (p plainPath) Send(datagram []byte) { _, _ = p.conn.WriteToUDPAddrPort(datagram, p.to) }
+func (p plainPath) Send(datagram []byte) { p.port.send(p.to, datagram) }
 func (plainPath) SpeaksFor(string) bool  { return true }
