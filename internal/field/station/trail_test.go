@@ -16,9 +16,10 @@ func TestSteadyMoveIsJudgedByEveryEarlierRead(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		meter := wire.Spec{ID: "m", Min: -1e5, Max: 1e5, Period: time.Second, MaxRate: 1, Source: "feed://m?heartbeat_ms=60000&deadband=2"}
 		way, slope := seed%3, []float64{1, -1, 0.3, 4, -20}[seed%5]
-		if way == 0 {
+		switch way {
+		case 0:
 			meter.Kind = wire.Live
-		} else if way == 1 {
+		case 1:
 			meter.Source = "sensor://d/m?heartbeat_ms=60000&deadband=2"
 		}
 		h := NewHost(Config{Stations: []string{"a"}, Servers: 1, Driver: newYard()})

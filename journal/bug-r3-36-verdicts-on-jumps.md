@@ -1,0 +1,22 @@
+# A station's verdict broke sound rates
+
+The check of the feed and the sensor link found that a pause of 7 s broke sound rates with three servers, though not with one. The simulation of feeds found the same when a station restarted soon after a stop.
+
+## Causes
+
+Only the server that acknowledged a jump was consulted. After a pause that is often a spare, which has no earlier reading of the station's clock.
+
+A jump also waited for that acknowledgement even if the stop was already proven. It was on disk meanwhile, and a restart made it real.
+
+## Fix
+
+A stop that any server has proved counts, and excuses a jump at once. If the acknowledging server cannot tell, the station pings those that can, and waits up to 2 s. The sensor stands at its limits for that long.
+
+The tests are `TestVerdictWaitsForAServerThatKnewTheClock` and `TestJumpThatAProvenStopExplainsIsNotSaved`.
+
+## What failed, and what remains
+
+Comparing a read with all earlier ones made the second cause commoner, and seed 44 of `TestExactAgesKeepTheirOrderThroughRepeatedStops` met it.
+We thought of giving each spare a reading when it greets the station. Drift makes that useless within hours.
+
+A sound rate is still marked if no server that the station can hear ran through the stop. A lone server on the station's own machine is such a case, even if another station proves the stop to it.
