@@ -65,7 +65,7 @@ func TestStreamIsLeftOnlyWhileItIsHeldBack(t *testing.T) {
 func TestQueryWhoseTimeIsSpentReturns(t *testing.T) {
 	c, fakes := cluster(t, 1)
 	fakes[0].kill()
-	mustRefuse(t, c, 200)
+	_ = mustRefuse(t, c, 200)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(10*time.Second, cancel).Stop()
 	for _, spent := range []int{199, 200, 201, 60_000, -60_000} {
