@@ -30,7 +30,23 @@ func (s *server) keepRecord(ctx context.Context) {
 		}
 	}
 	accountant.Spent = func() (costs.Spending, error) { return s.takeSpending(ctx) }
-	s.record.Run(ctx, accountant)
+	recording, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	context.AfterFunc(ctx, func() {
+		s.settleStandingRecords()
+		end()
+	})
+	s.record.Run(recording, accountant)
+}
+
+// settleStandingRecords comes before the record's last write. It is too late to learn which noes have been shown, so they make a gap.
+func (s *server) settleStandingRecords() {
+	for _, add := range s.standing.TakeRecords() {
+		add()
+	}
+	if oldest := s.standing.OldestUnrecorded(); oldest != clock.Never {
+		s.record.MissSince(time.Now().Add(oldest.Sub(clock.Now())))
+	}
 }
 
 func (s *server) takeSpending(ctx context.Context) (costs.Spending, error) {

@@ -10,5 +10,5 @@ import (
 )
 
 func TestMessagesPassBetweenReleases(t *testing.T) {
-	linktest.Check(t, new(node.Message), new(envelope), new(standing.Update), new(costs.Uses), new(costs.Division), new(revocations), new(revocationsHeld))
+	linktest.Check(t, new(node.Message), new(envelope), new(standing.Update), new(costs.Uses), new(costs.Division), new(revocations), new(revocationsHeld), new(knownStarts))
 }

@@ -256,6 +256,8 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.tendRecalled(ctx, c) })
 	parts.Go(func() { s.watchUnlogged(ctx) })
+	starts := s.record.Starts(c.ID)
+	parts.Go(func() { s.shareStarts(ctx, starts) })
 	parts.Go(func() { s.keepRecord(ctx) })
 	parts.Go(func() { s.handler.Admin.KeepSplit(ctx) })
 	parts.Go(func() { s.repeatQuestions(ctx) })

@@ -131,10 +131,10 @@ func TestAnEmptyRecordDoesNotClaimThePast(t *testing.T) {
 
 func TestAWaitForTheFirstReplyIsNoGap(t *testing.T) {
 	l := testtool.MustGet(Open(t.TempDir(), 1<<20))
-	l.beganMs = midnight - 60_000
+	l.beganMs.Store(midnight - 60_000)
 	testtool.Must(t, put(l, night(10)))
-	if _, coverage := l.Since(t.Context(), 0); coverage.KeptFromMs != l.beganMs {
-		t.Errorf("opened at %d, but got %+v", l.beganMs, coverage)
+	if _, coverage := l.Since(t.Context(), 0); coverage.KeptFromMs != l.beganMs.Load() {
+		t.Errorf("opened at %d, but got %+v", l.beganMs.Load(), coverage)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 
 // plainSearch shares no code with Search.
 func plainSearch(records []Record, f Filter, limit int) (found []Record) {
+	records = slices.SortedStableFunc(slices.Values(records), func(a, b Record) int { return int(a.AtMs - b.AtMs) })
 	for i := len(records) - 1; i >= 0 && len(found) < limit; i-- {
 		r := &records[i]
 		byClient := f.Client == "" || f.Client == r.Token || f.Client == r.Client || r.Client != "" && f.Client == r.Token+"/"+r.Client

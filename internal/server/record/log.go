@@ -30,16 +30,17 @@ const (
 type Log struct {
 	dir                    string
 	maxBytes, segmentBytes int64
-	beganMs                int64
-	lost                   atomic.Int64
+	beganMs, lost          atomic.Int64
 
 	// adding is never held across I/O, so a slow disk cannot delay a reply.
 	adding       sync.Mutex
 	waiting      []Record
 	waitingBytes int
 	full         chan struct{}
-	// missed spans the records that found no room to wait.
+	// missed spans the lost records that are in no gap yet.
 	missed span
+	// unsynced is what the last segment has gained since it was synced.
+	unsynced unsynced
 
 	// writing is held from taking the waiting records until they can be read from the disk. It is a channel, so that a search can give up.
 	writing  chan struct{}
@@ -51,12 +52,12 @@ type Log struct {
 	index index
 	// spare is the last block's memory, for the next but one.
 	spare []Record
-
-	// unsynced is the path of the last segment, if it has grown since it was synced.
-	unsynced atomic.Pointer[string]
+	start start
 
 	// searching lets one lengthy search run at a time.
 	searching chan struct{}
+	// settled, unless it is nil, is closed once the log knows which starts it has missed.
+	settled chan struct{}
 }
 
 // Open returns the log kept in dir. With a bound of zero it keeps nothing.
@@ -69,9 +70,11 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{
-		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), beganMs: noteBeginning(dir, maxBytes > 0, len(segments) == 0), segments: segments, next: next,
+		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), segments: segments, next: next,
 		missed: noSpan, writing: make(chan struct{}, 1), searching: make(chan struct{}, 1), full: make(chan struct{}, 1),
 	}
+	l.start = start{at: clock.Now(), wallMs: time.Now().UnixMilli()}
+	warnOf(l.noteBeginning())
 	warnOf(l.admitUnfinished())
 	return l, nil
 }
@@ -118,7 +121,6 @@ type Accountant interface {
 func (l *Log) Run(ctx context.Context, accountant Accountant) {
 	warnOf(l.noteUnfinished())
 	finishSyncing := l.keepSyncing()
-	var err error
 	for due, last := nextClose(), false; l.maxBytes > 0 && !last; {
 		count, complete := math.MaxInt, accountant.Early
 		select {
@@ -133,11 +135,12 @@ func (l *Log) Run(ctx context.Context, accountant Accountant) {
 			clock.Sleep(ctx, hearing)
 			due = nextClose()
 		}
-		err = l.write(count, complete)
-		warnOf(err)
+		warnOf(errors.Join(l.noteUnfinished(), l.write(count, complete)))
 	}
-	if synced := finishSyncing(); synced && err == nil && l.maxBytes > 0 {
-		warnOf(removeFile(l.unfinishedPath()))
+	if finishSyncing(); l.maxBytes > 0 {
+		warnOf(l.write(math.MaxInt, accountant.Early)) // The last sync may have left a gap.
+		l.sync()
+		warnOf(l.noteFinished())
 	}
 }
 
@@ -152,6 +155,7 @@ func nextClose() <-chan time.Time {
 func (l *Log) write(count int, complete func([]Record)) error {
 	l.writing <- struct{}{}
 	defer func() { <-l.writing }()
+	err := errors.Join(l.saveGaps(), l.followClock())
 	l.adding.Lock()
 	count = min(count, len(l.waiting))
 	records, later, missed := l.waiting[:count], l.waiting[count:], l.missed
@@ -172,11 +176,9 @@ func (l *Log) write(count int, complete func([]Record)) error {
 			l.spare = records[:0]
 		}
 	}()
-	var err error
 	if complete(records); len(records) > 0 {
-		var unwritten span
-		unwritten, err = l.store(records)
-		missed = missed.with(unwritten)
+		unwritten, storeErr := l.store(records)
+		missed, err = missed.with(unwritten), errors.Join(err, storeErr)
 	}
 	if missed != noSpan {
 		err = errors.Join(err, l.noteGap(missed))
@@ -207,7 +209,7 @@ func (l *Log) store(records []Record) (unwritten span, _ error) {
 		l.lost.Add(int64(counted.total.Costs.All.Replies))
 		return covered, err
 	}
-	l.unsynced.Store(new(l.last().path(blocksSuffix)))
+	l.noteUnsynced(l.last().path(blocksSuffix), covered)
 	l.index.add(records, covered) // Encoding leaves the fields of a kind in place.
 	if l.open.merge(&counted); l.last().bytes >= l.segmentBytes {
 		err = l.closeSegment()
@@ -225,16 +227,8 @@ func (l *Log) closeSegment() error {
 		l.segments = l.segments[:len(l.segments)-1]
 		return s.remove()
 	}
+	l.sync()
 	return s.writeSummary(total, &l.index)
-}
-
-// noteGap keeps one gap for a whole run of losses.
-func (l *Log) noteGap(missed span) error {
-	err := l.closeSegment()
-	if len(l.segments) == 0 || l.last().bytes > 0 {
-		l.addSegment()
-	}
-	return errors.Join(err, l.last().widenGap(missed))
 }
 
 func (l *Log) trim() error {
@@ -248,6 +242,8 @@ func (l *Log) trim() error {
 			return err
 		}
 		l.segments, total = l.segments[1:], total-oldest.bytes-oldest.summaryBytes
+		// A clock that was once far ahead must not disown all that is still kept.
+		warnOf(l.raiseBeginning(min(oldest.span.UntilMs, max(l.last().span.UntilMs, time.Now().UnixMilli())) + 1))
 	}
 	return nil
 }
@@ -263,6 +259,9 @@ type view struct {
 
 // view reports false if a write to the disk outlasts ctx.
 func (l *Log) view(ctx context.Context, summarize bool, keep func(*Record) bool) (view, bool) {
+	if l.settled != nil {
+		<-l.settled
+	}
 	if !acquire(ctx, l.writing) {
 		return view{}, false
 	}

@@ -45,7 +45,7 @@ func night(n int) (records []Record) {
 func fill(t *testing.T, dir string, maxBytes int64, records []Record) *Log {
 	t.Helper()
 	l := testtool.MustGet(Open(dir, maxBytes))
-	l.beganMs = midnight
+	l.beganMs.Store(midnight)
 	for block := range slices.Chunk(records, 500) {
 		testtool.Must(t, l.write(math.MaxInt, func([]Record) {}))
 		for i := range block {

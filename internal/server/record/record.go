@@ -49,7 +49,7 @@ func Of(request *api.Request, reply *api.Reply) Record {
 		SkipOutOfService: request.SkipOutOfService, SampledAfter: request.SampledAfter, Abridged: len(reply.Explain) > 0,
 	}
 	r.Query, r.Explain = request.Query, nil
-	abridge(&r, &r.Groups)
+	abridgeGroups(&r)
 	abridge(&r, &r.Certain)
 	abridge(&r, &r.Possible)
 	abridge(&r, &r.Skipped)
@@ -61,6 +61,23 @@ func abridge[T any](r *Record, list *[]T) {
 	if len(*list) > maxListed {
 		*list, r.Abridged = append([]T(nil), (*list)[:maxListed]...), true // The copy lets the rest be freed.
 	}
+}
+
+// abridgeGroups keeps those that say yes or are refused before any others.
+func abridgeGroups(r *Record) {
+	if excess := len(r.Groups) - maxListed; excess > 0 {
+		kept := make([]api.Group, 0, maxListed)
+		for _, g := range slices.Backward(r.Groups) {
+			if excess > 0 && g.Status == api.Answer && g.Verdict != api.Yes {
+				excess--
+			} else {
+				kept = append(kept, g)
+			}
+		}
+		slices.Reverse(kept)
+		r.Groups, r.Abridged = kept, true
+	}
+	abridge(r, &r.Groups)
 }
 
 // abridgeRankings keeps the rankings of the first groups, as far as they fit in one list together.
@@ -75,7 +92,11 @@ func abridgeRankings(r *Record) {
 	}
 	r.Groups, r.Abridged = slices.Clone(r.Groups), true
 	for i := full; i < len(r.Groups); i++ {
-		r.Groups[i].Listed, r.Groups[i].Reachable = nil, nil
+		g := &r.Groups[i]
+		if g.Listed = nil; g.Reachable != nil {
+			g.Reachable = new(*g.Reachable)
+			g.Reachable.Listed = nil
+		}
 	}
 }
 

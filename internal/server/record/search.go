@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -56,7 +57,7 @@ func (f *Filter) overlaps(s span) bool { return f.FromMs <= s.UntilMs && s.FromM
 
 // Coverage says what a search could not see.
 type Coverage struct {
-	// KeptFromMs is the time of the oldest record that is kept, or when recording began if none has been deleted.
+	// KeptFromMs is the time since which no record has been deleted.
 	KeptFromMs int64 `json:"kept_from_ms,omitempty"`
 	// StoppedAtMs is set if the search ran out of time or room. Nothing before it was looked at.
 	StoppedAtMs int64 `json:"stopped_at_ms,omitempty"`
@@ -79,21 +80,21 @@ func (l *Log) keptFromMs(v *view) int64 {
 	switch {
 	case l.maxBytes == 0:
 		return time.Now().UnixMilli()
-	case len(v.segments) == 0:
-		return l.beganMs
-	case v.segments[0].number == 0: // None has been deleted.
-		return min(l.beganMs, v.segments[0].span.FromMs)
+	case len(v.segments) == 0 || v.segments[0].number == 0: // None has been deleted.
+		return l.beganMs.Load()
 	}
-	return v.segments[0].span.FromMs
+	return max(l.beganMs.Load(), v.segments[0].span.FromMs)
 }
 
-// eachSegment visits those that the filter overlaps, newest first, until visit reports false or ctx ends.
+// eachSegment visits those that the filter overlaps, by their latest records, until visit reports false or ctx ends.
 func (l *Log) eachSegment(ctx context.Context, v *view, f *Filter, c *Coverage, visit func(s *segment, last bool) bool) {
 	c.KeptFromMs, c.Damaged = l.keptFromMs(v), f.overlaps(v.missed)
 	if acquire(ctx, l.searching) {
 		defer func() { <-l.searching }()
 	}
-	for i, s := range slices.Backward(v.segments) {
+	segments := slices.Clone(v.segments)
+	slices.SortStableFunc(segments, func(a, b segment) int { return cmp.Compare(a.span.UntilMs, b.span.UntilMs) })
+	for _, s := range slices.Backward(segments) {
 		switch {
 		case !f.overlaps(s.span):
 		case ctx.Err() != nil && s.span == anySpan:
@@ -101,48 +102,32 @@ func (l *Log) eachSegment(ctx context.Context, v *view, f *Filter, c *Coverage, 
 		case ctx.Err() != nil:
 			c.StoppedAtMs = min(s.span.UntilMs, f.UntilMs)
 			return
-		case !visit(&s, i == len(v.segments)-1):
+		case !visit(&s, s.number == v.segments[len(v.segments)-1].number):
 			return
 		}
 	}
 }
 
-// maxFoundBytes has room for 10,000 replies that list nothing.
-const maxFoundBytes = 8 << 20
-
 // Search gives the newest records that the filter takes, newest first.
-func (l *Log) Search(ctx context.Context, f Filter, limit int) (found []Record, c Coverage) {
+func (l *Log) Search(ctx context.Context, f Filter, limit int) (_ []Record, c Coverage) {
 	v, ok := l.view(ctx, false, f.takes)
 	if !ok {
 		return nil, stoppedAt(f.UntilMs)
 	}
-	room := maxFoundBytes
-	take := func(records []Record) (more bool) {
-		for i := len(records) - 1; i >= 0 && len(found) < limit; i-- {
-			if !f.takes(&records[i]) {
-				continue
-			}
-			if room <= 0 {
-				c.StoppedAtMs = records[i].AtMs
-				return false
-			}
-			found, room = append(found, records[i]), room-records[i].bytes()
-		}
-		return len(found) < limit
-	}
-	more := take(v.waiting)
+	best := newNewest(limit)
+	best.add(v.waiting, &f)
+	wanted := func(s span) bool { return f.overlaps(s) && best.wants(min(s.UntilMs, f.UntilMs)) }
 	l.eachSegment(ctx, &v, &f, &c, func(s *segment, _ bool) bool {
-		if !more {
+		if !wanted(s.span) {
 			return false
 		}
-		for records := range s.read(f.overlaps, s.slotsFor(&f), f.words(), &c.Damaged) {
-			if more = take(records); !more {
-				break
-			}
+		for records := range s.read(wanted, s.slotsFor(&f), f.words(), &c.Damaged) {
+			best.add(records, &f)
 		}
-		return more
+		return true
 	})
-	return found, c
+	found, room := best.result()
+	return found, c.With(room)
 }
 
 // Since adds up the replies from that time on, for a Tally of all servers. It decodes only the segment in which that time lies, and damaged ones.

@@ -26,6 +26,8 @@ type segment struct {
 	span   span
 	// damaged says that some replies of its span are not in it.
 	damaged bool
+	// unsaved says that it is a gap whose files could not be written.
+	unsaved bool
 	// bytes is the length of its blocks, and summaryBytes that of its summary.
 	bytes, summaryBytes int64
 }
@@ -170,7 +172,10 @@ func (s *segment) append(block []byte, covered span) error {
 // widenGap drops the old summary first, so that the file's time tells where the gap ends if a new one does not fit.
 func (s *segment) widenGap(missed span) error {
 	s.span, s.damaged = s.span.with(missed), true
-	return errors.Join(removeFile(s.path(summarySuffix)), os.WriteFile(s.path(blocksSuffix), nil, 0o600), s.writeSummary(new(Tally), new(index)))
+	blocks := s.path(blocksSuffix)
+	err := errors.Join(removeFile(s.path(summarySuffix)), os.WriteFile(blocks, nil, 0o600), s.writeSummary(new(Tally), new(index)), syncFile(blocks))
+	s.unsaved = err != nil
+	return err
 }
 
 // remove takes the summary first, since one that is missing is made again, but one that is left over would stay.

@@ -25,28 +25,49 @@ var syncFile = func(path string) error {
 	return errors.Join(file.Sync(), file.Close(), durable.SyncName(path))
 }
 
-// keepSyncing works beside the writer, so that no block or search waits for it. finish syncs what is left, and reports whether it could.
-func (l *Log) keepSyncing() (finish func() bool) {
+// unsynced is the records of one file that a loss of power would take. It has no path if there are none.
+type unsynced struct {
+	path string
+	span span
+}
+
+func (l *Log) noteUnsynced(path string, records span) {
+	l.adding.Lock()
+	defer l.adding.Unlock()
+	if l.unsynced.path != "" {
+		records = records.with(l.unsynced.span)
+	}
+	l.unsynced = unsynced{path, records}
+}
+
+// keepSyncing works beside the writer, so that no block or search waits for it. finish syncs what is left.
+func (l *Log) keepSyncing() (finish func()) {
 	ctx, stop := context.WithCancel(context.Background())
-	synced := make(chan bool)
+	synced := make(chan struct{})
 	go func() {
+		defer close(synced)
 		warnOf(syncFile(l.unfinishedPath()))
-		for clock.Sleep(ctx, syncEvery) {
-			l.sync()
+		for more := true; more; l.sync() {
+			more = clock.Sleep(ctx, syncEvery)
 		}
-		synced <- l.sync()
 	}()
-	return func() bool {
+	return func() {
 		stop()
-		return <-synced
+		<-synced
 	}
 }
 
-func (l *Log) sync() bool {
-	var err error
-	if path := l.unsynced.Swap(nil); path != nil {
-		err = syncFile(*path)
+// sync makes a gap of what it cannot sync. The kernel may then drop those pages, so a second try that succeeds would prove nothing.
+func (l *Log) sync() {
+	l.adding.Lock()
+	due := l.unsynced
+	l.unsynced = unsynced{}
+	l.adding.Unlock()
+	if due.path == "" {
+		return
 	}
-	warnOf(err)
-	return err == nil
+	if err := syncFile(due.path); err != nil {
+		warnOf(err)
+		l.miss(due.span)
+	}
 }

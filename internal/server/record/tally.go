@@ -77,6 +77,9 @@ func (t *Tally) count(records []Record) {
 			continue
 		}
 		t.addRefusals(r.AtMs, r.AtMs, n)
+		if len(r.Blockers) >= api.MaxBlockers { // There may have been more.
+			t.total.Refusals.Undercounted = true
+		}
 		t.causes.add(Count{string(r.Reason), n, 0})
 		t.refused.add(Count{caller, n, 0})
 		for _, blocked := range r.BlockedStations {

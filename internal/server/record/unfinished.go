@@ -9,18 +9,33 @@ import (
 )
 
 // unfinishedFile is there from a start until all its replies are written. Behind a disk that hung, a crash loses far more than
-// the last block. A start that records nothing leaves it too. It is empty, so that it fits on a full disk.
-const unfinishedFile = "unfinished"
+// the last block. A start that records nothing leaves it too.
+// Between starts it is kept as finishedFile, since a disk that takes no new file can still rename one.
+const unfinishedFile, finishedFile = "unfinished", "finished"
+
+// mostLostMs is what a loss of power may take.
+const mostLostMs = 35_000
 
 func (l *Log) unfinishedPath() string { return filepath.Join(l.dir, unfinishedFile) }
 
 // noteUnfinished leaves the time of a file that is there already.
 func (l *Log) noteUnfinished() error {
-	file, err := os.OpenFile(l.unfinishedPath(), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+	if _, err := os.Stat(l.unfinishedPath()); err == nil {
+		return nil
 	}
-	return file.Close()
+	if os.Rename(filepath.Join(l.dir, finishedFile), l.unfinishedPath()) == nil {
+		return l.touchUnfinished()
+	}
+	return os.WriteFile(l.unfinishedPath(), nil, 0o600)
+}
+
+func (l *Log) touchUnfinished() error { return os.Chtimes(l.unfinishedPath(), time.Time{}, time.Now()) }
+
+func (l *Log) noteFinished() error {
+	if l.hasUnsavedGap() {
+		return nil
+	}
+	return os.Rename(l.unfinishedPath(), filepath.Join(l.dir, finishedFile))
 }
 
 // admitUnfinished makes a gap of the time since such a start began, or since its last record.
@@ -31,11 +46,13 @@ func (l *Log) admitUnfinished() error {
 	} else if err != nil {
 		return err
 	}
-	missed := noSpan
-	missed.FromMs, missed.UntilMs = info.ModTime().UnixMilli(), time.Now().UnixMilli()
-	if len(l.segments) > 0 {
-		missed.FromMs = max(missed.FromMs, l.last().span.UntilMs)
+	lastMs, nowMs := info.ModTime().UnixMilli(), time.Now().UnixMilli()
+	if len(l.segments) > 0 && l.last().span != anySpan {
+		lastMs = max(lastMs, l.last().span.UntilMs)
 	}
-	missed.FromMs = min(missed.FromMs, missed.UntilMs)
-	return errors.Join(l.noteGap(missed), removeFile(l.unfinishedPath()))
+	if nowMs < lastMs { // One of the two clocks was wrong, so the present does not bound the crash.
+		lastMs += mostLostMs
+	}
+	l.start.endsGap = true
+	return errors.Join(l.noteGap(between(lastMs, nowMs)), l.noteFinished())
 }

@@ -64,6 +64,9 @@ func (c *historyCommand) Run(ctx context.Context) error {
 	slices.Reverse(history.Replies)
 	cli.PrintTable("TIME\tID\tCLIENT\tQUESTION\tREPLY", cli.RowsOf(history.Replies, c.Limit, func(r record.Record) []any {
 		said := replyHeadline((*api.Reply)(&r.Reply))
+		if r.Abridged && len(r.Groups) > 0 {
+			said += ", abridged"
+		}
 		if len(r.Blockers) > 0 {
 			said += ", blocked by " + firstFew(r.Blockers)
 		}
@@ -89,6 +92,9 @@ func (c *historyCommand) showOne(ctx context.Context) error {
 	}
 	fmt.Printf(", in %v\n  replied at %s, from inventory version %d; its part of the pushes and vouches cost %.3g\n",
 		milliseconds(r.DeadlineMs), time.UnixMilli(r.AtMs).Format(recordTimeLayout), r.InventoryVersion, r.SharedCost)
+	if r.Abridged {
+		fmt.Println("  ABRIDGED: the record leaves out any explanation, and all but 1,000 groups or entries of a list, so the counts below may be too low")
+	}
 	fmt.Print(describeReply((*api.Reply)(&r.Reply)))
 	return nil
 }

@@ -19,7 +19,8 @@ func PrintGaps(g httpapi.Gaps, from time.Time) {
 		fmt.Println("Some records are damaged or were never written, as with a loss of power or a full disk, and are left out.")
 	}
 	if g.StoppedAtMs != 0 {
-		fmt.Printf("There was time or room to look back only to %s.\n", DateText(g.StoppedAtMs))
+		// The next search begins there, and would skip the rest of a second that was rounded down.
+		fmt.Printf("There was time or room to look back only to %s.\n", time.UnixMilli(g.StoppedAtMs).Format(time.DateTime+".000"))
 	} else if g.KeptFromMs > from.UnixMilli() {
 		fmt.Printf("Not every server's record reaches back before %s.\n", DateText(g.KeptFromMs))
 	}
