@@ -369,12 +369,46 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 The numbers are those of the list of bugs at 8a76d5be.
 
 - [What a slow or returning server costs a large site](a-server-that-stutters.md)
+- [A restore, a backup, a recovery or a clock lost confirmed changes](bug-r3-01-confirmed-changes-lost.md)
+- [A rate or a limit that was known to be false was still relied on](bug-r3-02-false-rates-and-limits.md)
+- [A decision was settled by limits before its sensor had been heard](bug-r3-03-verdict-before-a-reading.md)
+- [A plain topic gave a dead meter's value, another tag's, or an old one](bug-r3-04-plain-topics.md)
+- [A meter's lag and its rounding add up](bug-r3-05-lag-and-rounding.md)
+- [One beat vouched for values that the gateway had not polled](bug-r3-05-one-beat-proves-nothing.md)
+- [The guess about OPC UA timestamps failed both ways](bug-r3-05-opcua-stamps.md)
+- [An edit or a spelling changed what a question meant](bug-r3-06-an-edit-changes-a-meaning.md)
+- [Files were still misread](bug-r3-07-misread-files.md)
+- [The history and its reports showed a part as the whole](bug-r3-09-history-hides-a-yes.md)
 - [A reply with no id voided `sampled_after`](bug-r3-09-reply-with-no-id.md)
 - [A watch for changes left an old ranking on show](bug-r3-09-watch-stays-quiet.md)
+- [A fed sensor's newer value was dropped](bug-r3-10-newer-fed-value-dropped.md)
+- [An old or dead Sparkplug value seemed fresh](bug-r3-11-old-sparkplug-values.md)
+- [Four more ways for a gateway to cross replies](bug-r3-12-gateway-crosses-replies.md)
+- [Another master's reply was held up, and passed for ours](bug-r3-12-held-up-scada-reply.md)
+- [The record lacked replies and admitted no gap](bug-r3-13-gaps-not-admitted.md)
+- [Paging through the record skipped replies](bug-r3-13-pages-skip-replies.md)
+- [A jump went unnoticed when its station restarted](bug-r3-14-jump-across-a-restart.md)
+- [Samples were dated too late](bug-r3-15-samples-dated-too-late.md)
+- [After limits were narrowed or restored, a reading that replies had shown was denied](bug-r3-16-narrowed-limits-deny-a-reading.md)
+- [One point was counted twice](bug-r3-17-twins.md)
+- [Epochs were taken for times of day, and witnesses forgot](bug-r3-18-epochs-taken-for-times.md)
+- [A reading that only one disk had kept came back late, or not at all](bug-r3-19-recalled-readings.md)
+- [Rounding gave a wrong list, bound or verdict](bug-r3-20-rounding.md)
 - [One query killed every server](bug-r3-22-a-limit-past-every-float.md)
 - [A forked Python worker could hang, lose its server, or read another's answers](bug-r3-24-forks-hang-or-cross-answers.md)
 - [The Go client spun for ever once a query's time was spent](bug-r3-24-go-client-spins.md)
 - [A mistake hung a pool of Python processes](bug-r3-24-mistake-hangs-a-pool.md)
 - [A handled signal could hang a Python query](bug-r3-24-signal-hangs-a-query.md)
+- [An unreachable sensor was still answered exactly](bug-r3-26-unreachable-sensor-kept-its-sample.md)
+- [A dead RTU's markers filled its line](bug-r3-27-dead-rtu-fills-the-line.md)
+- [Markers starved two kinds of sound meter](bug-r3-27-markers-starve-a-meter.md)
+- [A noisy spell left meters paced](bug-r3-27-noise-taken-for-a-pause.md)
+- [Stations that share a device folder starved each other](bug-r3-27-shared-folder.md)
+- [Sound publishers were not read](bug-r3-28-sound-publishers-not-read.md)
 - [The clients judged refusals by rules that had drifted apart](bug-r3-30-clients-rules-differ.md)
 - [Clients stayed on a connection that could not answer](bug-r3-30-clients-stay-on-a-bad-connection.md)
+- [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
+- [Ordinary MQTT sources were refused with a false cause](bug-r3-38-false-causes-for-mqtt-sources.md)
+- [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
+- [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
+- [A search in which the truth breaks the inventory](searching-false-limits.md)
