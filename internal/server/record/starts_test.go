@@ -17,6 +17,7 @@ func TestOnlyAFolderThatMissedAStartAdmitsAGap(t *testing.T) {
 		starts := l.Starts(1)
 		witness.Hear(1, starts.Of(1))
 		starts.Hear(1, witness.Of(1))
+		starts.Settle()
 		stop(t, l)
 		starts.Save()
 		_, c := l.Since(t.Context(), 0)
