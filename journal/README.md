@@ -381,6 +381,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The history and its reports showed a part as the whole](bug-r3-09-history-hides-a-yes.md)
 - [A reply with no id voided `sampled_after`](bug-r3-09-reply-with-no-id.md)
 - [A watch for changes left an old ranking on show](bug-r3-09-watch-stays-quiet.md)
+- [A fed value outside the limits was ignored unless it became a sample](bug-r3-10-excursion-that-is-no-sample.md)
 - [A fed sensor's newer value was dropped](bug-r3-10-newer-fed-value-dropped.md)
 - [An old or dead Sparkplug value seemed fresh](bug-r3-11-old-sparkplug-values.md)
 - [Four more ways for a gateway to cross replies](bug-r3-12-gateway-crosses-replies.md)
@@ -388,27 +389,41 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The record lacked replies and admitted no gap](bug-r3-13-gaps-not-admitted.md)
 - [Paging through the record skipped replies](bug-r3-13-pages-skip-replies.md)
 - [A jump went unnoticed when its station restarted](bug-r3-14-jump-across-a-restart.md)
+- [A feed program's backlog seemed new after a stop of the clock](bug-r3-15-backlog-after-a-stop.md)
 - [Samples were dated too late](bug-r3-15-samples-dated-too-late.md)
 - [After limits were narrowed or restored, a reading that replies had shown was denied](bug-r3-16-narrowed-limits-deny-a-reading.md)
 - [One point was counted twice](bug-r3-17-twins.md)
 - [Epochs were taken for times of day, and witnesses forgot](bug-r3-18-epochs-taken-for-times.md)
+- [A reading outside the limits was lost with old or full disks](bug-r3-19-readings-lost-with-disks.md)
 - [A reading that only one disk had kept came back late, or not at all](bug-r3-19-recalled-readings.md)
 - [Rounding gave a wrong list, bound or verdict](bug-r3-20-rounding.md)
 - [One query killed every server](bug-r3-22-a-limit-past-every-float.md)
+- [Requests within the stated limits exhausted a server's memory](bug-r3-23-requests-exhaust-memory.md)
 - [A forked Python worker could hang, lose its server, or read another's answers](bug-r3-24-forks-hang-or-cross-answers.md)
 - [The Go client spun for ever once a query's time was spent](bug-r3-24-go-client-spins.md)
 - [A mistake hung a pool of Python processes](bug-r3-24-mistake-hangs-a-pool.md)
 - [A handled signal could hang a Python query](bug-r3-24-signal-hangs-a-query.md)
+- [One caller's work stopped the answers for all](bug-r3-25-one-caller-stops-the-others.md)
+- [A revocation could be held off, or did not end what it should](bug-r3-26-revocations.md)
+- [A revoked token kept its waiting queries and its connections](bug-r3-26-revoked-token-in-hand.md)
 - [An unreachable sensor was still answered exactly](bug-r3-26-unreachable-sensor-kept-its-sample.md)
 - [A dead RTU's markers filled its line](bug-r3-27-dead-rtu-fills-the-line.md)
 - [Markers starved two kinds of sound meter](bug-r3-27-markers-starve-a-meter.md)
 - [A noisy spell left meters paced](bug-r3-27-noise-taken-for-a-pause.md)
 - [Stations that share a device folder starved each other](bug-r3-27-shared-folder.md)
 - [Sound publishers were not read](bug-r3-28-sound-publishers-not-read.md)
+- [Sound fed sensors were not read](bug-r3-29-fed-sensors-not-read.md)
 - [The clients judged refusals by rules that had drifted apart](bug-r3-30-clients-rules-differ.md)
 - [Clients stayed on a connection that could not answer](bug-r3-30-clients-stay-on-a-bad-connection.md)
+- [A long ranking reached the Python client too late](bug-r3-30-long-ranking-in-python.md)
+- [Full disks, a damaged file or a lost partition stopped more than they should](bug-r3-31-full-disks-stop-too-much.md)
 - [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
+- [An operator's tools misled](bug-r3-37-tools-that-mislead.md)
 - [Ordinary MQTT sources were refused with a false cause](bug-r3-38-false-causes-for-mqtt-sources.md)
 - [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
+- [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
+- [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
+- [A node that could not be decoded blinded its whole request](bug-r3-new-undecodable-node.md)
+- [A process that gained a station lost its witness](bug-r3-new-witness-lost-with-a-new-station.md)
 - [A search in which the truth breaks the inventory](searching-false-limits.md)
