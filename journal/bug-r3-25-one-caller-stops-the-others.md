@@ -16,3 +16,6 @@ The other caller's refusals fell from 42% or more to 1 of 235 in the first run. 
 The test is `TestExactSumOfScaledTermsPausesByItsWork`.
 
 **A patch with 200,000 empty columns held the lock for a minute.** Each row walked them all. They are now dropped once, with the header (`TestRowsDoNotWalkEmptyColumns`).
+
+**Not fixed: overload that outlasts a restart of the field.** Its finder blamed probes that are repeated however far behind their process is.
+It did not show in one run of the released program or two of this one, each with about three probes for each sensor where the finder saw ten. So no cure could be judged, and none was made.

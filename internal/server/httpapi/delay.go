@@ -18,7 +18,8 @@ const (
 	// longestOpening is the most that is put down to handshakes. A caller that takes longer has connected ahead of need.
 	longestOpening = 100 * time.Millisecond
 	// transitMemory is short, because a client's clock can drift, or stop while its machine sleeps.
-	transitMemory = 500 * time.Millisecond
+	// After an idle spell, a delay of more than that is put down to such a sleep, and one part in driftShare of the spell to drift.
+	transitMemory, driftShare = 500 * time.Millisecond, 1000
 	// Each sample of the lag counts for a quarter, and for no more than longestLag, so that one hiccup changes little.
 	lagEvery, longestLag = 5 * time.Millisecond, 50 * time.Millisecond
 )
@@ -51,8 +52,10 @@ func (t *transit) delay(sentUs int64, now clock.Time) time.Duration {
 	}
 	difference := time.Duration(now) - time.Duration(sentUs)*time.Microsecond
 	if now >= t.spanEnds {
-		if t.spanEnds == 0 || now.Sub(t.spanEnds) > transitMemory {
+		if idle := now.Sub(t.spanEnds); t.spanEnds == 0 || idle > transitMemory && difference-t.least > transitMemory {
 			t.least = difference
+		} else if idle > transitMemory {
+			t.least += idle / driftShare
 		}
 		t.least, t.leastBefore, t.spanEnds = difference, t.least, now.Add(transitMemory)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"halden.example/bracket/internal/clock"
 )
 
 const ms = time.Millisecond
@@ -89,4 +91,15 @@ func TestFirstLinesOfAStreamAreDatedByTheNewestThatCameWithThem(t *testing.T) {
 			t.Errorf("got %s after %v", reply, took)
 		}
 	})
+}
+
+func TestDelayIsSeenAfterAnIdleSpellUnlessTheClientHasSlept(t *testing.T) {
+	const idle = 5 * time.Second
+	for late, want := range map[time.Duration]time.Duration{2 * ms: 0, 85 * ms: 80 * ms, time.Minute: 0} {
+		var line transit
+		line.delay(1, 1)
+		if got := line.delay(1+idle.Microseconds(), clock.Time(1).Add(idle+late)); (got - want).Abs() > ms {
+			t.Errorf("a line that seems %v late is taken to be %v late", late, got)
+		}
+	}
 }
