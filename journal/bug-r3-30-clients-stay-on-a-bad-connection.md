@@ -19,4 +19,6 @@ For the same reason, a stream that owes over 64 replies is not left. A TCP timeo
 
 **Cost.** A server writes one more short line for each Python query. In a long loss of the majority, each active client reconnects to each server once a second.
 
+**What the fix broke.** Its tester found that a proxy which omits `100 Continue` got every slow query twice. The client now stops asking for it once a new connection has given none. The test is `test_a_proxy_that_gives_no_receipts_gets_each_slow_query_once`.
+
 **Left.** The Go client's separate requests without TLS can still wait on a forgotten connection.

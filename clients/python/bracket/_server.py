@@ -80,6 +80,7 @@ class Server:
         self._round_trips = [0.0] * 2
         self._least_trip = math.inf
         self._checked_at = -math.inf
+        self._gives_receipts = True  # a proxy need not
         self._unchecked = False  # a proxy does not pass health checks on
 
     def rank_for(self, query: str) -> bytes:
@@ -106,6 +107,7 @@ class Server:
                 return RequestError(data["code"], data["error"])
             reply = parse_reply(data)
         except TimeoutError:
+            self._gives_receipts = True
             return None  # the race is long over, and health checks have judged the server since
         except (
             OSError,
@@ -208,14 +210,14 @@ class Server:
                 on_the_way = looking + opening + (on_the_way or opening / handshakes)
                 if _sockets.resend_soon(connection.sock):
                     headers["Bracket-Prompt-Acks"] = "1"
-            elif body:
+            if body and self._gives_receipts:
                 headers["Expect"] = "100-continue"
             if on_the_way >= 0.001:
                 headers["Bracket-Round-Trip-Ms"] = str(int(1000 * on_the_way))
             connection.sock.settimeout(timeout)
             connection.request(method, self._prefix + path, body, headers)
             if "Expect" in headers:
-                self._await_receipt(connection.sock, timeout)
+                self._await_receipt(connection.sock, reused, timeout)
             response = connection.getresponse()
             result = response.status, response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -237,10 +239,13 @@ class Server:
             self._kept = kept = Kept(tls)
         return kept
 
-    def _await_receipt(self, link: socket.socket, timeout: float) -> None:
+    def _await_receipt(self, link: socket.socket, reused: bool, timeout: float) -> None:
         """Waits for the "100 Continue" that tells a slow reply from a connection that a firewall forgot."""
         sent, overtaken = time.monotonic(), False
         while not _sockets.ready(link, selectors.EVENT_READ, min(self._patience(), timeout)):
+            if overtaken and not reused:
+                self._gives_receipts = False
+                return
             if overtaken:
                 raise ConnectionError("the server replies only on other connections")
             if time.monotonic() - sent >= timeout:

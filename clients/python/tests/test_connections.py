@@ -28,6 +28,14 @@ class ConnectionTest(unittest.TestCase):
             self.fake.forgotten = set(self.fake.ports)
             self.expect_answer()
 
+    @mock.patch.object(Handler, "handle_expect_100", mock.Mock(return_value=True))
+    def test_a_proxy_that_gives_no_receipts_gets_each_slow_query_once(self) -> None:
+        self.expect_answer()
+        self.fake.delay = 0.3
+        for _ in range(8):
+            self.expect_answer()
+        self.assertLessEqual(len(self.fake.requests), 9 + 3)
+
     def test_a_query_leaves_a_balancers_server_that_is_cut_off(self) -> None:
         self.expect_answer()
         self.fake.cut_off = set(self.fake.ports)
