@@ -26,6 +26,8 @@ const (
 const (
 	never         = math.MaxInt64 / 4
 	leastPatience = 500
+	// While its station is heard, an urgent report waits no longer than heardPatience to be repeated.
+	heardPatience = 10_000
 	// The estimate loses one part in driftParts, and rounding more, so that it is never ahead of the station's clock.
 	driftParts, rounding = 990, 2
 )
@@ -166,7 +168,11 @@ func (d *Device) obey(now int64, m *sensorwire.Message) {
 }
 
 func (d *Device) heard(now int64) {
-	if d.heardAt, d.unanswered, d.tries = now, false, 0; d.retryAt != never && !slices.ContainsFunc(d.points, func(p point) bool { return p.urgent }) {
+	if d.heardAt, d.unanswered, d.tries = now, false, 0; slices.ContainsFunc(d.points, func(p point) bool { return p.urgent }) {
+		if d.patience = min(d.patience, heardPatience); d.retryAt != never {
+			d.retryAt = min(d.retryAt, now+heardPatience)
+		}
+	} else if d.retryAt != never {
 		d.retryAt, d.patience = never, min(max(leastPatience, 2*(now-d.askedAt)), d.keepAlive)
 	}
 }

@@ -6,7 +6,7 @@
 #define NEVER (INT64_MAX / 4)
 #define LAST_REPORT (UINT32_C(1) << 30)
 
-enum { VERSION = 1, LEAST_PATIENCE = 500, DRIFT_PARTS = 990, ROUNDING = 2, TIMING_MEMORY = 10000 };
+enum { VERSION = 1, LEAST_PATIENCE = 500, HEARD_PATIENCE = 10000, DRIFT_PARTS = 990, ROUNDING = 2, TIMING_MEMORY = 10000 };
 enum { HELLO = 1, SETUP, RESET, NEWS, ORDERS };
 enum { SIGNAL = 0x10, REPORT = 0x20, PROBE = 0x30, BAND = 0x40, ASK = 0x50 };
 enum { REPLY = 1, URGENT = 2, JUMP = 4 };
@@ -318,7 +318,10 @@ static void heard(bracket_device *d, int64_t now) {
     d->unanswered = false;
     d->tries = 0;
     for (size_t i = 0; i < d->count; i++) {
-        if (d->config.points[i].urgent) return;
+        if (!d->config.points[i].urgent) continue;
+        d->patience = least(d->patience, HEARD_PATIENCE);
+        if (d->retry_at != NEVER) d->retry_at = least(d->retry_at, now + HEARD_PATIENCE);
+        return;
     }
     if (d->retry_at != NEVER) d->patience = least(most(LEAST_PATIENCE, 2 * (now - d->asked_at)), d->config.keep_alive_ms);
     d->retry_at = NEVER;

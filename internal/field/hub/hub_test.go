@@ -25,6 +25,8 @@ type bench struct {
 	warnings     []error
 	stopped      int
 	broken, kept bool
+	due          [sensorwire.MaxPoints]clock.Time
+	vouches      station.Vouches
 }
 
 const noon, period = clock.Time(100 * time.Minute), time.Hour
@@ -58,18 +60,18 @@ func (b *bench) Send(datagram []byte) {
 func (b *bench) Sampled(_ clock.Time, _ int, _ uint16, news station.Sampled) {
 	b.samples = append(b.samples, news)
 }
-func (b *bench) SpeaksFor(device string) bool                 { return device == b.holder }
-func (b *bench) Stops() int                                   { return b.stopped }
-func (*bench) Signal(clock.Time, int, uint16, wire.Signal)    {}
-func (b *bench) Report(_ clock.Time, _ int, r *wire.Report)   { b.reports = append(b.reports, r) }
-func (*bench) Trip(clock.Time, int, uint16, time.Duration)    {}
-func (*bench) Expect(clock.Time, int, uint16, clock.Time)     {}
-func (*bench) Withdraw(clock.Time, int, uint16)               {}
-func (b *bench) BreakRate(clock.Time, int, uint16)            { b.broken = true }
-func (b *bench) BreakIsKept(int, uint16) bool                 { return b.kept }
-func (*bench) Within(clock.Time, int, uint16, station.Within) {}
-func (*bench) Compares(int, uint16) bool                      { return false }
-func (*bench) Vouches(int) station.Vouches                    { return station.Vouches{} }
+func (b *bench) SpeaksFor(device string) bool                             { return device == b.holder }
+func (b *bench) Stops() int                                               { return b.stopped }
+func (*bench) Signal(clock.Time, int, uint16, wire.Signal)                {}
+func (b *bench) Report(_ clock.Time, _ int, r *wire.Report)               { b.reports = append(b.reports, r) }
+func (*bench) Trip(clock.Time, int, uint16, time.Duration)                {}
+func (b *bench) Expect(_ clock.Time, _ int, sensor uint16, at clock.Time) { b.due[sensor] = at }
+func (*bench) Withdraw(clock.Time, int, uint16)                           {}
+func (b *bench) BreakRate(clock.Time, int, uint16)                        { b.broken = true }
+func (b *bench) BreakIsKept(int, uint16) bool                             { return b.kept }
+func (*bench) Within(clock.Time, int, uint16, station.Within)             {}
+func (*bench) Compares(int, uint16) bool                                  { return false }
+func (b *bench) Vouches(int) station.Vouches                              { return b.vouches }
 
 func TestNewsCountsOnlyFromItsOwnDeviceAndWhileTheClocksAgree(t *testing.T) {
 	for name, spoil := range map[string]func(*bench){

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -55,7 +56,9 @@ func (h *Hub) mayRetry(now clock.Time) bool {
 func (h *Hub) expect(now clock.Time, d *device, at clock.Time) {
 	for _, p := range d.points {
 		dueAt := at
-		if d.free && d.confirmed {
+		if p.absent {
+			dueAt = d.began
+		} else if d.free && d.confirmed {
 			dueAt = clock.StartOf(max(p.latest, clock.StartOf(d.newest, ms).Sample(p.spec.Period))+1, p.spec.Period)
 		}
 		if dueAt != p.dueAt {
@@ -75,6 +78,7 @@ func (d *device) knock(now clock.Time) (wake clock.Time) {
 			d.path.Send(reset(0))
 		} else {
 			d.sendSetup(now)
+			d.send(now, &sensorwire.Message{Kind: sensorwire.Orders, Ask: new(sensorwire.Ask)}) // It may have had the setup, and its first news been lost.
 		}
 	}
 	return d.retryAt(d.endedAt)
@@ -95,7 +99,7 @@ func (d *device) retryAt(owed clock.Time) clock.Time {
 func (h *Hub) owedSince(d *device) clock.Time {
 	owed := clock.Never
 	for _, p := range d.points {
-		if p.probe.open {
+		if p.probe.open && !p.absent {
 			owed = min(owed, max(p.probe.askedAt, clock.StartOf(max(p.probe.soonest, p.firstOfSession()), p.spec.Period)))
 		}
 		if h.lacksSignal(p) {
@@ -107,10 +111,10 @@ func (h *Hub) owedSince(d *device) clock.Time {
 
 // firstOfSession is a sample that the device must take before it can say anything of the point.
 func (p *point) firstOfSession() int64 {
-	if p.sampled || p.latest == noSample {
+	if p.sampled || p.shown == noSample {
 		return p.probe.soonest
 	}
-	return p.latest + 1
+	return p.shown + 1
 }
 
 func (h *Hub) lacksSignal(p *point) bool {
@@ -166,22 +170,19 @@ func (h *Hub) askFor(now clock.Time, d *device, retries bool) *sensorwire.Ask {
 		default:
 			asks = asks || retries
 		}
+		// The signals will show whether it is the device that does not answer, or only this point.
+		asks = asks || retries && p.probe.open && !p.sampled && !p.absent
 		if p.promises() && !d.free && v.Every > 0 && v.Until > now {
-			every, until = commonDivisor(every, v.Every), max(until, v.Until)
+			// A sample needs one signal. A point that the quickest pace does not suit is asked for each.
+			pace := max(v.Every, p.spec.Period).Truncate(ms)
+			every, until = min(cmp.Or(every, pace), pace), max(until, v.Until)
 		}
 	}
 	if !asks && (every == 0 || every == d.every && min(until, now.Add(2*every+d.trip)) <= d.until) {
 		return nil
 	}
 	if d.askDue, d.askedAt, d.every, d.until = false, now, every, now; every > 0 {
-		d.until = until.Add(askAhead)
+		d.until = until.Add(max(askAhead, every))
 	}
 	return &sensorwire.Ask{Every: every.Milliseconds(), For: d.until.Sub(now).Milliseconds()}
-}
-
-func commonDivisor(a, b time.Duration) time.Duration {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
 }

@@ -27,9 +27,11 @@ type point struct {
 	station int
 	index   uint16
 	remote  sensor.Remote
-	// latest is the newest sample that the host has been told of, in any session. dueAt is what it was last told to expect.
-	latest int64
-	dueAt  clock.Time
+	// latest is the newest sample that the host has been told of, in any session, and shown the newest whose value it knows anything of.
+	// Only that may not be taken again.
+	latest, shown int64
+	// dueAt is what the host was last told to expect.
+	dueAt clock.Time
 	// promised says that the host may hold a promise. spoiled says that the last report ended in no value within the limits.
 	promised, spoiled, rateBroken bool
 	probe                         probe
@@ -51,8 +53,9 @@ type probe struct {
 
 // exchange is what a point has said and been told in the present session.
 type exchange struct {
-	sampled bool
-	report  uint32
+	// absent says that the device has signalled for its other points, and has said nothing of this one. It may have no room for it.
+	sampled, absent bool
+	report          uint32
 	// band answers that report, and is next sent at bandAt. The device has taken it if confirmed is set.
 	band      sensorwire.Band
 	bandAt    clock.Time
@@ -76,7 +79,7 @@ func newPoint(station int, spec wire.Spec) *point {
 	}
 	from.Feeding = source.FeedingOf(spec)
 	return &point{
-		spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample, unsettledAt: clock.Never, exchange: newExchange(),
+		spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample, shown: noSample, unsettledAt: clock.Never, exchange: newExchange(),
 	}
 }
 
@@ -103,7 +106,7 @@ func (p *point) described(now clock.Time) sensorwire.Point {
 	}
 	return sensorwire.Point{
 		Name: p.source.Point, Period: p.spec.Period.Milliseconds(), Heartbeat: p.source.Heartbeat.Milliseconds(),
-		Skip: p.latest >= now.Sample(p.spec.Period), Min: p.spec.Min, Max: p.spec.Max, Step: p.step(), Deadband: deadband,
+		Skip: p.shown >= now.Sample(p.spec.Period), Min: p.spec.Min, Max: p.spec.Max, Step: p.step(), Deadband: deadband,
 	}
 }
 
@@ -143,7 +146,7 @@ func (h *Hub) sampled(now clock.Time, d *device, index uint8, estimate int64, t 
 	}
 	p, sent := d.points[index], clock.StartOf(estimate, ms)
 	k, behind := sent.Sample(p.spec.Period), now.Sub(sent)+rounding
-	if k < p.latest || k == p.latest && !p.sampled {
+	if k < p.latest || k == p.shown && !p.sampled {
 		return nil
 	}
 	h.Host.Sampled(now, p.station, p.index, station.Sampled{
@@ -153,7 +156,7 @@ func (h *Hub) sampled(now clock.Time, d *device, index uint8, estimate int64, t 
 	if !p.sampled && (p.spoiled || h.Host.Compares(p.station, p.index)) {
 		p.ask(now, k, k) // A device that has restarted does not know that its recovery, or its jump, is news.
 	}
-	p.latest, p.sampled = k, true
+	p.latest, p.sampled, p.absent = k, true, false
 	return p
 }
 
@@ -173,6 +176,9 @@ func (h *Hub) takeSignal(now clock.Time, p *point, behind time.Duration, s senso
 		signal.Promise = p.replaced
 	default:
 		return // Its band is on the way.
+	}
+	if signal.Promise != 0 {
+		p.shown = p.latest
 	}
 	h.Host.Signal(now, p.station, p.index, signal)
 }
@@ -210,7 +216,7 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 		report.Promise = wire.Promise{}
 	}
 	last := r.Values[len(r.Values)-1]
-	p.promised, p.spoiled = report.Promise.Live(), !p.inLimits(last)
+	p.shown, p.promised, p.spoiled = k, report.Promise.Live(), !p.inLimits(last)
 	p.exchange = exchange{sampled: true, report: r.Number, seq: report.Seq, through: k, bandAt: clock.Never, wantedAt: clock.Never}
 	if p.band = (sensorwire.Band{Number: 2 * r.Number, Empty: !p.promised, Promise: report.Promise}); p.band.Empty {
 		p.band.Promise.Start = k

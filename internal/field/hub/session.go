@@ -141,6 +141,18 @@ func (h *Hub) hear(now clock.Time, d *device, from Path, m *sensorwire.Message) 
 			h.takeReport(now, d.points[r.Point], m.Clock, r)
 		}
 	}
+	d.noteAbsent(m)
+}
+
+// noteAbsent keeps the silence of one point from counting against the rest. It may be only a loss, so the device is asked again now and then.
+func (d *device) noteAbsent(m *sensorwire.Message) {
+	for _, p := range d.points {
+		if p.absent {
+			d.askDue = d.askDue || m.WantsAnswer
+		} else if !p.sampled && len(m.Signals) > 0 && len(m.Reports) == 0 && clock.StartOf(m.Clock, ms).Sample(p.spec.Period) > p.shown {
+			p.absent, d.askDue = true, true
+		}
+	}
 }
 
 func (h *Hub) timeTrip(now clock.Time, d *device, took time.Duration) {

@@ -6,15 +6,6 @@ import (
 	"testing"
 )
 
-// A station restarts just after its clock stood still, before a server has excused the jump.
-const soundRateIsBroken = "a sensor that keeps to its rate and its limits was found not to"
-
-// expectedFaults has the seeds of each test that show a known issue.
-var expectedFaults = map[string]map[uint64]string{
-	"TestValuesKeepTheirOrderWhenSensorsMoveAndStationsRestart": {1: soundRateIsBroken, 97: soundRateIsBroken},
-	"TestCopiesOfBirthsBringNothingBack":                        {114: soundRateIsBroken},
-}
-
 // In these a birth is lost and leaves no gap, or a copy fills the gap. That is a known issue too.
 var gaplessLosses = map[string][]uint64{
 	"TestCopiesOfBirthsBringNothingBack":       {900138},
@@ -40,9 +31,5 @@ func seedsOf(t *testing.T) (all []uint64) {
 }
 
 func isExpected(t *testing.T, seed uint64, faults []string) bool {
-	if slices.Contains(gaplessLosses[t.Name()], seed) {
-		return strings.Contains(faults[0], "was published at")
-	}
-	want, listed := expectedFaults[t.Name()][seed]
-	return listed && !slices.ContainsFunc(faults, func(fault string) bool { return !strings.Contains(fault, want) })
+	return slices.Contains(gaplessLosses[t.Name()], seed) && strings.Contains(faults[0], "was published at")
 }
