@@ -10,6 +10,7 @@
 | A row with a cell too many and another too few applied. | Rows with `end` skipped the checks of content. | They get the check of spaces, and are refused if a stored label has moved to a column that never had that value. |
 
 **What failed.** The first release's exports have three decimals and no stamp, so no digest can vouch for them. They are told by their columns, and pass unless a number ends in a zero, which that release never wrote.
+A tester then edited one to a German `1.255`, and it applied. So the exception now holds only for a first inventory. Elsewhere the cells must repeat the stored ones.
 The old guess from likeness would refuse sound new rows that have `end`, so those get the exact rule above instead.
 [An earlier entry](bug-cut-and-shifted-files.md) rejected the rule about prefixes because a patch from 100 to 10 is sound. That still passes, since a patch of one column would hardly repeat the stored value.
 My first rule also compared a new source with other rows' sources, and refused a sound file. Every source is unlike the others, so that is no sign of a cut.
@@ -18,4 +19,5 @@ My first rule also compared a new source with other rows' sources, and refused a
 
 **Cost.** Some sound files are refused, each with its cure: an English one whose only decimals are like `9.875`, and one with no final line break whose last cell begins another.
 
-**Left.** With no stamp, a first file or a patch that is cut between rows, or inside a value like no other, has the very bytes of a sound one. So has a new row of an export with two slips and no space after the separator.
+**Left.** A first inventory with just the first release's columns still reads `1.255` as a decimal.
+With no stamp, a first file or a patch that is cut between rows, or inside a value like no other, has the very bytes of a sound one. So has a new row of an export with two slips and no space after the separator.

@@ -39,6 +39,10 @@ func TestUneditedExportsKeepTheirThreeDecimals(t *testing.T) {
 		_, err := Read(strings.NewReader(export))
 		checkRefusal(t, export, err, want)
 	}
+	for export, want := range map[string]string{first: "", strings.Replace(first, "9.875", "1.255", 1): "could mean"} {
+		_, err := readNext(mustRead(t, first), strings.NewReader(export))
+		checkRefusal(t, export, err, want)
+	}
 }
 
 func TestFileWithNoStampThatIsCutInARowNeverEdits(t *testing.T) {
