@@ -389,6 +389,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The record lacked replies and admitted no gap](bug-r3-13-gaps-not-admitted.md)
 - [Paging through the record skipped replies](bug-r3-13-pages-skip-replies.md)
 - [A jump went unnoticed when its station restarted](bug-r3-14-jump-across-a-restart.md)
+- [Jumps went unnoticed in the field](bug-r3-14-jumps-that-went-unnoticed.md)
 - [A feed program's backlog seemed new after a stop of the clock](bug-r3-15-backlog-after-a-stop.md)
 - [Samples were dated too late](bug-r3-15-samples-dated-too-late.md)
 - [After limits were narrowed or restored, a reading that replies had shown was denied](bug-r3-16-narrowed-limits-deny-a-reading.md)
@@ -413,17 +414,25 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Stations that share a device folder starved each other](bug-r3-27-shared-folder.md)
 - [Sound publishers were not read](bug-r3-28-sound-publishers-not-read.md)
 - [Sound fed sensors were not read](bug-r3-29-fed-sensors-not-read.md)
+- [Sound linked sensors were not read, or spoke too often](bug-r3-29-linked-sensors-not-read.md)
 - [The clients judged refusals by rules that had drifted apart](bug-r3-30-clients-rules-differ.md)
 - [Clients stayed on a connection that could not answer](bug-r3-30-clients-stay-on-a-bad-connection.md)
 - [A long ranking reached the Python client too late](bug-r3-30-long-ranking-in-python.md)
 - [Full disks, a damaged file or a lost partition stopped more than they should](bug-r3-31-full-disks-stop-too-much.md)
+- [A token spent far more than its budget](bug-r3-32-budgets.md)
+- [Replies counted too few unreachable sensors, or gave the wrong reason](bug-r3-33-counts-and-reasons.md)
+- [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
 - [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
+- [A station's verdict broke sound rates](bug-r3-36-verdicts-on-jumps.md)
 - [An operator's tools misled](bug-r3-37-tools-that-mislead.md)
 - [Ordinary MQTT sources were refused with a false cause](bug-r3-38-false-causes-for-mqtt-sources.md)
 - [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
+- [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
+- [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
+- [A stretched limit capped an on-demand meter for a minute](bug-r3-new-stretched-limit-caps-a-meter.md)
 - [A node that could not be decoded blinded its whole request](bug-r3-new-undecodable-node.md)
 - [A process that gained a station lost its witness](bug-r3-new-witness-lost-with-a-new-station.md)
 - [A search in which the truth breaks the inventory](searching-false-limits.md)
