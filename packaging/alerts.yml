@@ -90,37 +90,71 @@ groups:
           summary: "A sensor broke what the inventory declares. The log of {{ $labels.instance }} names it."
   - name: bracket-questions
     rules:
+      # One rule reads all that the servers say, so that no scrape can land between two readings.
+      # Servers are scraped at different times, and a lost one's samples linger. So each gauge that ends in _at is the time
+      # of an event, on Prometheus's clock. A server that is yet to be upgraded gives no ages, and its scrape's time stands in.
+      - record: bracket:question:scraped
+        expr: >-
+          max by (question, group, exported_group, gauge) (
+          label_replace(timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds
+          or timestamp(bracket_question_holds) and bracket_question_holds == 1
+          or max_over_time((timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds)[1m:5s]), "gauge", "held_at", "", "")
+          or label_replace(timestamp(bracket_question_no_age_seconds) - bracket_question_no_age_seconds
+          or timestamp(bracket_question_yes) and bracket_question_yes == 0, "gauge", "no_at", "", "")
+          or (label_replace({__name__=~"bracket_question_answered|bracket_question_reachable_yes|bracket_question_digest"}, "gauge", "$1", "__name__", "bracket_question_(.*)")
+          or label_replace((timestamp(bracket_question_yes) or bracket_question_held_age_seconds) * 0
+          + ignoring (group, exported_group) group_left max without (group) (bracket_question_digest), "gauge", "group_of", "", "")
+          or label_replace(timestamp(bracket_ready) and bracket_ready == 1, "gauge", "ready_at", "", ""))
+          unless on (job, instance) up == 0)
       # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
-      # One rule reads all five gauges, so that no scrape can land between them.
       - record: bracket:question:max
         expr: >-
-          max by (question, group, gauge) (label_replace(
-          label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_question_reachable_yes|bracket_ready"}
-          and on (instance, group) up{group!=""}, "group", "$1", "exported_group", "(.*)"), "gauge", "$1", "__name__", "bracket_(?:question_)?(.*)")
-          or label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_question_reachable_yes|bracket_ready"}
-          unless on (instance, group) up{group!=""}, "gauge", "$1", "__name__", "bracket_(?:question_)?(.*)"))
-      # ALERTS would forget in an outage of Prometheus itself. It is read only for alerts that older rules raised.
+          max by (question, group, gauge) (
+          label_replace(max without (group) (bracket:question:scraped and on (group) last_over_time(bracket_ready{group!=""}[10m])), "group", "$1", "exported_group", "(?s)(.*)")
+          or bracket:question:scraped unless on (group) last_over_time(bracket_ready{group!=""}[10m]))
+      # ALERTS would forget in an outage of Prometheus itself.
       - record: bracket:question:held_before
+        expr: last_over_time(bracket:question:held[1d]) == 1
+      # A hold is new if it is later than the last that was known, by more than two scrapes may disagree, or than the no which ended that.
+      - record: bracket:question:held_anew
         expr: >-
-          max by (question, group) (last_over_time(bracket:question:held[1d]) or on (question, group) ALERTS{alertname="BracketQuestionHolds"}) == 1
-      # A decision that held only between two scrapes shows in its count alone. This needs a scrape at least once a minute.
-      - record: bracket:question:held_unseen
+          max without (gauge) (bracket:question:max{gauge="held_at"} > scalar(min(min_over_time(timestamp(bracket_ready)[10m:1s])))
+          unless (bracket:question:max{gauge="held_at"} <= on (question, group) group_left last_over_time(bracket:question:held_at[10m]) + 1
+          and bracket:question:max{gauge="held_at"} <= on (question, group) group_left last_over_time(bracket:question:cleared_at[10m])))
+      # Prometheus remembers the last hold, since every server may restart. An alert that the last release's rules raised counts from now.
+      - record: bracket:question:held_at
         expr: >-
-          group by (question, group) (
-          label_replace(increase(bracket_question_holds_total[3m]) > 0 and on (instance, group) up{group!=""}, "group", "$1", "exported_group", "(.*)")
-          or increase(bracket_question_holds_total[3m]) > 0 unless on (instance, group) up{group!=""})
-          unless on (question, group) max_over_time(bracket:question:max{gauge="holds"}[3m]) == 1
-      # Only a "no", or removing the question, ends this, with one 0. Losing its sensors or every server must not look like an all-clear.
+          max by (question, group) (bracket:question:max{gauge="held_at"} or last_over_time(bracket:question:held_at[1d]))
+          and on (question, group) (bracket:question:max{gauge="held_at"} or bracket:question:held_before)
+          or bracket:question:held_before * time()
+      # The digest of the last decision that had this group.
+      - record: bracket:question:group_of
+        expr: >-
+          (max without (gauge) (bracket:question:max{gauge="group_of"}) or last_over_time(bracket:question:group_of[1d]))
+          and last_over_time(bracket:question:held_at[2m])
+      # The question has been removed, or replaced by one that decides nothing about this group.
+      - record: bracket:question:gone_at
+        expr: >-
+          (last_over_time(bracket:question:held_at[2m]) unless on (question) bracket:question:max{gauge!="held_at"}
+          or bracket:question:group_of != on (question) group_left bracket:question:max{gauge="digest"}
+          unless on (question, group) bracket:question:max{gauge="group_of"})
+          * 0 + on () group_left (gauge) bracket:question:max{gauge="ready_at"}
+      - record: bracket:question:cleared_at
+        expr: >-
+          max by (question, group) (bracket:question:max{gauge="no_at"} or bracket:question:gone_at or last_over_time(bracket:question:cleared_at[1d]))
+          and bracket:question:held_at
+      # Only a later no, or the question's going, ends this, with one 0. Losing its sensors or every server must not look like an all-clear.
       - record: bracket:question:held
         expr: >-
-          max by (question, group) (bracket:question:max{gauge="holds"}) == 1
-          or bracket:question:held_unseen
-          or (bracket:question:held_before unless on (question, group) bracket:question:max{gauge="yes"} == 0)
-          and on (question) bracket:question:max
-          or bracket:question:held_before unless on () bracket:question:max{gauge="ready"} == 1
+          group by (question, group) (bracket:question:held_at unless bracket:question:held_at <= bracket:question:cleared_at)
           or bracket:question:held_before * 0
+      # A hold that was over before these rules saw it.
+      - record: bracket:question:held_unseen
+        expr: >-
+          group by (question, group) (bracket:question:held or bracket:question:gone_at) * 0
+          or group by (question, group) (bracket:question:held_anew)
       - alert: BracketQuestionHolds
-        expr: bracket:question:held == 1
+        expr: bracket:question:held == 1 or last_over_time(bracket:question:held_unseen[2m]) == 1
         labels: {severity: critical}
         annotations:
           summary: "The decision {{ $labels.question }} {{ $labels.group }} holds. `bracket question list` shows its interval."
@@ -128,9 +162,9 @@ groups:
       - alert: BracketQuestionCannotTell
         expr: >-
           max by (question, group) (bracket:question:max{gauge="answered"}) == 0
-          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
-          unless on (question, group) bracket:question:max
-          and on (question) bracket:question:max
+          or max by (question, group) (bracket:question:held == 1)
+          unless on (question, group) bracket:question:max{gauge="answered"}
+          and on (question) bracket:question:max{gauge="answered"}
         for: 30s
         labels: {severity: warning}
         annotations:

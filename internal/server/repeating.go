@@ -39,8 +39,9 @@ func (s *server) repeatQuestions(ctx context.Context) {
 		for _, round := range work.Rounds {
 			asking.Go(func() {
 				reply, record, err := s.handler.Queries.AskStanding(ctx, &round.Question)
+				ended := clock.Now()
 				s.awaitCheck(ctx, began, round, reply)
-				s.standing.Finish(round, reply, record, err)
+				s.standing.Finish(ended, round, reply, record, err)
 			})
 		}
 		for server, update := range work.Posts {

@@ -69,10 +69,10 @@ tests:
       - {series: 'bracket_ready{instance="one"}', values: 1x7}
       - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: 0x7}
       - {series: 'bracket_question_holds{instance="one", question="over", group="17"}', values: 0x7}
-      - {series: 'bracket_question_holds_total{instance="one", question="over", group="17"}', values: 0 0 1x5}
+      - {series: 'bracket_question_held_age_seconds{instance="one", question="over", group="17"}', values: _ _ 30+60x5}
       - {series: 'bracket_question_yes{instance="one", question="over", group="18"}', values: 0 1 0x5}
       - {series: 'bracket_question_holds{instance="one", question="over", group="18"}', values: 0 1 0x5}
-      - {series: 'bracket_question_holds_total{instance="one", question="over", group="18"}', values: 0 1x6}
+      - {series: 'bracket_question_held_age_seconds{instance="one", question="over", group="18"}', values: _ 0 30+60x5}
     alert_rule_test:
       - eval_time: 150s
         alertname: BracketQuestionHolds

@@ -72,11 +72,8 @@ func (h *Handler) scrape(w http.ResponseWriter, _ *http.Request, _ *registry.Tok
 		saidReady = saidReady || family.GetName() == "bracket_ready" && family.GetMetric()[0].GetGauge().GetValue() == 1
 		_, _ = expfmt.MetricFamilyToText(page, family) // A failed write fails all that follow.
 	}
-	var questions []api.StandingStatus
-	if saidReady || !h.doubtsTokens() { // The alerts take a question that a ready server lacks for removed, and end its alarm.
-		questions = h.scheduler().Statuses(clock.Now())
-	}
-	if writeQuestionGauges(page, questions) != nil {
+	// The alerts take a question that a ready server lacks for removed, and end its alarm.
+	if (saidReady || !h.doubtsTokens()) && writeQuestionMetrics(page, clock.Now(), h.scheduler()) != nil || page.Flush() != nil {
 		panic(http.ErrAbortHandler) // A cut-off page must not look whole.
 	}
 	return nil

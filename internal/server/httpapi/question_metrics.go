@@ -6,7 +6,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/server/standing"
 )
 
@@ -21,7 +24,7 @@ var questionGauges = []struct {
 	{"answered", "1 if the latest reply is a recent answer, and 0 for cannot tell.", false, func(p api.Part, _ *api.Group) float64 { return oneIf(p.State != api.StateUnknown) }},
 	{"yes", "A decision's latest verdict: 1 for yes, 0 for no, and NaN for cannot tell.", true, func(p api.Part, _ *api.Group) float64 { return ifKnown(p.State, p.State != api.StateNo) }},
 	{"holds", "1 once a decision has been yes for for_ms, NaN for cannot tell, and otherwise 0.", true, func(p api.Part, _ *api.Group) float64 { return ifKnown(p.State, p.State == api.StateHolds) }},
-	{"holds_total", "How often this server has seen a decision begin to hold. It shows one that held only between two scrapes.", true, func(p api.Part, _ *api.Group) float64 { return float64(p.TimesHeld) }},
+	{"holds_total", "How often this server has seen a decision begin to hold.", true, func(p api.Part, _ *api.Group) float64 { return float64(p.TimesHeld) }},
 	{"reachable_low", "The low end for the sensors that did not block the latest reply, or -Inf if that is not known.", false, func(_ api.Part, g *api.Group) float64 { return reachable(g).Low }},
 	{"reachable_high", "The high end for the sensors that did not block the latest reply, or +Inf if that is not known.", false, func(_ api.Part, g *api.Group) float64 { return reachable(g).High }},
 	{"reachable_yes", "A decision's latest verdict for the sensors that did not block it: 1 for yes, 0 for no, and NaN for cannot tell.", true, reachableYes},
@@ -62,33 +65,64 @@ func ifKnown(state api.State, condition bool) float64 {
 
 var labelEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 
-// writeQuestionGauges gives the label group only to a group that has a name.
+// questionMetric returns a function that writes one series. It gives the label group only to a group that has a name.
+func questionMetric(page *bufio.Writer, name, help string) func(question, group string, value float64) {
+	name, kind := "bracket_question_"+name, "gauge"
+	if strings.HasSuffix(name, "_total") {
+		kind = "counter"
+	}
+	header := "# HELP " + name + " " + help + "\n# TYPE " + name + " " + kind + "\n"
+	return func(question, group string, value float64) {
+		labels := `question="` + question + `"`
+		if group != "" {
+			labels = `group="` + labelEscapes.Replace(group) + `",` + labels
+		}
+		_, _ = page.WriteString(header + name + "{" + labels + "} " + strconv.FormatFloat(value, 'g', -1, 64) + "\n") // Flush gives the error.
+		header = ""
+	}
+}
+
+// writeQuestionMetrics reads everything before it writes, since the ages count from the start of the scrape.
+func writeQuestionMetrics(page *bufio.Writer, now clock.Time, questions *standing.Scheduler) error {
+	statuses := questions.Statuses(now)
+	holds, noes := questions.Marks(now)
+	writeMarks(page, "held_age_seconds", "How long ago a decision last held, if that was lately or it has not said no since.", holds)
+	writeMarks(page, "no_age_seconds", "How long ago a decision last said no, if that was lately.", noes)
+	write := questionMetric(page, "digest", "A number that changes with the question's query. It is given only once the question's groups are known.")
+	hasHeld := map[string]bool{}
+	for _, hold := range holds {
+		hasHeld[hold.Question] = true
+	}
+	for _, s := range statuses {
+		if hasHeld[s.Name] || s.Reply != nil && !s.Reply.Unbounded() {
+			write(s.Name, "", float64(uint32(xxhash.Sum64String(s.Query))))
+		}
+	}
+	return writeQuestionGauges(page, statuses)
+}
+
+func writeMarks(page *bufio.Writer, name, help string, marks []standing.Mark) {
+	write := questionMetric(page, name, help)
+	for _, mark := range marks {
+		write(mark.Question, mark.Group, mark.Age.Seconds())
+	}
+}
+
 func writeQuestionGauges(page *bufio.Writer, statuses []api.StandingStatus) error {
 	unbounded := standing.Groups(nil)
 	for _, gauge := range questionGauges {
-		name := "bracket_question_" + gauge.name
-		kind := "gauge"
-		if strings.HasSuffix(name, "_total") {
-			kind = "counter"
-		}
-		header := "# HELP " + name + " " + gauge.help + "\n# TYPE " + name + " " + kind + "\n"
+		write := questionMetric(page, gauge.name, gauge.help)
 		for _, s := range statuses {
 			if gauge.onlyDecision && s.Accuracy.Given { // Every other question needs one.
 				continue
 			}
 			groups := standing.Groups(s.Reply)
 			for i, part := range s.Parts {
-				group, labels := &unbounded[0], `question="`+s.Name+`"`
+				group := &unbounded[0]
 				if i < len(groups) {
 					group = &groups[i]
 				}
-				if part.Group != "" {
-					labels = `group="` + labelEscapes.Replace(part.Group) + `",` + labels
-				}
-				if _, err := page.WriteString(header + name + "{" + labels + "} " + strconv.FormatFloat(gauge.value(part, group), 'g', -1, 64) + "\n"); err != nil {
-					return err
-				}
-				header = ""
+				write(s.Name, part.Group, gauge.value(part, group))
 			}
 		}
 	}

@@ -114,7 +114,7 @@ func (b *Scheduler) assumeANo() {
 	for _, e := range b.entries {
 		if e.isDecision() {
 			blank := b.blank(b.neededSince)
-			blank.Uncleared = e.latest.lastSaidYes()
+			blank.Uncleared = e.alarmsOn(e.latest)
 			b.take(e, blank, b.self)
 		}
 	}
@@ -124,13 +124,14 @@ func (b *Scheduler) blank(at clock.Time) *result {
 	return &result{Outcome{Start: b.start, Asked: int64(at)}, at, at}
 }
 
-// recall returns what to hold in place of latest, given a result that is not certainly later, and that the earlier start may have held.
-func (b *Scheduler) recall(latest, told *result) *result {
+// recall returns what to hold in place of the latest, given a result that is not certainly later, and that the earlier start may have held.
+func (b *Scheduler) recall(e *entry, told *result) *result {
+	latest := e.latest
 	if latest.isAfter(told) {
 		return latest.cutTo(told)
 	}
 	both := b.blank(max(latest.askedBy, told.askedBy))
-	both.Runs, both.Uncleared = maps.Clone(latest.Runs), union(latest.lastSaidYes(), told.lastSaidYes())
+	both.Runs, both.Uncleared = maps.Clone(latest.Runs), union(e.alarmsOn(latest), e.alarmsOn(told))
 	for group := range both.Runs {
 		if _, yes := told.Runs[group]; !yes {
 			delete(both.Runs, group)

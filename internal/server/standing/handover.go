@@ -203,7 +203,7 @@ func (b *Scheduler) endUnagreedRuns() {
 			ended := *e.latest
 			ended.Runs = maps.Clone(ended.Runs)
 			for group, run := range ended.Runs {
-				ended.Runs[group] = min(run, 0)
+				ended.Runs[group] = min(run, -ended.Window)
 			}
 			e.latest = &ended
 		}

@@ -15,7 +15,7 @@ func (b *Scheduler) take(e *entry, told *result, from int) {
 	case told.isAfter(latest):
 		b.hold(e, told.cutTo(latest))
 	case !b.briefed && e.isDecision():
-		b.hold(e, b.recall(latest, told))
+		b.hold(e, b.recall(e, told))
 	}
 	if !told.sameRound(e.latest) {
 		if b.show(e, told); told.isAfter(e.shown) {
@@ -57,6 +57,7 @@ func (b *Scheduler) show(e *entry, r *result) {
 		e.noesShown[r.Server] = appendRecent(e.noesShown[r.Server], r.Asked)
 	}
 	e.countHolds(r)
+	e.mark(r)
 	e.passedOver = slices.DeleteFunc(e.passedOver, func(other *result) bool { return !other.isAfter(r) })
 	e.shown, e.newestAt = r, max(e.newestAt, r.asked)
 }

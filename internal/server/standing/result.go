@@ -37,13 +37,17 @@ func (r *result) since(earlier *result) time.Duration {
 // isAfter is false both ways for two rounds whose order cannot be told.
 func (r *result) isAfter(other *result) bool { return other == nil || r.since(other) > 0 }
 
-// cutTo returns r with no run that began before it did in an earlier result, or before that result if it was not yes.
+// cutTo returns r with no run that began before it did in an earlier result, or before that round ended if it was not yes.
 func (r *result) cutTo(earlier *result) *result {
 	cut := *r
 	if earlier != nil {
 		since, cloned := r.since(earlier), false
 		for group, run := range r.Runs {
-			if most := earlier.Runs[group] + since; run > most {
+			before, yes := earlier.Runs[group]
+			if !yes {
+				before = -earlier.Window
+			}
+			if most := before + since; run > most {
 				if !cloned {
 					cut.Runs, cloned = maps.Clone(r.Runs), true
 				}
@@ -80,32 +84,25 @@ func (r *result) aged(by time.Duration) *result {
 }
 
 // countOn gives a new result its runs. A run ends at any other verdict, and unless the result follows on from the one before.
-func (r *result) countOn(before *result, follows bool) {
-	decided := map[string]bool{}
+// Only a no ends an alarm that was on.
+func (r *result) countOn(before *result, follows bool, took time.Duration, alarmsOn []string) {
+	noes := map[string]bool{}
 	for _, group := range Groups(r.Reply) {
-		if decided[group.Value] = group.Verdict == api.Yes || group.Verdict == api.No; group.Verdict != api.Yes {
+		if noes[group.Value] = group.Verdict == api.No; group.Verdict != api.Yes {
 			continue
 		}
 		if r.Runs == nil {
 			r.Runs = map[string]time.Duration{}
 		}
-		r.Runs[group.Value] = 0
+		r.Runs[group.Value] = -took
 		if follows {
 			if run, was := before.Runs[group.Value]; was {
 				r.Runs[group.Value] = run + r.since(before)
 			}
 		}
 	}
-	r.Uncleared = slices.DeleteFunc(before.lastSaidYes(), func(group string) bool { return decided[group] })
-	r.Uncleared = r.Uncleared[:min(len(r.Uncleared), MaxGroups)]
-}
-
-// lastSaidYes lists the groups whose last verdict was yes, in this round or before.
-func (r *result) lastSaidYes() []string {
-	if r == nil {
-		return nil
-	}
-	return union(r.Uncleared, slices.Collect(maps.Keys(r.Runs)))
+	r.Uncleared = slices.DeleteFunc(alarmsOn, func(group string) bool { return noes[group] })
+	r.Uncleared = r.Uncleared[:min(len(r.Uncleared), r.groups()+MaxGroups)]
 }
 
 func (r *result) saysNo() bool { return says(r.Reply, api.No) }

@@ -135,6 +135,9 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 		if e == nil || !e.question.Equal(q) {
 			e = newEntry(q)
 			e.own = first(e.hash, b.asking) == b.self
+			if old := before[q.Name]; old != nil && old.hash == e.hash {
+				e.marks = old.marks
+			}
 		}
 		b.entries[i], b.byName[q.Name], b.byDigest[e.digest] = e, e, e
 		b.list += e.digest
@@ -192,15 +195,15 @@ func (b *Scheduler) current(now clock.Time, e *entry) bool {
 
 // Finish takes a round's reply with the function that records it or, if there is no reply, the reason.
 // A lack of quorum is this server's trouble and no result, so the question stays due for whichever server can ask it.
-func (b *Scheduler) Finish(r Round, reply *api.Reply, record func(), problem error) {
+func (b *Scheduler) Finish(now clock.Time, r Round, reply *api.Reply, record func(), problem error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.finish(r, reply, record, problem)
+	b.finish(now, r, reply, record, problem)
 }
 
-func (b *Scheduler) finish(r Round, reply *api.Reply, record func(), problem error) {
+func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record func(), problem error) {
 	if b.mustWait(r, reply) {
-		b.gap.finished = append(b.gap.finished, func() { b.finish(r, reply, record, problem) })
+		b.gap.finished = append(b.gap.finished, func() { b.finish(ended, r, reply, record, problem) })
 		return
 	}
 	e := r.entry
@@ -220,7 +223,9 @@ func (b *Scheduler) finish(r Round, reply *api.Reply, record func(), problem err
 	} else if made.saysNo() {
 		e.unrecorded = appendRecent(e.unrecorded, unrecorded{made.Asked, record})
 	}
-	made.countOn(e.latest, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt)
+	took := ended.Sub(r.asked)
+	made.Window = min(took, milliseconds(e.question.DeadlineMs))
+	made.countOn(e.latest, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took, e.alarmsOn(e.latest))
 	b.take(e, made, b.self)
 }
 

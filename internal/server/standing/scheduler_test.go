@@ -79,7 +79,7 @@ func (r *room) tick(server int) {
 	posts := work.Posts
 	for _, round := range work.Rounds {
 		r.rounds[server]++
-		b.Finish(round, r.reply, func() {}, errors.New("no sensor matches"))
+		b.Finish(r.clock(server), round, r.reply, func() {}, errors.New("no sensor matches"))
 	}
 	for to := 1; to <= 3; to++ {
 		link := [2]int{server, to}
@@ -203,7 +203,7 @@ func TestNoEndsARunAlthoughItsServerIsLostBeforeItsNextRegularPost(t *testing.T)
 		r.run(8*time.Second + phase)
 		s, _ := r.schedulers[1].Status(r.clock(1), "q000")
 		asker := r.schedulers[s.Server]
-		asker.Finish(Round{s.Standing, asker.entries[0], r.clock(s.Server), asker.start, 0}, no, func() {}, nil)
+		asker.Finish(r.clock(s.Server), Round{s.Standing, asker.entries[0], r.clock(s.Server), asker.start, 0}, no, func() {}, nil)
 		r.tick(s.Server)
 		delete(r.schedulers, s.Server)
 		r.run(2 * time.Second)
@@ -221,13 +221,14 @@ func TestALackOfQuorumAtOneServerEndsNoRun(t *testing.T) {
 	r.run(2*time.Second, holds)
 }
 
-func TestAGroupThatLosesItsSensorsWhileYesIsUnknownUntilItSaysNo(t *testing.T) {
+func TestAGroupThatLosesItsSensorsWhileItHoldsIsUnknownUntilItSaysNo(t *testing.T) {
 	r := newRoom(t, 1)
+	r.questions[0].ForMs = 0
 	for _, step := range []struct {
 		verdicts map[string]api.Verdict
 		want     string
 	}{
-		{map[string]api.Verdict{"a": api.Yes, "b": api.No, "c": api.No}, "a=pending b=no c=no "},
+		{map[string]api.Verdict{"a": api.Yes, "b": api.No, "c": api.No}, "a=holds b=no c=no "},
 		{nil, "=unknown a=unknown "},
 		{map[string]api.Verdict{"c": api.No}, "c=no a=unknown "},
 		{map[string]api.Verdict{"a": api.No, "c": api.No}, "a=no c=no "},
@@ -302,6 +303,6 @@ func TestAnAlarmHoldsWhenAPausedServerFinishesAnOldRound(t *testing.T) {
 	r.run(3 * time.Second)
 	r.schedulers[s.Server] = paused
 	r.tick(s.Server)
-	paused.Finish(round, yes, func() {}, nil)
+	paused.Finish(r.clock(s.Server), round, yes, func() {}, nil)
 	r.run(2*time.Second, r.never(api.StatePending))
 }

@@ -86,6 +86,11 @@ func (j *judge) checkGaps(now time.Duration, r *asking, run time.Duration, q *ap
 	if r.shown {
 		return
 	}
+	// A reply may speak of any instant until its round ends, so a run needs a yes that had ended when it began.
+	began := r.at - run + time.Duration(j.drift*float64(run)) + j.unseen
+	if run > 0 && !slices.ContainsFunc(j.rounds, func(first *asking) bool { return first.question == r.question && !first.no && first.endsAt <= began }) {
+		j.fail("at %v a run of %v begins before any yes had ended", now, run)
+	}
 	before := time.Duration(0)
 	for _, other := range j.rounds {
 		if other.question == r.question && other.at < r.at {
@@ -111,7 +116,7 @@ func TestLoneServerEndsARunOnlyAtALongStopOfItsClock(t *testing.T) {
 		run := func(d time.Duration) {
 			for end := r.now.Add(d); r.now < end; r.now = r.now.Add(TickEvery) {
 				for _, round := range b.Tick(r.clock(1), Condition{Ready: true}).Rounds {
-					b.Finish(round, yes, func() {}, nil)
+					b.Finish(r.clock(1), round, yes, func() {}, nil)
 				}
 			}
 		}
@@ -132,7 +137,7 @@ func TestRoundThatLayThroughAStopIsOld(t *testing.T) {
 		rounds = b.Tick(r.clock(1), Condition{Ready: true}).Rounds
 	}
 	r.noteLoss(1, time.Minute)
-	b.Finish(rounds[0], yes, func() {}, nil)
+	b.Finish(r.clock(1), rounds[0], yes, func() {}, nil)
 	if e := b.entries[0]; e.fresh(r.clock(1), e.latest) {
 		t.Error("a round from before the stop passes for a new one")
 	}

@@ -255,7 +255,8 @@ func (w *world) tick(m *machine) {
 	}
 	for _, round := range work.Rounds {
 		reply := w.ask(w.now, m.Scheduler, round.Question.Name, w.IntN(w.noOdds) == 0)
-		m.running = append(m.running, running{round, reply, w.now + w.upTo(pick(w, 4*step, 40*step))})
+		ends := w.now + w.upTo(pick(w, 4*step, 40*step))
+		m.running, w.roundOf(reply).endsAt = append(m.running, running{round, reply, ends}), ends
 	}
 	for _, to := range m.others {
 		if l := &w.links[m.id][to]; work.Posts[to] != nil {
@@ -282,7 +283,7 @@ func (w *world) finishRounds(m *machine) (rounds int) {
 	m.running = slices.DeleteFunc(m.running, func(r running) bool {
 		if w.now >= r.endsAt {
 			w.checkClock(m, r.Round)
-			m.Finish(r.Round, r.reply, func() { w.record(w.now, r.reply) }, nil)
+			m.Finish(w.clock(m), r.Round, r.reply, func() { w.record(w.now, r.reply) }, nil)
 			rounds++
 		}
 		return w.now >= r.endsAt
@@ -326,7 +327,7 @@ type judge struct {
 type asking struct {
 	question         string
 	by, firstShownAt *Scheduler
-	at               time.Duration
+	at, endsAt       time.Duration
 	no               bool
 	shown, recorded  bool
 	// run is the longest that any server has shown for the fickle group.
@@ -392,7 +393,7 @@ func (j *judge) compare(now time.Duration, r *asking) {
 			no, yes = other, r
 		}
 		began := yes.at - yes.run + time.Duration(j.drift*float64(yes.run))
-		if no.no && (no.shown || no.recorded) && no.question == yes.question && began+j.unseen < no.at && no.at+j.unseen < yes.at {
+		if no.no && (no.shown || no.recorded) && no.question == yes.question && began+j.unseen < no.endsAt && yes.run > 0 && no.at+j.unseen < yes.at {
 			j.fail("at %v a run of yes spans a no: %+v and %+v", now, *yes, *no)
 		}
 	}

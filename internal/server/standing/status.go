@@ -2,7 +2,9 @@ package standing
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 
 	"halden.example/bracket/api"
 )
@@ -32,7 +34,7 @@ func (e *entry) status(current bool) api.StandingStatus {
 	for _, group := range Groups(r.Reply) {
 		part := api.Part{Group: group.Value, State: api.StateUnknown, TimesHeld: e.timesHeld[group.Value]}
 		if delete(gone, group.Value); current {
-			part.State, part.YesMs = state(group, e.holds(r, group.Value)), r.Runs[group.Value].Milliseconds()
+			part.State, part.YesMs = state(group, e.holds(r, group.Value)), max(0, r.Runs[group.Value].Milliseconds())
 		}
 		s.Parts = append(s.Parts, part)
 	}
@@ -64,7 +66,15 @@ func (e *entry) holds(r *result, group string) bool {
 		return false
 	}
 	run, yes := r.Runs[group]
-	return yes && run >= milliseconds(e.question.ForMs)
+	return yes && max(0, run) >= milliseconds(e.question.ForMs)
+}
+
+// alarmsOn gives a new, sorted list of the groups that have held, in this round or before, and not said no since.
+func (e *entry) alarmsOn(r *result) []string {
+	if r == nil {
+		return nil
+	}
+	return union(r.Uncleared, slices.DeleteFunc(slices.Collect(maps.Keys(r.Runs)), func(group string) bool { return !e.holds(r, group) }))
 }
 
 func (e *entry) countHolds(r *result) {

@@ -88,6 +88,7 @@ func (b *Scheduler) allowFor(loss clock.Loss) {
 	b.losses, b.readyAt = b.losses.With(loss), max(b.readyAt.Add(-loss.Most), -clock.Never)
 	for _, e := range b.entries {
 		e.latest, e.shown = e.latest.aged(loss.Most), e.shown.aged(loss.Most)
+		e.age(loss.Most)
 	}
 }
 
@@ -117,7 +118,7 @@ func (b *Scheduler) startAfresh() {
 	b.readySince, b.readyAt, b.sharedAt = clock.Never, -clock.Never, -clock.Never
 	b.forgetPeers()
 	for _, e := range b.entries {
-		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
+		e.latest, e.shown, e.passedOver, e.newestAt, e.marks = nil, nil, nil, -clock.Never, newMarks()
 	}
 	b.endGap(b.tickedAt)
 }

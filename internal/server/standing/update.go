@@ -71,10 +71,11 @@ type Outcome struct {
 	// Reply is nil if the question could not be asked, as when its sensors have been retired. Problem then says why.
 	Reply   *api.Reply
 	Problem string
-	// Runs has the groups that are yes, and for how long each has been. A question without groups has the empty name.
+	// Runs has the groups that are yes, and for how long each had been at Asked. A run begins when its first round ends,
+	// since that reply may speak of any instant until then, so it starts below zero. A question without groups has the empty name.
 	// They travel with the result, so they outlast the server that began them.
 	Runs map[string]time.Duration
-	// Uncleared is the other groups whose last verdict was yes. They are shown even once they have no sensors, since that is no all-clear.
+	// Uncleared is the groups that held in an earlier round, and have not said no since. They are shown even once they have no sensors, since that is no all-clear.
 	Uncleared []string
 	// Holders is the servers that have taken this as their latest result, and whose cuts Runs includes. All had one list of members.
 	Holders []int
@@ -82,6 +83,8 @@ type Outcome struct {
 	Recorded bool
 	// Agreed says that some server has found Holders to be a majority. That stays so when the members change.
 	Agreed bool
+	// Window is how long after Asked the round ended, or reached its deadline.
+	Window time.Duration
 }
 
 // A reply has one encoding, that of the HTTP interface, and keeps it inside an update.

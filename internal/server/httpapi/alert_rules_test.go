@@ -1,0 +1,303 @@
+package httpapi
+
+import (
+	"bufio"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/standing"
+)
+
+var (
+	firstHistory = flag.Uint64("history", 1, "the first seed for the alert rules")
+	histories    = flag.Uint64("histories", 12, "how many seeds to run")
+)
+
+// alarmForms is the queries that the alarm may have, with their groups. The last is no decision.
+var alarmForms = [][]string{{"17", "18"}, {"17", "18"}, {"17", "19"}, {""}, {"17"}}
+
+// alarmSite is real schedulers in virtual time, with all that Prometheus has scraped from them.
+type alarmSite struct {
+	*rand.Rand
+	now                        clock.Time
+	scrapeEvery, evaluateEvery time.Duration
+	targetLabels               string
+	servers                    []*alarmServer
+	questions                  []api.Standing
+	form                       int
+	verdicts                   map[string]api.Verdict
+	relabelled                 map[string]bool
+	groups                     map[string]*alarmGroup
+	// samples has each series' values, by the second.
+	samples map[string][]string
+}
+
+type alarmServer struct {
+	*standing.Scheduler
+	id, form int
+	phase    time.Duration
+	// While it is away, its samples linger if it hangs.
+	awayUntil    clock.Time
+	hangs        bool
+	series       []string
+	heldAt, noAt map[string]clock.Time
+}
+
+// alarmGroup is the truth about one group.
+type alarmGroup struct {
+	// excusedAt is the last time that it said no, or was no part of the question, as it has not been since goneSince.
+	excusedAt, goneSince clock.Time
+	// A server that had shown these was then scraped. The hold was news at learnedAt.
+	heldAt, clearedAt, learnedAt clock.Time
+	// seenOn says that the rules have run between that hold and its end.
+	seenOn bool
+}
+
+func oneOf[T any](s *alarmSite, from ...T) T { return from[s.IntN(len(from))] }
+
+func newAlarmSite(seed uint64) *alarmSite {
+	s := &alarmSite{
+		Rand: rand.New(rand.NewPCG(seed, 0)), verdicts: map[string]api.Verdict{}, relabelled: map[string]bool{},
+		groups: map[string]*alarmGroup{"": {}, "17": {}, "18": {}, "19": {}}, samples: map[string][]string{},
+	}
+	s.scrapeEvery, s.evaluateEvery = oneOf(s, 5*time.Second, 15*time.Second, time.Minute), oneOf(s, 5*time.Second, 15*time.Second)
+	s.targetLabels = oneOf(s, "", `,group="production"`)
+	for i := range oneOf(s, 1, 3, 3) {
+		s.servers = append(s.servers, &alarmServer{id: i + 1, phase: time.Duration(s.Int64N(int64(s.scrapeEvery))).Truncate(time.Second)})
+		s.restart(s.servers[i])
+	}
+	for name := range s.groups {
+		s.verdicts[name] = api.No
+	}
+	s.put(0)
+	return s
+}
+
+func (s *alarmSite) restart(m *alarmServer) {
+	m.Scheduler, m.heldAt, m.noAt = standing.NewScheduler(m.id, s.Uint64()), map[string]clock.Time{}, map[string]clock.Time{}
+}
+
+// put removes the question, given a form that it cannot have.
+func (s *alarmSite) put(form int) {
+	if s.form, s.questions = form, nil; form < len(alarmForms) {
+		s.questions = []api.Standing{{Name: "over", Request: api.Request{Query: fmt.Sprint("form ", form), DeadlineMs: 200}, EveryMs: 300, ForMs: 500}}
+		s.questions[0].Accuracy.Given = form == len(alarmForms)-1
+	}
+}
+
+func (s *alarmSite) disturb() {
+	group, m := oneOf(s, "", "17", "17", "18", "19"), oneOf(s, s.servers...)
+	switch n := s.IntN(100); {
+	case n < 2:
+		s.put(s.IntN(len(alarmForms) + 1))
+	case n < 6:
+		s.relabelled[oneOf(s, "18", "19")] = s.IntN(2) == 0
+	case n < 12 && s.now >= m.awayUntil:
+		m.awayUntil, m.hangs = s.now.Add(oneOf(s, time.Second, 8*time.Second, 90*time.Second)), s.IntN(2) == 0
+		if s.IntN(2) == 0 {
+			s.restart(m)
+		}
+	default:
+		s.verdicts[group] = oneOf(s, api.Yes, api.No, api.No, api.Unknown)
+	}
+}
+
+func (s *alarmSite) reply() *api.Reply {
+	reply := &api.Reply{Status: api.Answer, InstantMs: time.Duration(s.now).Milliseconds()}
+	for _, name := range alarmForms[s.form] {
+		group := api.Group{Value: name, Status: api.Answer, Verdict: s.verdicts[name]}
+		switch {
+		case s.relabelled[name]:
+			continue
+		case s.questions[0].Accuracy.Given:
+			group.Verdict = ""
+		case group.Verdict == api.Unknown:
+			group.Status = api.Refusal
+		case group.Verdict == api.No:
+			s.groups[name].excusedAt = s.now
+		}
+		if name == "" {
+			reply.Status, reply.Verdict = group.Status, group.Verdict
+		} else {
+			reply.Groups = append(reply.Groups, group)
+		}
+	}
+	return reply
+}
+
+func (s *alarmSite) tick(m *alarmServer) {
+	others := slices.DeleteFunc([]int{1, 2, 3}[:len(s.servers)], func(id int) bool { return id == m.id })
+	if m.form != s.form {
+		m.form = s.form
+		clear(m.heldAt)
+		clear(m.noAt)
+	}
+	m.Use(func() []api.Standing { return s.questions })
+	work := m.Tick(s.now, standing.Condition{Ready: true, Sure: true, Others: others})
+	for _, round := range work.Rounds {
+		m.Finish(s.now, round, s.reply(), func() {}, nil)
+	}
+	for _, to := range s.servers {
+		if post := work.Posts[to.id]; post != nil && s.now >= to.awayUntil {
+			to.Receive(s.now, m.id, post)
+			s.look(to)
+		}
+	}
+	s.look(m)
+}
+
+// look notes what a server shows, and reports whether that is a recent reply.
+func (s *alarmSite) look(m *alarmServer) bool {
+	status, _ := m.Status(s.now, "over")
+	if status.Reply == nil {
+		return false
+	}
+	for _, part := range status.Parts {
+		if times := map[api.State]map[string]clock.Time{api.StateHolds: m.heldAt, api.StateNo: m.noAt}[part.State]; times != nil {
+			times[part.Group] = clock.Time(time.Duration(status.Reply.InstantMs) * time.Millisecond)
+		}
+	}
+	return true
+}
+
+func (s *alarmSite) sample(m *alarmServer, series, value string) {
+	name, labels, _ := strings.Cut(strings.TrimSuffix(series, "}"), "{")
+	if s.targetLabels != "" {
+		labels = strings.Replace(labels, "group=", "exported_group=", 1)
+	}
+	series = fmt.Sprintf(`%s{job="bracket",instance="%d"%s,%s}`, name, m.id, s.targetLabels, labels)
+	second := int(time.Duration(s.now).Seconds())
+	s.samples[series] = append(s.samples[series], slices.Repeat([]string{"_"}, second+1-len(s.samples[series]))...)
+	s.samples[series][second] = value
+}
+
+func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
+	away := s.now < m.awayUntil
+	if !away || !m.hangs {
+		for _, series := range m.series {
+			s.sample(m, series, "stale")
+		}
+		m.series = nil
+	}
+	if s.sample(m, "up", fmt.Sprint(oneIf(!away))); away {
+		return
+	}
+	var page strings.Builder
+	testtool.Must(t, writeQuestionMetrics(bufio.NewWriter(&page), s.now, m.Scheduler))
+	for line := range strings.Lines(page.String() + "bracket_ready 1") {
+		if words := strings.Fields(line); words[0] != "#" {
+			m.series = append(m.series, words[0])
+			s.sample(m, words[0], words[1])
+		}
+	}
+	current := s.look(m)
+	for name, g := range s.groups {
+		if m.heldAt[name] > g.heldAt {
+			g.heldAt, g.learnedAt, g.seenOn = m.heldAt[name], s.now, g.seenOn && g.heldAt > g.excusedAt
+		}
+		if current {
+			g.clearedAt = max(g.clearedAt, m.noAt[name])
+		}
+	}
+}
+
+// verdict says whether the alert must fire now, or must not. Between an event and its scrape, it may do either.
+func (s *alarmSite) verdict(g *alarmGroup) (fires, certain bool) {
+	sinceLearned := s.now.Sub(g.learnedAt)
+	switch {
+	case g.heldAt == 0:
+		return false, true
+	case g.heldAt > g.excusedAt:
+		g.seenOn = true
+		return true, true
+	case g.goneSince != clock.Never:
+		return false, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
+	case sinceLearned < s.evaluateEvery:
+		return true, true
+	}
+	return false, g.clearedAt > g.heldAt && (g.seenOn || sinceLearned > 3*time.Minute)
+}
+
+// expectations lets a hold be told by an alert that was still firing when it began.
+func (s *alarmSite) expectations() (tests []any) {
+	for _, name := range slices.Sorted(maps.Keys(s.groups)) {
+		g, alert := s.groups[name], fmt.Sprintf(`ALERTS{alertname="BracketQuestionHolds",group=%q}`, name)
+		fires, certain := s.verdict(g)
+		if fires && g.heldAt <= g.excusedAt {
+			alert = fmt.Sprintf("last_over_time(%s[%dms])", alert, (s.now.Sub(g.heldAt) + s.evaluateEvery).Milliseconds())
+		}
+		if certain {
+			tests = append(tests, map[string]any{
+				"expr": "count(" + alert + ") or vector(0)", "eval_time": time.Duration(s.now).String(),
+				"exp_samples": []any{map[string]any{"labels": "{}", "value": oneIf(fires)}},
+			})
+		}
+	}
+	return tests
+}
+
+// play has spells of calm, in which an alert that is wrongly on or off stays so.
+func (s *alarmSite) play(t *testing.T) (tests []any) {
+	for odds := 0; s.now < clock.Time(16*time.Minute); s.now = s.now.Add(standing.TickEvery) {
+		now := time.Duration(s.now)
+		if now%(20*time.Second) == 0 && now >= time.Minute && (odds > 0 || s.IntN(4) == 0) {
+			odds = oneOf(s, 0, 0, 10, 100)
+		}
+		if odds > 0 && s.IntN(odds) == 0 {
+			s.disturb()
+		}
+		someAway := slices.ContainsFunc(s.servers, func(m *alarmServer) bool { return s.now < m.awayUntil })
+		for name, g := range s.groups {
+			if s.form < len(alarmForms)-1 && slices.Contains(alarmForms[s.form], name) {
+				g.goneSince = clock.Never
+			} else if g.excusedAt = s.now; someAway || g.goneSince == clock.Never {
+				g.goneSince = s.now
+			}
+		}
+		for _, m := range s.servers {
+			if s.now >= m.awayUntil {
+				s.tick(m)
+			}
+			if now%s.scrapeEvery == m.phase {
+				s.scrape(t, m)
+			}
+		}
+		if now%s.evaluateEvery == 0 {
+			tests = append(tests, s.expectations()...)
+		}
+	}
+	return tests
+}
+
+func TestAlertRulesFollowRandomHistories(t *testing.T) {
+	t.Parallel()
+	promtool, file := testtool.Program(t, "promtool"), filepath.Join(t.TempDir(), "history.json")
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		s := newAlarmSite(seed)
+		tests := s.play(t)
+		var input []any
+		for series, values := range s.samples {
+			input = append(input, map[string]string{"series": series, "values": strings.Join(values, " ")})
+		}
+		testtool.Must(t, os.WriteFile(file, testtool.MustGet(json.Marshal(map[string]any{
+			"rule_files": []string{testtool.MustGet(filepath.Abs("../../../packaging/alerts.yml"))}, "evaluation_interval": s.evaluateEvery.String(),
+			"tests": []any{map[string]any{"interval": "1s", "input_series": input, "promql_expr_test": tests}},
+		})), 0o600))
+		if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", file).CombinedOutput(); err != nil {
+			t.Errorf("-history %d -histories 1: %v\n%.400s", seed, err, out)
+		}
+	}
+}

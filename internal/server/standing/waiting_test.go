@@ -1,0 +1,54 @@
+package standing
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+func TestTimeThatTheFirstYesTookIsNoPartOfTheWait(t *testing.T) {
+	for _, wait := range []time.Duration{0, 3 * time.Second} {
+		questions := []api.Standing{{Name: "q", Request: api.Request{DeadlineMs: 5000}, EveryMs: 100, ForMs: int(wait.Milliseconds())}}
+		b, firstEnds := NewScheduler(1, 1), clock.Time(5*time.Second)
+		b.Use(func() []api.Standing { return questions })
+		var rounds []Round
+		for now := clock.Time(0); now < 2*firstEnds; now = now.Add(TickEvery) {
+			for rounds = append(rounds, b.Tick(now, Condition{Ready: true}).Rounds...); len(rounds) > 0 && now >= firstEnds; rounds = rounds[1:] {
+				b.Finish(now, rounds[0], yes, func() {}, nil)
+			}
+			part, waited := b.Statuses(now)[0].Parts[0], now.Sub(firstEnds)
+			if holds := part.State == api.StateHolds; holds && waited < wait || !holds && waited >= wait+wait/10 || part.YesMs < 0 {
+				t.Fatalf("%v into a wait of %v, the alarm is %+v", waited, wait, part)
+			}
+		}
+	}
+}
+
+func TestRunBeginsNoEarlierThanASlowNoEnded(t *testing.T) {
+	slow := &result{Outcome{Server: 1, Reply: no, Window: 4 * time.Second}, 0, 0}
+	at := clock.Time(5 * time.Second)
+	unaware := &result{Outcome{Server: 2, Reply: yes, Runs: map[string]time.Duration{"": time.Hour}}, at, at}
+	if run := unaware.cutTo(slow).Runs[""]; run != time.Second {
+		t.Errorf("a second after a no, the run is %v", run)
+	}
+}
+
+func TestGroupThatLosesItsSensorsStaysOnlyIfItsAlarmWasOn(t *testing.T) {
+	for firstYes, parts := range map[time.Duration]int{3 * time.Second: 1, 8 * time.Second: 2} {
+		r := newRoom(t, 1)
+		say := func(d time.Duration, group string, like *api.Reply) {
+			r.reply = &api.Reply{Groups: []api.Group{{Value: group, Status: like.Status, Verdict: like.Verdict}}}
+			r.run(d)
+		}
+		say(firstYes, "a", yes)
+		say(2*time.Second, "a", unsure)
+		say(2*time.Second, "a", yes)
+		r.want(api.StatePending, 1, 2, 3)
+		say(2*time.Second, "b", no)
+		if got := r.schedulers[1].Statuses(r.clock(1))[0].Parts; len(got) != parts {
+			t.Errorf("after a yes of %v, the groups are %+v", firstYes, got)
+		}
+	}
+}
