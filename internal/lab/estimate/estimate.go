@@ -47,6 +47,10 @@ type Rates struct{ Contacts, Cost, Bytes float64 }
 type Result struct {
 	Sensors, Stations int
 	Length            time.Duration
+	// Late counts the sensors that are left out because their readings begin too late.
+	Late int
+	// FalseRates names those whose readings break their max_rate. They are replayed without it.
+	FalseRates []string
 	// Gap is the median time between a sensor's readings, in its periods, for the median sensor.
 	Gap                          float64
 	Bracket, Deadband, Streaming Rates
@@ -56,19 +60,21 @@ type Result struct {
 
 // Run replays the export. The warm-up is left out of Bracket's rates.
 func Run(ctx context.Context, all *inventory.Inventory, export *Export, questions []Question, o Options) (*Result, error) {
-	v, err := recorded(all, export)
+	length, err := o.length(all, export)
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{Sensors: v.Len(), Stations: len(v.Stations)}
+	r := &Result{Length: length}
+	v, err := r.replayed(all, export, export.Lead+o.Skip)
+	if err != nil {
+		return nil, err
+	}
+	r.Sensors, r.Stations = v.Len(), len(v.Stations)
 	for i := range v.Len() {
 		r.Streaming.Contacts += 1 / v.List()[i].Period.Seconds()
 		r.Streaming.Cost += v.List()[i].StreamingCost()
 	}
 	r.Streaming.Bytes = v.StreamBytes()
-	if r.Length, err = o.length(export, r.Streaming.Contacts); err != nil {
-		return nil, err
-	}
 	queries, err := schedule(query.NewCatalog(v), questions, r.Length)
 	if err != nil {
 		return nil, err
@@ -116,22 +122,13 @@ func (r *Result) measure(played *replay.Result, questions []Question) {
 	}
 }
 
-// recorded is the inventory without the sensors that the export lacks.
-func recorded(all *inventory.Inventory, export *Export) (*inventory.Inventory, error) {
-	var sensors []inventory.Sensor
-	labels, names := map[string][]string{}, all.LabelNames()
+func (o Options) length(all *inventory.Inventory, export *Export) (time.Duration, error) {
+	var samplesPerS float64
 	for i, readings := range export.readings {
 		if len(readings) > 0 {
-			sensors = append(sensors, all.List()[i])
-			for _, name := range names {
-				labels[name] = append(labels[name], all.Label(int32(i), name))
-			}
+			samplesPerS += 1 / all.List()[i].Period.Seconds()
 		}
 	}
-	return inventory.New(sensors, labels)
-}
-
-func (o Options) length(export *Export, samplesPerS float64) (time.Duration, error) {
 	usual := max(shortest, min(usualLength, time.Duration(usualSamples/samplesPerS)*time.Second))
 	switch length := min(cmp.Or(o.Length, usual), export.Length-o.Skip); {
 	case o.Skip < 0 || length < shortest:

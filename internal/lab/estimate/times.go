@@ -81,10 +81,14 @@ func (t *times) offsets() (found []time.Duration, _ error) {
 	return found, nil
 }
 
+// furthestSeconds is under half of what a Duration can hold, and reaches back to a spreadsheet's day zero.
+const furthestSeconds = 145 * 365 * 24 * 3600
+
 // readAll stops at the first that it cannot read.
 func (t *times) readAll(read timeReader) (offsets []time.Duration, _ error) {
 	var first time.Time
 	var zones []string
+	var seconds []int64
 	guessed := false
 	for i, text := range t.texts {
 		at, err := read(text)
@@ -98,10 +102,14 @@ func (t *times) readAll(read timeReader) (offsets []time.Duration, _ error) {
 			// Go knows only the names of this machine's zone, and takes any other for UTC.
 			zones, guessed = append(zones[:min(len(zones), 1)], zone), guessed || at.Location() != time.Local && at.Location() != time.UTC
 		}
-		offsets = append(offsets, at.Sub(first))
+		offsets, seconds = append(offsets, at.Sub(first)), append(seconds, at.Unix())
 	}
 	if guessed && len(zones) > 1 {
 		return offsets, fmt.Errorf("the times are in the zones %s and %s, whose distance this machine does not know; export them in UTC, or with offsets such as +01:00", zones[0], zones[1])
+	}
+	middle := median(slices.Clone(seconds))
+	if i := slices.IndexFunc(seconds, func(s int64) bool { return max(s-middle, middle-s) > furthestSeconds }); i >= 0 {
+		return offsets, fmt.Errorf("line %d: the time %.40q is over a century from the others; correct or remove that row", t.lines[i], t.texts[i])
 	}
 	earliest := slices.Min(offsets)
 	for i := range offsets {

@@ -73,8 +73,14 @@ func (c *estimateCommand) Run(ctx context.Context) (err error) {
 }
 
 func printCaveats(sensors int, export *estimate.Export, r *estimate.Result) {
-	if r.Sensors < sensors {
-		fmt.Printf("%d of the inventory's sensors have no readings, and are left out of every question and figure.\n", sensors-r.Sensors)
+	if n := sensors - r.Sensors - r.Late; n > 0 {
+		fmt.Printf("%d of the inventory's sensors have no readings, and are left out of every question and figure.\n", n)
+	}
+	if r.Late > 0 {
+		fmt.Printf("%d of the inventory's sensors have readings only from a later time, and are left out of every question and figure. Use --skip to begin there.\n", r.Late)
+	}
+	if n := len(r.FalseRates); n > 0 {
+		fmt.Printf("%d sensors change faster than their max_rate, such as %.40q. They are replayed as periodic, with no rate. Correct their rows.\n", n, r.FalseRates[0])
 	}
 	if n := len(export.Strangers); n > 0 {
 		fmt.Printf("%d of the export's names are not in the inventory, such as %.40q.\n", n, export.Strangers[0])
