@@ -80,8 +80,10 @@ func (e *entry) isFollowedAt(asked clock.Time) bool {
 
 // awaitsHolders keeps a quick question on a slow link from replacing each result before it can be shown.
 // Holders answer to the asker, so there is nothing to wait for once that has gone.
+// Nor is there once another server has asked at the same moment, since the holders of either result refuse the other.
 func (e *entry) awaitsHolders(now clock.Time, asking []int) bool {
-	return e.latest != nil && slices.Contains(asking, e.latest.Server) && e.latest.isAfter(e.shown) && now.Sub(e.takenAt) < holdersWait
+	return e.latest != nil && slices.Contains(asking, e.latest.Server) && e.latest.isAfter(e.shown) && now.Sub(e.takenAt) < holdersWait &&
+		!slices.ContainsFunc(e.passedOver, func(rival *result) bool { return !rival.isBlank() && !rival.sameRound(e.latest) && !e.latest.isAfter(rival) })
 }
 
 // due spreads the questions over their periods. One that has missed its turn, or whose last round came to nothing, is asked at once.

@@ -100,8 +100,15 @@ func TestNoAlarmDropsWhileMembersChange(t *testing.T) { playSeeds(t, troubles{me
 
 // Nothing is asked from one change until the servers have met and briefed each other, so over slow links these waits add up.
 func TestNoAlarmDropsWhenEachChangeCutsTheLastBriefingShort(t *testing.T) {
+	playQuickChanges(t, *firstSeed, *seeds)
+}
+
+// Two servers ask at once, and each result gets two votes of four.
+func TestNoAlarmDropsWhenTwoAskersSplitTheVotes(t *testing.T) { playQuickChanges(t, 21001829, 1) }
+
+func playQuickChanges(t *testing.T, first, count uint64) {
 	changes := map[time.Duration][]int{10_000: {1, 2}, 10_730: {1, 2, 3}, 10_755: {1, 2, 3, 4}, 10_770: {1, 2, 3, 4, 5}, 11_815: {1, 2, 3, 4}}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := first; seed < first+count; seed++ {
 		w := newWorld(seed, troubles{members: true})
 		w.trip, w.nextChangeAt, w.nextFaultAt = 12*step, time.Hour, time.Hour
 		w.machines, w.lists = nil, [][]int{{1}}
