@@ -44,6 +44,8 @@ type StandingStatus struct {
 	// Reply is nil if there is no recent one, and Problem then says why.
 	Reply   *Reply `json:"reply,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// AgeMs is how long ago Reply was asked.
+	AgeMs int64 `json:"age_ms,omitempty"`
 }
 
 // Part is the state of a whole question, or of one of its groups.

@@ -23,6 +23,7 @@ interface Reply {
   blockers?: string[];
   blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];
   out_of_range?: string[];
+  skipped?: string[];
   reachable?: Reachable;
   groups?: Group[];
   certain?: string[];
@@ -65,6 +66,8 @@ interface Step {
   low: number;
   high: number;
   reason?: string;
+  /** Whether it left out sensors that were out of service. */
+  partial?: boolean;
 }
 
 interface Explanation {
@@ -167,6 +170,8 @@ interface Refusals extends Gaps {
 interface Standing {
   name: string;
   query: string;
+  accuracy?: number | string | null;
+  age_ms?: number;
   every_ms: number;
   deadline_ms: number;
   parts: { group?: string; state: string; yes_ms?: number }[];

@@ -235,7 +235,7 @@ func (b *Scheduler) Statuses(now clock.Time) []api.StandingStatus {
 	defer b.mu.Unlock()
 	all := make([]api.StandingStatus, len(b.entries))
 	for i, e := range b.entries {
-		all[i] = e.status(b.current(now, e))
+		all[i] = e.status(now, b.current(now, e))
 	}
 	return all
 }
@@ -245,7 +245,7 @@ func (b *Scheduler) Status(now clock.Time, name string) (api.StandingStatus, boo
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if e := b.byName[name]; e != nil {
-		return e.status(b.current(now, e)), true
+		return e.status(now, b.current(now, e)), true
 	}
 	return api.StandingStatus{}, false
 }

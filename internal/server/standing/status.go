@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 // Groups gives a reply's groups, or the whole of it as one with no name. No reply is like one that claims nothing.
@@ -21,11 +22,14 @@ func Groups(r *api.Reply) []api.Group {
 }
 
 // status has a part for each of the reply's groups, in their order, and then one for each uncleared group that has gone.
-func (e *entry) status(current bool) api.StandingStatus {
+func (e *entry) status(now clock.Time, current bool) api.StandingStatus {
 	s := api.StandingStatus{Standing: e.question, Problem: "this server knows of no recent result"}
 	r := cmp.Or(e.shown, new(result))
 	if current {
 		s.Server, s.Reply, s.Problem = r.Server, r.Reply, r.Problem
+	}
+	if s.Reply != nil {
+		s.AgeMs = max(0, now.Sub(r.asked).Milliseconds())
 	}
 	gone := map[string]bool{}
 	for _, group := range r.Uncleared {

@@ -52,3 +52,17 @@ func TestGroupThatLosesItsSensorsStaysOnlyIfItsAlarmWasOn(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryServerGivesTheAgeOfAReply(t *testing.T) {
+	r := newRoom(t, 1)
+	r.questions[0].EveryMs = 60_000
+	for r.run(2 * time.Second); r.now < clock.Time(3*time.Second) || len(r.rounds) == 0; {
+		r.run(TickEvery)
+	}
+	r.run(50 * time.Second)
+	for server, b := range r.schedulers {
+		if age := b.Statuses(r.clock(server))[0].AgeMs; age < 50_000 || age > 50_200 {
+			t.Errorf("after 50 s, server %d gives %d ms", server, age)
+		}
+	}
+}

@@ -68,13 +68,26 @@ func (c *questionListCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Standing questions: %d.\n", len(list.Questions))
 	cli.PrintTable("NAME\tSTATE\tLATEST\tEVERY\tFOR\tQUERY\tOWNER", cli.RowsOf(list.Questions, len(list.Questions), func(s api.StandingStatus) []any {
-		latest := s.Problem
-		if s.Reply != nil {
-			latest = replyHeadline(s.Reply)
-		}
-		return []any{s.Name, statesText(s.Parts), latest, milliseconds(s.EveryMs), milliseconds(s.ForMs), s.Query, s.Owner}
+		return []any{s.Name, statesText(s.Parts), latestText(&s), milliseconds(s.EveryMs), milliseconds(s.ForMs), s.Query, s.Owner}
 	}))
 	return nil
+}
+
+// oldReply is longer than a question takes to be renewed by default.
+const oldReply = 5 * time.Second
+
+func latestText(s *api.StandingStatus) string {
+	if s.Reply == nil {
+		return s.Problem
+	}
+	text := replyHeadline(s.Reply)
+	if skipped := len(s.Reply.Skipped); skipped > 0 {
+		text += fmt.Sprintf(" (leaves out %d out of service)", skipped)
+	}
+	if age := milliseconds(int(s.AgeMs)); age > oldReply {
+		text += fmt.Sprintf(" (asked %v ago)", age.Round(time.Second))
+	}
+	return text
 }
 
 func milliseconds(ms int) time.Duration { return time.Duration(ms) * time.Millisecond }

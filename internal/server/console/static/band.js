@@ -25,8 +25,8 @@ export function drawBand(steps, query) {
 export function drawSteps(plot, steps, query, now) {
   const x = (/** @type {number} */ time) => Math.round(plot.x(Math.max(0, now - time)));
   const limit = Number(/\)\s*[<>]=?\s*([-+.\de]+)\s*$/i.exec(query)?.[1]); // NaN unless it is a decision
-  const spells = refusalSpells(steps);
-  for (const { at, until } of spells) plot.box(x(at), plot.top, x(until), plot.bottom, plot.colours.alarmFill);
+  const spells = spellsOf(steps);
+  for (const { at, until, reason } of spells) plot.box(x(at), plot.top, x(until), plot.bottom, reason ? plot.colours.alarmFill : plot.colours.line);
   const bounds = boundsInScale(steps, limit);
   if (bounds.length > 0) plot.valueAxis(...extremes(bounds));
 
@@ -42,11 +42,11 @@ export function drawSteps(plot, steps, query, now) {
   }
   let free = Infinity;
   for (const { at, reason } of spells.toReversed()) {
-    const label = `✕ Refused: ${words(reason)}`;
+    const label = reason ? `✕ Refused: ${words(reason)}` : "△ Sensors left out";
     const width = plot.pen.measureText(label).width;
     const left = Math.min(x(at), plot.right - width);
     if (left + width > free) continue;
-    plot.text(label, left, plot.top - 13, "left", plot.colours.alarm);
+    plot.text(label, left, plot.top - 13, "left", reason ? plot.colours.alarm : plot.colours.muted);
     free = left - 8;
   }
   if (!Number.isNaN(limit)) plot.dashedLevel(limit, `limit ${number(limit, 6)}`);
@@ -75,13 +75,13 @@ function extremes(values) {
 }
 
 /**
- * Joins neighbouring refusals that have one reason.
+ * Joins neighbouring refusals that have one reason, and neighbouring answers that leave sensors out.
  * @param {Step[]} steps
  */
-function refusalSpells(steps) {
+function spellsOf(steps) {
   /** @type {Step[]} */
   const spells = [];
-  for (const step of steps.filter(({ reason }) => reason)) {
+  for (const step of steps.filter(({ reason, partial }) => reason || partial)) {
     const last = spells.at(-1);
     if (last && last.reason === step.reason && last.until === step.at) last.until = step.until;
     else spells.push({ ...step });

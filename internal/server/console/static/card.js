@@ -1,7 +1,7 @@
 // One question on the board: its watch, its latest reply, and its last minute.
 import { findAs, make, setText } from "./dom.js";
 import { explain } from "./explain.js";
-import { counted, duration, groupName, interval, MOST_NAMED, naturally, number, others, outcomeOf, REASONS, someOf } from "./format.js";
+import { ageOf, counted, groupName, interval, MOST_NAMED, naturally, number, others, outcomeOf, REASONS, someOf } from "./format.js";
 import { sleep } from "./http.js";
 import { WINDOW_MS } from "./plot.js";
 import { watch } from "./watch.js";
@@ -9,8 +9,6 @@ import { watch } from "./watch.js";
 const REPLY_EVERY_MS = 500;
 // Explaining 48,000 sensors takes megabytes.
 const EXPLAIN_EVERY_MS = 2000;
-// A reader would not expect a sample to be older than this.
-const OLD_SAMPLE_MS = 2000;
 
 export class Card {
   /** @type {Reply | undefined} only while it is current */
@@ -39,11 +37,11 @@ export class Card {
     this.element = /** @type {HTMLElement} */ (findAs("#card", HTMLTemplateElement).content.firstElementChild?.cloneNode(true));
     this.chooser = findAs(".asked", HTMLButtonElement, this.element);
     this.chooser.append(make("span", question.query));
-    this.chooser.addEventListener("click", on.choose);
     const stop = findAs(".stop", HTMLButtonElement, this.element);
     stop.setAttribute("aria-label", `Stop ${question.query}`);
     // The second click of a double one lands on the card that has moved into this place.
     stop.addEventListener("click", ({ detail }) => detail > 1 || on.stop());
+    this.element.addEventListener("click", ({ target, detail }) => target === stop || detail > 1 || on.choose());
   }
 
   /** @param {"paused" | "plain" | "explained"} mode */
@@ -75,7 +73,7 @@ export class Card {
     while (!signal.aborted) {
       const explained = this.reply?.sensors ? await explain(this, signal).catch(() => undefined) : undefined;
       if (signal.aborted) return;
-      this.explained = explained;
+      this.explained = this.reply?.sensors ? explained : undefined;
       this.showAge();
       this.changed();
       await sleep(explained ? EXPLAIN_EVERY_MS - explained.ageMs() : REPLY_EVERY_MS);
@@ -90,9 +88,7 @@ export class Card {
       this.changed();
     }
     const { accuracy, deadline_ms } = this.question;
-    const terms = [accuracy && `within ${accuracy}`, `deadline ${number(deadline_ms)} ms`, this.reply && `asked ${duration(this.#ageMs())} ago`];
-    const sampleAgeMs = this.reply?.sample_age_ms ?? 0;
-    if (sampleAgeMs > OLD_SAMPLE_MS) terms.push(`oldest sample ${duration(sampleAgeMs)} old`);
+    const terms = [accuracy && `within ${accuracy}`, `deadline ${number(deadline_ms)} ms`, this.reply && ageOf(this.reply, this.#ageMs())];
     setText(".terms", terms.filter(Boolean).join(" · "), this.element);
   }
 
@@ -112,6 +108,7 @@ export class Card {
    */
   #show(reply, outcome, meaning) {
     this.reply = reply;
+    if (!reply?.sensors) this.explained = undefined;
     const { status, verdict } = reply ? overall(reply) : { status: "", verdict: undefined };
     this.element.dataset.state = status === "answer" ? verdict ?? "answer" : status;
     this.element.toggleAttribute("data-plain", reply?.status === "answer" && !reply.groups && !reply.listed);

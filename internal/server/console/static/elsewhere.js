@@ -7,18 +7,19 @@ import { readPlace } from "./link.js";
 const MOVE_AFTER_MS = 3000;
 const READY_TIMEOUT_MS = 900;
 
-/** @type {Status | undefined} the last that named the servers */
-let known;
+let cluster = "";
+/** @type {Map<number, string>} the addresses of its other servers */
+const known = new Map();
 /** @type {number | undefined} */
 let lostAt;
 let movedAt = -Infinity;
 
 /** @param {Status | undefined} status undefined when the server did not reply */
 export async function showElsewhere(status) {
-  known = status?.servers?.length ? status : known;
+  if (status) learnFrom(status);
   // A server that asks for a token is not lost.
   lostAt = status?.ready || find("#sign-in").hasAttribute("open") ? undefined : lostAt ?? performance.now();
-  const others = lostAt === undefined || !known ? [] : await readyAmong(known);
+  const others = lostAt === undefined ? [] : await readyOthers();
   const notice = find("#elsewhere");
   notice.hidden = lostAt === undefined || others.length === 0;
   const links = others.map(({ server, url }) => Object.assign(make("a", `server ${server}`), { href: url.href }));
@@ -32,22 +33,31 @@ export async function showElsewhere(status) {
 }
 
 /**
- * A server lets this page read its reply only if it is of the same cluster, so an address that has been reused never leads to another site's values.
+ * A server knows a peer's address only once they have met, and the members only while it is ready.
  * @param {Status} status
  */
-async function readyAmong(status) {
-  const others = addresses(status);
-  const path = `readyz?${new URLSearchParams({ cluster: status.cluster ?? "" })}`;
-  const replies = await Promise.all(others.map(({ url }) =>
-    fetch(new URL(path, url), { cache: "no-store", redirect: "error", signal: AbortSignal.timeout(READY_TIMEOUT_MS) }).then((response) => response.text()).catch(() => "")));
-  return others.filter((_, i) => replies[i] === "ready\n");
+function learnFrom({ server: own, ready, cluster: name = "", servers = [] }) {
+  if (name !== cluster) {
+    if (!ready && known.size > 0) return;
+    cluster = name;
+    known.clear();
+  }
+  for (const id of known.keys()) {
+    if (id === own || (ready && !servers.some(({ server }) => server === id))) known.delete(id);
+  }
+  for (const { server, http } of servers) {
+    if (server !== own && http) known.set(server, http);
+  }
 }
 
 /**
  * A wall takes its token along, so no address is ever guessed.
- * @param {Status} status
+ * A server lets this page read its reply only if it is of the same cluster, so an address that has been reused never leads to another site's values.
  */
-function addresses({ server: own, servers = [] }) {
-  return servers.filter(({ server, http }) => server !== own && http)
-    .map(({ server, http }) => ({ server, url: new URL(`//${http}/${location.hash}`, location.href) }));
+async function readyOthers() {
+  const others = [...known].map(([server, http]) => ({ server, url: new URL(`//${http}/${location.hash}`, location.href) }));
+  const path = `readyz?${new URLSearchParams({ cluster })}`;
+  const replies = await Promise.all(others.map(({ url }) =>
+    fetch(new URL(path, url), { cache: "no-store", redirect: "error", signal: AbortSignal.timeout(READY_TIMEOUT_MS) }).then((response) => response.text()).catch(() => "")));
+  return others.filter((_, i) => replies[i] === "ready\n");
 }

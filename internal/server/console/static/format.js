@@ -98,6 +98,17 @@ export function others(reachable, unit) {
   return `The other ${sensors === 1 ? "one gives" : `${number(sensors)} give`} ${interval(reachable, unit)}${alone}`;
 }
 
+// A reader would not expect a sample to be older than this.
+const OLD_SAMPLE_MS = 2000;
+
+/**
+ * @param {Reply} reply
+ * @param {number} ageMs
+ */
+export function ageOf({ sample_age_ms = 0 }, ageMs) {
+  return `asked ${duration(ageMs)} ago${sample_age_ms > OLD_SAMPLE_MS ? ` · oldest sample ${duration(sample_age_ms)} old` : ""}`;
+}
+
 /** The catalog puts this before the name of a label that is a number. A query leaves it out. */
 export const NUMBER_PREFIX = "number:";
 
@@ -123,7 +134,7 @@ export function clockTime(unixMs) {
 export function gapsOf({ missing_servers, damaged, undercounted, stopped_at_ms, kept_from_ms = 0 }, fromMs) {
   return [
     missing_servers.length > 0 && `Those of server ${missing_servers.join(", ")} are missing until it returns.`,
-    damaged && "Some records are damaged, and are left out.",
+    damaged && "Some records may be lost or damaged, as after a crash or a full disk.",
     undercounted && "There were too many names to count them all, so figures may be too low.",
     stopped_at_ms ? `There was time to look back only to ${clockTime(stopped_at_ms)}.` :
       kept_from_ms > fromMs && `Not every server's record reaches back before ${clockTime(kept_from_ms)}.`,

@@ -1,14 +1,17 @@
 // A standing question's last hours, from the servers' records of their replies.
 import { drawSteps } from "./band.js";
-import { find, findAs, setText } from "./dom.js";
-import { clockTime, counted, gapsOf, interval } from "./format.js";
-import { getJSON } from "./http.js";
-import { readPlace } from "./link.js";
+import { find, findAs, setText, showNotice } from "./dom.js";
+import { clockTime, counted, duration, gapsOf, interval, number, someOf } from "./format.js";
+import { getJSON, serverNow } from "./http.js";
+import { hashOf, readPlace } from "./link.js";
 import { Plot } from "./plot.js";
+import { stopwatch } from "./watch.js";
 
 const PAGE_REPLIES = 10_000;
 const MOST_PAGES = 6;
 const TIMEOUT_MS = 30_000;
+const CURRENT_FOR_MS = 60_000;
+const FIRST_RETRY_MS = 5000;
 
 const canvas = findAs("#history canvas", HTMLCanvasElement);
 const span = findAs("#history-span", HTMLSelectElement);
@@ -18,40 +21,65 @@ let known = [];
 let chart;
 let loadedFor = "";
 let loading = new AbortController();
+let ageMs = () => 0;
+/** A chart that failed, or lacks a server, is loaded again after this. It doubles each time, up to a minute. */
+let retryMs = FIRST_RETRY_MS;
 
 span.addEventListener("change", () => showHistory());
-find("#renew-history").addEventListener("click", () => {
-  loadedFor = "";
-  showHistory();
-});
+find("#renew-history").addEventListener("click", renew);
+find("#alarms").addEventListener("click", ({ target }) => target instanceof HTMLAnchorElement && target.hash === hashOf(readPlace()) && renew());
 addEventListener("resize", draw);
 
+function renew() {
+  loadedFor = "";
+  showHistory();
+}
+
+export function dateHistory() {
+  showNotice("#history-age", chart && ageMs() > CURRENT_FOR_MS ? `✕ Out of date: this chart ends at ${clockTime(chart.until)}. Press Renew.` : "");
+}
+
 /** Every server reads its disk for this, so it is loaded once for each choice, and labelled with the time of day. */
-export async function showHistory(questions = known) {
+export function showHistory(questions = known) {
   known = questions;
   const { view, standing, group } = readPlace();
   const question = view === "alarms" ? known.find(({ name }) => name === standing) : undefined;
   const key = JSON.stringify([question?.name, question?.query, group, span.value]);
   if (key === loadedFor) return;
   loading.abort();
-  [loadedFor, loading, chart] = [key, new AbortController(), undefined];
+  [loadedFor, loading, chart, retryMs] = [key, new AbortController(), undefined, FIRST_RETRY_MS];
   find("#history").hidden = !question;
   if (!question) return;
   setText("#history h2", `${question.name}${group ? ` [${group}]` : ""}: ${question.query}`);
   setText("#history-note", "Reading the record.");
   draw();
   find("#history").scrollIntoView({ block: "nearest" });
-  const [{ signal }, until] = [loading, Date.now()];
+  showChart(question, group, loading.signal);
+}
+
+/**
+ * @param {Standing} question
+ * @param {string} group
+ * @param {AbortSignal} signal
+ */
+async function showChart(question, group, signal) {
+  const [until, sinceAsked] = [serverNow(), stopwatch()];
   const from = until - Number(span.value);
   try {
-    const { steps, gaps } = await load(question, group, from, until, signal);
+    const { steps, gaps, lacksServer } = await load(question, group, from, until, signal);
     if (signal.aborted) return;
-    chart = { steps, query: question.query, from, until };
+    [chart, ageMs] = [{ steps, query: question.query, from, until }, sinceAsked];
     setText("#history-note", [`From ${clockTime(from)} to ${clockTime(until)}: ${summaryOf(steps, question.reply?.unit ?? "")}`, ...gaps].join(" "));
     draw();
+    if (!lacksServer) return;
   } catch (error) {
-    if (!signal.aborted) setText("#history-note", `✕ The record could not be read: ${/** @type {Error} */ (error).message}`);
+    if (signal.aborted) return;
+    setText("#history-note", `✕ The record could not be read: ${/** @type {Error} */ (error).message}`);
+    chart = undefined;
+    draw();
   }
+  setTimeout(() => signal.aborted || showChart(question, group, signal), retryMs);
+  retryMs = Math.min(2 * retryMs, CURRENT_FOR_MS);
 }
 
 /**
@@ -65,13 +93,15 @@ async function load({ name, query, every_ms, deadline_ms }, group, from, until, 
   /** @type {Step[]} newest first */
   const steps = [];
   const gaps = new Set();
-  let unread = until;
+  let [unread, lacksServer, damaged] = [until, false, false];
   for (let page = 0; page < MOST_PAGES && unread > from; page++) {
     const search = new URLSearchParams({ standing: name, from_ms: `${from}`, until_ms: `${unread}`, limit: `${PAGE_REPLIES}` });
     /** @type {Replies} */
     const found = await getJSON(`v1/replies?${search}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]) });
     // The page is whole only after this time.
     unread = Math.max(found.stopped_at_ms ?? 0, found.replies[PAGE_REPLIES - 1]?.at_ms ?? 0);
+    lacksServer ||= found.missing_servers.length > 0;
+    damaged ||= Boolean(found.damaged);
     for (const gap of gapsOf({ ...found, stopped_at_ms: 0 }, from)) gaps.add(gap);
     for (const record of found.replies) {
       // The search also finds an earlier question of that name.
@@ -80,11 +110,20 @@ async function load({ name, query, every_ms, deadline_ms }, group, from, until, 
       if (!result) continue;
       const { low, high } = Number.isFinite(result.high - result.low) ? result : { low: -Infinity, high: Infinity };
       const end = Math.min(steps.at(-1)?.at ?? until, record.at_ms + every_ms + deadline_ms);
-      steps.push({ at: record.at_ms, until: end, low, high, reason: result.status === "answer" ? undefined : record.reason });
+      steps.push({ at: record.at_ms, until: end, low, high, reason: result.status === "answer" ? undefined : record.reason, partial: Boolean(record.skipped) });
     }
   }
   if (unread > from) gaps.add(`There are too many records to look back before ${clockTime(unread)}.`);
-  return { steps: steps.reverse(), gaps };
+  steps.reverse();
+  if (damaged && steps.length > 0) gaps.add(blanksOf(steps));
+  return { steps, gaps, lacksServer };
+}
+
+/** @param {Step[]} steps */
+function blanksOf(steps) {
+  const blanks = steps.slice(1).map(({ at }, i) => ({ from: steps[i].until, at })).filter(({ from, at }) => from < at);
+  const named = blanks.map(({ from, at }) => `${duration(at - from)} from ${clockTime(from)}`);
+  return `Between its first reply and its last, this chart ${blanks.length > 0 ? `is blank for ${someOf(named)}` : "has no blank"}.`;
 }
 
 /**
@@ -94,7 +133,9 @@ async function load({ name, query, every_ms, deadline_ms }, group, from, until, 
 function summaryOf(steps, unit) {
   const answers = steps.filter(({ reason }) => !reason);
   const all = answers.reduce((hull, { low, high }) => ({ low: Math.min(hull.low, low), high: Math.max(hull.high, high) }), { low: Infinity, high: -Infinity });
-  return `${counted(answers.length, "answer")}${answers.length > 0 ? ` within ${interval(all, unit)}` : ""}, and ${counted(steps.length - answers.length, "refusal")}.`;
+  const partial = steps.filter((step) => step.partial).length;
+  return `${counted(answers.length, "answer")}${answers.length > 0 ? ` within ${interval(all, unit)}` : ""}, and ${counted(steps.length - answers.length, "refusal")}.` +
+    (partial > 0 ? ` △ ${number(partial)} of them left out sensors that were out of service.` : "");
 }
 
 function draw() {

@@ -14,6 +14,13 @@ find("#sign-in form").addEventListener("submit", () => {
   input.value = "";
 });
 
+let serverAheadMs = 0;
+
+/** The time of day on this page's server, rounded up. Its records go by that, and the browser's clock may be wrong. */
+export function serverNow() {
+  return Date.now() + serverAheadMs;
+}
+
 /** @param {boolean} rejected whether a token was tried */
 function askForToken(rejected) {
   setText("#sign-in-note", rejected ? "That token was not accepted." : "It is kept only until this tab is closed.");
@@ -29,6 +36,8 @@ export async function call(path, options) {
   if (dialog.open) throw new NoToken("This page needs a token.");
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${token}` } : {} });
+  const date = response.headers.get("Date");
+  if (date) serverAheadMs = Date.parse(date) + 1000 - Date.now();
   if (response.ok) return response;
   const { error } = await response.json(); // A proxy's own page is not JSON, and throws.
   if (response.status === 401) {

@@ -11,17 +11,20 @@ const IDLE_MS = 200;
 const LEAST_DEADLINE_MS = 1000;
 const MOST_LABELS = 8;
 
-/** @typedef {{reply: Reply, labels: string[], ranked: boolean, overdue: () => boolean}} List */
+/** @typedef {{reply: Reply, labels: string[], ranked: boolean, unit: string, overdue: () => boolean}} List */
 
 const filter = findAs("#listed-filter", HTMLInputElement);
 let labels = ["station"];
+/** @type {Map<string, string>} by quantity */
+let units = new Map();
 /** @type {List | undefined} */
 let current;
 
 filter.addEventListener("input", () => show(current));
 
 /** @param {Catalog} catalog */
-export function chooseLabels({ quantities = [] }) {
+export function useCatalog({ quantities = [] }) {
+  units = new Map(quantities.flatMap(({ name, unit }) => [[name, unit], [JSON.stringify(name), unit]]));
   const names = quantities.flatMap((quantity) => quantity.labels ?? []).map(({ name }) => labelName(name));
   labels = [...new Set(["station", ...names])].filter((name) => name !== "id").slice(0, MOST_LABELS);
 }
@@ -60,7 +63,18 @@ async function list({ query, accuracy, deadline_ms }) {
   const [ageMs, timeoutMs] = [stopwatch(), request.deadline_ms + 1000];
   /** @type {Reply} */
   const reply = await getJSON("v1/query", { method: "POST", body: JSON.stringify(request), signal: AbortSignal.timeout(timeoutMs) }).finally(release);
-  return { reply, labels: request.show, ranked: /^\s*(top|bottom)k/i.test(query), overdue: () => ageMs() > EVERY_MS + timeoutMs };
+  return { reply, labels: request.show, ranked: /^\s*(top|bottom)k/i.test(query), unit: unitOf(query, reply), overdue: () => ageMs() > EVERY_MS + timeoutMs };
+}
+
+/**
+ * A count's own unit is not that of its sensors. Theirs is the quantity's, unless the query scales it.
+ * @param {string} query
+ * @param {Reply} reply
+ */
+function unitOf(query, reply) {
+  if (!/^\s*count\b/i.test(query)) return reply.unit;
+  const [, quantity = "", next] = /\(\s*("(?:\\.|[^"\\])*"|[^\s{<>=!*/]+)\s*(?:\{(?:"(?:\\.|[^"\\])*"|[^"}])*\})?\s*(.)/.exec(query) ?? [];
+  return next === "*" || next === "/" ? "" : units.get(quantity) ?? "";
 }
 
 /** @param {List | undefined} found */
@@ -74,8 +88,19 @@ function show(found) {
   const texts = (/** @type {Listed} */ sensor) => [...(grouped ? [groupName(sensor.group ?? "")] : []), ...names.map((name) => sensor.labels?.[name] ?? "")];
   setText("#listed-note", found ? noteOf(found.reply, sensors.length, found.ranked) : "No current list.");
   showTable("#listed table", ["Sensor", "Value", "One of them", ...(grouped ? ["Group"] : []), ...names],
-    sensors.filter((sensor) => [sensor.id, ...texts(sensor)].some((text) => text.toLowerCase().includes(wanted))),
-    (sensor) => [sensor.id, interval(sensor, ""), certain.has(sensor.id) ? "surely" : "perhaps", ...texts(sensor)], () => false);
+    [...sensors, ...(wanted && found ? unlisted(found.reply, sensors) : [])].filter((sensor) => [sensor.id, ...texts(sensor)].some((text) => text.toLowerCase().includes(wanted))),
+    (sensor) => [sensor.id, Number.isNaN(sensor.low) ? "Not listed" : interval(sensor, found?.unit ?? ""), certain.has(sensor.id) ? "surely" : "perhaps", ...texts(sensor)], () => false);
+}
+
+/**
+ * A reply names all its sensors, but gives the values and labels of only the first.
+ * @param {Reply} reply
+ * @param {Listed[]} listed
+ * @returns {Listed[]}
+ */
+function unlisted({ certain = [], possible = [] }, listed) {
+  const ids = new Set(listed.map(({ id }) => id));
+  return [...certain, ...possible].filter((id) => !ids.has(id)).map((id) => ({ id, low: NaN, high: NaN }));
 }
 
 /**
@@ -95,7 +120,7 @@ function noteOf({ reason, certain = [], possible = [] }, listed, ranked) {
   if (reason && listed === 0) return `✕ No list. ${REASONS[reason] ?? reason}`;
   return [
     `${number(certain.length)} surely, and ${number(possible.length)} more perhaps.`,
-    !ranked && listed < certain.length + possible.length && `Only the first ${number(listed)} are listed.`,
+    !ranked && listed < certain.length + possible.length && `Only the first ${number(listed)} are listed. Find knows the others only by their ids.`,
     reason && "✕ This is from a refusal. Each interval is true, but the order may not be.",
   ].filter(Boolean).join(" ");
 }

@@ -9,11 +9,11 @@ import { find, setText, showNotice } from "./dom.js";
 import { showElsewhere } from "./elsewhere.js";
 import { counted } from "./format.js";
 import { receiveToken } from "./handover.js";
-import { showHistory } from "./history.js";
+import { dateHistory, showHistory } from "./history.js";
 import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
 import { hashOf, MAX_QUESTIONS, readPlace } from "./link.js";
-import { chooseLabels, dateListed, pollListed, resetListed } from "./listed.js";
+import { dateListed, pollListed, resetListed, useCatalog } from "./listed.js";
 import { offerQuestions, onQuestion } from "./question.js";
 import { showRankings } from "./rankings.js";
 import { dateRepairs, enableRepairs, resetRepairs } from "./repairs.js";
@@ -58,6 +58,7 @@ function draw() {
   showAges();
   dateListed();
   dateAlarms();
+  dateHistory();
   dateRepairs(chosen()?.reply);
   drawBand(chosen()?.steps ?? [], chosen()?.question.query ?? "");
   drawCost();
@@ -79,7 +80,7 @@ async function pollStatus() {
     const catalog = await getJSON("v1/catalog").catch(() => undefined);
     if (!catalog) continue;
     showCatalog(catalog);
-    chooseLabels(catalog);
+    useCatalog(catalog);
     offerQuestions(catalog, status.sandbox && location.hash === "");
     offeredFor = status.inventory_version;
   }

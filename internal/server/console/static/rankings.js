@@ -1,7 +1,7 @@
 // Who cost what, and which sensors blocked, by the servers' records of their replies.
 import { findAs, setText } from "./dom.js";
 import { counted, gapsOf, number } from "./format.js";
-import { getJSON } from "./http.js";
+import { getJSON, serverNow } from "./http.js";
 import { showTable } from "./table.js";
 import { stopwatch } from "./watch.js";
 
@@ -32,7 +32,7 @@ export async function showRankings(status) {
   if (span !== costSpan.value) return;
   show(costs, refusals, !costs || !refusals ? UNREAD :
     [`${number(costs.all.replies)} ${costs.all.replies === 1 ? "reply" : "replies"} in the last ${costSpan.selectedOptions[0].text}, and ${counted(refusals.refusals, "refusal")} in the last hour.`,
-      ...new Set([costs, refusals].flatMap((gaps) => gapsOf(gaps, Date.now() - SINCE_MS)))].join(" "));
+      ...new Set([costs, refusals].flatMap((gaps) => gapsOf(gaps, serverNow() - SINCE_MS)))].join(" "));
   shownAgeMs = ageMs;
 }
 

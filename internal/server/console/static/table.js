@@ -40,7 +40,11 @@ export function showTable(selector, header, rows, cells, isAlarm) {
     });
     pager.place.textContent = `${number(first + 1)} to ${number(first + lines.length)} of ${number(rows.length)}`;
     pager.element.hidden = rows.length <= PAGE_ROWS;
-    renew(find(selector), rows.length > 0 ? [make("tr", ...header.map((name) => make("th", name))), ...lines] : []);
+    const [table, focused] = [find(selector), document.activeElement];
+    renew(table, rows.length > 0 ? [make("tr", ...header.map((name) => make("th", name))), ...lines] : []);
+    if (focused instanceof HTMLAnchorElement && !focused.isConnected) {
+      [...table.querySelectorAll("a")].find(({ href }) => href === focused.href)?.focus({ preventScroll: true });
+    }
   };
   pager.draw();
 }

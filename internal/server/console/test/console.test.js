@@ -5,6 +5,8 @@ import { chromium } from "playwright-core";
 
 const home = process.env.CONSOLE_URL ?? "";
 const CHOSEN = '.card:has([aria-pressed="true"])';
+/** @type {Reply} */
+const NO = { status: "answer", verdict: "no", low: 2830, high: 2847, unit: "kW", sensors: 9, unreachable: 0, probed: 0, cost: 0 };
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 /** @type {import("playwright-core").Page} */
 let page;
@@ -368,6 +370,153 @@ test("a long history is read page by page, has only its own question's replies, 
   records = records.slice(0, 25_000);
   await page.click("#renew-history");
   await shows("#history-note", /24,998 answers within 1 to 2, and 0 refusals(?!.*too many)/);
+});
+
+/**
+ * @param {string} name
+ * @param {Partial<Standing>} more
+ * @returns {Standing}
+ */
+function alarm(name, more = {}) {
+  return { name, query: "sum(load) > 3000", every_ms: 1000, deadline_ms: 1000, parts: [{ state: "no" }], reply: NO, ...more };
+}
+
+/** @param {Standing[]} questions may be changed later */
+function serveQuestions(questions) {
+  return page.route("**/v1/questions", (route) => route.fulfill({ json: { questions } }));
+}
+
+/**
+ * Serves a record of the question "a", with replies that many seconds old.
+ * @param {number[]} ages
+ * @param {(age: number) => Partial<Reply>} more
+ */
+async function serveRecord(ages, more = () => ({})) {
+  const replies = ages.map((age) => ({ ...NO, ...more(age), at_ms: Date.now() - 1000 * age, question: "a", query: alarm("a").query }));
+  const record = { missing_servers: /** @type {number[]} */ ([]), damaged: false, fails: false };
+  await page.route("**/v1/replies?*", (route) => {
+    const until = Number(new URL(route.request().url()).searchParams.get("until_ms"));
+    return record.fails ? route.abort() : route.fulfill({ json: { ...record, replies: replies.filter(({ at_ms }) => at_ms <= until) } });
+  });
+  return record;
+}
+
+test("an alarm that leaves sensors out says so in its row, its chart and the line above", async () => {
+  const partial = { skipped: ["m1", "m2"], low: 2500, high: 2510 };
+  await serveQuestions([alarm("a", { reply: { ...NO, ...partial } })]);
+  await serveRecord([1, 2, 3], (age) => (age < 3 ? partial : {}));
+  await page.goto(`${home}/#alarms?standing=a`);
+  await shows("#alarms table", "Leaves out 2 sensors, out of service: m1, m2");
+  await shows("#holding", "left out of a.");
+  await shows("#history-note", /3 answers.*2 of them left out sensors/);
+});
+
+test("an alarm gives the age of its reply", async () => {
+  await serveQuestions([alarm("a", { age_ms: 50_000 })]);
+  await page.click("nav >> text=Alarms");
+  await shows("#alarms table", /asked 5\d(\.\d)? s ago/);
+  await shows("#holding", "asked 50 s ago");
+});
+
+test("a chart goes by the server's clock, says when it is old, and is renewed by its name", async () => {
+  await serveQuestions([alarm("a")]);
+  await serveRecord([1, 2]);
+  await page.clock.setSystemTime(Date.now() - 300_000);
+  await page.reload();
+  await shows("#connection", "servers up");
+  await page.goto(`${home}/#alarms?standing=a`);
+  await shows("#history-note", ": 2 answers");
+  await page.clock.setSystemTime(Date.now());
+  await shows("#history-age", "Out of date");
+  await page.click("#alarms td a");
+  await page.locator("#history-age").waitFor({ state: "hidden" });
+  await shows("#history-note", ": 2 answers");
+});
+
+test("a chart's notes end with their faults, and say where a damaged record is blank", async () => {
+  await serveQuestions([alarm("a")]);
+  const record = Object.assign(await serveRecord([1, 2, 34]), { fails: true, missing_servers: [3], damaged: true });
+  await page.goto(`${home}/#alarms?standing=a`);
+  await shows("#history-note", "could not be read");
+  record.fails = false;
+  await shows("#history-note", "server 3 are missing");
+  record.missing_servers = [];
+  await shows("#history-note", /refusals\. Some records may be lost.*blank for 30 s from \d/);
+});
+
+test("neither figures nor one alarm's groups hide a blind alarm", async () => {
+  const questions = [..."abcdef"].map((name) => alarm(name, { accuracy: 0, parts: [{ state: "unknown" }] }));
+  await serveQuestions(questions);
+  await shows("#holding", /^No alarm is set.*6 standing figures/);
+  questions.push(alarm("many", { parts: [..."1234567"].map((group) => ({ group, state: "unknown" })) }), alarm("one", { parts: [{ state: "unknown" }] }));
+  await shows("#holding", "Cannot tell: many [1, 2, 3, 4, 5 and 2 more]; one.");
+});
+
+test("Find knows a sensor beyond the first thousand, and values have their unit", async () => {
+  await ask("count(load > -1e6)", "0");
+  await shows("#listed table", /\d kWsurely/);
+  /** @type {Reply} */
+  const { certain = [], listed = [] } = await (await page.request.post(`${home}/v1/query`, { data: { query: "count(load > -1e6)", accuracy: 0, list: true } })).json();
+  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...NO, certain, listed: listed.map((sensor) => ({ ...sensor, low: 7, high: 7 })) } }));
+  await shows("#listed table", /(7 kWsurely.*){20}/);
+  const beyond = certain.find((id) => !listed.some((sensor) => sensor.id.includes(id))) ?? "";
+  await page.fill("#listed-filter", beyond);
+  await shows("#listed table", `${beyond}Not listedsurely`);
+});
+
+test("a click anywhere on a card chooses it", async () => {
+  await ask("max(load) > 1", "");
+  await shows("#chosen-query", "max(load) > 1");
+  const first = page.locator(".card").first();
+  await first.locator(".outcome").click();
+  await shows("#chosen-query", await first.locator(".asked").innerText());
+});
+
+test("coming back to the alarms is not taken for trouble, unless they then stay away", async () => {
+  await serveQuestions([alarm("a")]);
+  await shows("#holding", "No alarm holds");
+  await page.click("nav >> text=Cluster");
+  await page.waitForTimeout(4500);
+  await page.route("**/v1/questions", () => {});
+  await page.click("nav >> text=Live");
+  await shows("#holding", "Asking for the alarms");
+  await shows("#holding", "The alarms are not known");
+});
+
+test("the sensors' plot goes as soon as its card loses the server", async () => {
+  await page.click("nav >> text=Sensors");
+  await shows("#sensors-title", "probed");
+  await page.route("**/v1/query", (route) => route.request().postDataJSON().explain || route.abort());
+  await shows(CHOSEN, "lost its server");
+  assert.equal(await page.innerText("#sensors-title"), "Sensors");
+});
+
+test("a group that has gone says why, and the keyboard follows an alarm that moves", async () => {
+  const questions = [alarm("a"), alarm("b")];
+  await serveQuestions(questions);
+  await page.click("nav >> text=Alarms");
+  await page.getByRole("link", { name: "b", exact: true }).focus();
+  questions.push(alarm("c", { parts: [{ group: "17", state: "unknown" }] }));
+  await shows("#alarms tr.alarm", /c \[17\].*retired or relabelled/);
+  await shows("a:focus", /^b$/);
+});
+
+test("a chart does not outlast its token", async () => {
+  await serveQuestions([alarm("a")]);
+  await page.goto(`${home}/#alarms?standing=a`);
+  await shows("#history-note", "answers");
+  await page.route("**/v1/**", (route) => route.fulfill({ status: 401, json: { error: "no", code: "unauthorized" } }));
+  await page.locator("#history").waitFor({ state: "hidden" });
+  assert.match(await page.locator("#sign-in").evaluate((dialog) => getComputedStyle(dialog, "::backdrop").backgroundColor), /^rgb\(/);
+});
+
+test("a server that restarts alone does not make the page forget the others", async () => {
+  await shows("#connection", "3 of 3");
+  /** @type {Status} */
+  const status = await (await page.request.get(`${home}/v1/status`)).json();
+  const servers = status.servers?.map((server) => ({ ...server, http: undefined }));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, ready: false, servers } }));
+  await shows("#elsewhere", /server 2.*server 3/);
 });
 
 test("a double click stops one card", async () => {
