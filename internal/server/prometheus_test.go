@@ -85,9 +85,18 @@ func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 			wanted = append(wanted, variables.Replace(target.Expr))
 		}
 	}
-	for _, series := range wanted {
-		testtool.Eventually(t, "Prometheus has "+series, func() bool { return hasSeries(address, series) })
+	needsVerdicts := regexp.MustCompile(`^bracket_question_\w+_age_seconds$`)
+	await := func(withVerdicts bool) {
+		for _, series := range wanted {
+			if needsVerdicts.MatchString(series) == withVerdicts {
+				testtool.Eventually(t, "Prometheus has "+series, func() bool { return hasSeries(address, series) })
+			}
+		}
 	}
+	await(false)
+	s.startField()
+	s.do(1, "PUT /v1/questions/idle", `{"query": "sum(load) <= 10"}`, nil)
+	await(true)
 }
 
 const alertmanagerConfig = `

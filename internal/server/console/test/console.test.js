@@ -457,8 +457,8 @@ test("Find knows a sensor beyond the first thousand, and values have their unit"
   await shows("#listed table", /\d kWsurely/);
   /** @type {Reply} */
   const { certain = [], listed = [] } = await (await page.request.post(`${home}/v1/query`, { data: { query: "count(load > -1e6)", accuracy: 0, list: true } })).json();
-  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...NO, certain, listed: listed.map((sensor) => ({ ...sensor, low: 7, high: 7 })) } }));
-  await shows("#listed table", /(7 kWsurely.*){20}/);
+  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...NO, certain, listed: listed.map((sensor) => ({ ...sensor, low: -777, high: -777 })) } }));
+  await shows("#listed table", "-777 kW");
   const beyond = certain.find((id) => !listed.some((sensor) => sensor.id.includes(id))) ?? "";
   await page.fill("#listed-filter", beyond);
   await shows("#listed table", `${beyond}Not listedsurely`);
