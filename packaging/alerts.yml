@@ -101,7 +101,7 @@ groups:
           or max_over_time((timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds)[1m:5s]), "gauge", "held_at", "", "")
           or label_replace(timestamp(bracket_question_no_age_seconds) - bracket_question_no_age_seconds
           or timestamp(bracket_question_yes) and bracket_question_yes == 0, "gauge", "no_at", "", "")
-          or (label_replace({__name__=~"bracket_question_answered|bracket_question_reachable_yes|bracket_question_digest"}, "gauge", "$1", "__name__", "bracket_question_(.*)")
+          or (label_replace({__name__=~"bracket_question_answered|bracket_question_reachable_yes|bracket_question_digest"}, "gauge", "$1", "__name__", ".*_question_(.*)")
           or label_replace((timestamp(bracket_question_yes) or bracket_question_held_age_seconds) * 0
           + ignoring (group, exported_group) group_left max without (group) (bracket_question_digest), "gauge", "group_of", "", "")
           or label_replace(timestamp(bracket_ready) and bracket_ready == 1, "gauge", "ready_at", "", ""))

@@ -83,7 +83,9 @@ func (e *entry) isFollowedAt(asked clock.Time) bool {
 // Nor is there once another server has asked at the same moment, since the holders of either result refuse the other.
 func (e *entry) awaitsHolders(now clock.Time, asking []int) bool {
 	return e.latest != nil && slices.Contains(asking, e.latest.Server) && e.latest.isAfter(e.shown) && now.Sub(e.takenAt) < holdersWait &&
-		!slices.ContainsFunc(e.passedOver, func(rival *result) bool { return !rival.isBlank() && !rival.sameRound(e.latest) && !e.latest.isAfter(rival) })
+		!slices.ContainsFunc(e.passedOver, func(rival *result) bool {
+			return !rival.isBlank() && !rival.sameRound(e.latest) && !e.latest.isAfter(rival)
+		})
 }
 
 // due spreads the questions over their periods. One that has missed its turn, or whose last round came to nothing, is asked at once.

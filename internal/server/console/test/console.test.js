@@ -456,7 +456,7 @@ test("Find knows a sensor beyond the first thousand, and values have their unit"
   await ask("count(load > -1e6)", "0");
   await shows("#listed table", /\d kWsurely/);
   /** @type {Reply} */
-  const { certain = [], listed = [] } = await (await page.request.post(`${home}/v1/query`, { data: { query: "count(load > -1e6)", accuracy: 0, list: true } })).json();
+  const { certain = [], listed = [] } = await (await page.request.post(`${home}/v1/query`, { data: { query: "count(load > -1e6)", accuracy: 0, deadline_ms: 2000, list: true } })).json();
   await page.route("**/v1/query", (route) => route.fulfill({ json: { ...NO, certain, listed: listed.map((sensor) => ({ ...sensor, low: -777, high: -777 })) } }));
   await shows("#listed table", "-777 kW");
   const beyond = certain.find((id) => !listed.some((sensor) => sensor.id.includes(id))) ?? "";
