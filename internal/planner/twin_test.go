@@ -180,26 +180,50 @@ func compareOnManyFields(t *testing.T, someQuestion func(*plant) string) {
 	for seed := range *twinSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 7))
-			p, told := newPlant(random, motley(random, 20), Config{}), toldNeeds{}
-			p.ticked = func() { told.add(p.Requests) }
-			var taken shortCuts
-			// Where questions are rare, few stations are asked to vouch for every sample.
-			gap := 2 << (seed % 4 * 2)
-			for range 1500 {
-				if p.run(time.Duration(random.IntN(gap)) * ms); random.IntN(15) == 0 {
-					p.disturb()
-				}
-				if random.IntN(150) == 0 {
-					p.ask(request(someQuestion(p), float64(random.IntN(100)), 1000))
-				}
-				compareWithTwin(t, p, told, &taken, someQuestion(p))
-			}
-			if taken.indexed == 0 || taken.recalled == 0 || taken.all <= taken.indexed+taken.recalled {
-				t.Errorf("of %d short cuts, %d came from the index and %d were recalled", taken.all, taken.indexed, taken.recalled)
-			}
+			testtool.Must(t, compareOnField(seed, someQuestion))
 		})
 	}
+}
+
+// None of these makes a reply false. A remembered part keeps the bounds on its station's clock from when it was read,
+// and a vouch that is not asked for can only widen a reply.
+func TestFieldsOnWhichTheReaderIsExpectedToDifferFromItsTwin(t *testing.T) {
+	for name, c := range map[string]struct {
+		seed     uint64
+		question func(*plant) string
+	}{
+		"it proves more at a boundary": {22, (*plant).someQuestionOfRatings},
+		"it asks for no vouch":         {71, (*plant).someQuestionOfRatings},
+		"it overstates an age":         {201, (*plant).someQuestion},
+	} {
+		if compareOnField(c.seed, c.question) == nil {
+			t.Errorf("seed %d, where %s, now agrees: expect that from now on", c.seed, name)
+		}
+	}
+}
+
+func compareOnField(seed uint64, someQuestion func(*plant) string) error {
+	random := rand.New(rand.NewPCG(seed, 7))
+	p, told := newPlant(random, motley(random, 20), Config{}), toldNeeds{}
+	p.ticked = func() { told.add(p.Requests) }
+	var taken shortCuts
+	// Where questions are rare, few stations are asked to vouch for every sample.
+	gap := 2 << (seed % 4 * 2)
+	for range 1500 {
+		if p.run(time.Duration(random.IntN(gap)) * ms); random.IntN(15) == 0 {
+			p.disturb()
+		}
+		if random.IntN(150) == 0 {
+			p.ask(request(someQuestion(p), float64(random.IntN(100)), 1000))
+		}
+		if err := compareWithTwin(p, told, &taken, someQuestion(p)); err != nil {
+			return err
+		}
+	}
+	if taken.indexed == 0 || taken.recalled == 0 || taken.all <= taken.indexed+taken.recalled {
+		return fmt.Errorf("of %d short cuts, %d came from the index and %d were recalled", taken.all, taken.indexed, taken.recalled)
+	}
+	return nil
 }
 
 // shortCuts counts the parts that were not read sensor by sensor. Those that were neither indexed nor recalled were read quickly.
@@ -220,7 +244,7 @@ func (c *shortCuts) read(p *plant, r *round, g *group) {
 	p.reader.readAll(p.now, r, g)
 }
 
-func compareWithTwin(t *testing.T, p *plant, told toldNeeds, taken *shortCuts, text string) {
+func compareWithTwin(p *plant, told toldNeeds, taken *shortCuts, text string) error {
 	r, g := p.unreadRound(text)
 	taken.read(p, r, g)
 	want, wantUnsettled := slowRead(p.store, p.now, r, g.members)
@@ -233,7 +257,7 @@ func compareWithTwin(t *testing.T, p *plant, told toldNeeds, taken *shortCuts, t
 		}
 	}
 	if slices.Sort(unsettled); !sameTally(g.total.Tally, want.Tally, min(p.stood, 700*ms)) || !slices.Equal(unsettled, wantUnsettled) {
-		t.Fatalf("%s at %+v:\n got %+v with %v unsettled,\nwant %+v with %v", text, r.instant, g.total.Tally, unsettled, want.Tally, wantUnsettled)
+		return fmt.Errorf("%s at %+v:\n got %+v with %v unsettled,\nwant %+v with %v", text, r.instant, g.total.Tally, unsettled, want.Tally, wantUnsettled)
 	}
 	told.add(p.Requests)
 	noted := slices.Clone(p.reader.needs)
@@ -242,8 +266,9 @@ func compareWithTwin(t *testing.T, p *plant, told toldNeeds, taken *shortCuts, t
 		p.reader.tallyPart(p.now, r, g, part, new(partTally))
 	}
 	if copy(p.reader.needs, noted); told.add(p.Requests) {
-		t.Fatalf("%s at %+v: the gateways were not told of a vouch that it needs", text, r.instant)
+		return fmt.Errorf("%s at %+v: the gateways were not told of a vouch that it needs", text, r.instant)
 	}
+	return nil
 }
 
 // sameTally allows for the order of additions, and for times that come from different round trips.

@@ -161,3 +161,29 @@ func TestServerThatIsOutOfStepWithAStationTakesItsReadingOutsideTheLimits(t *tes
 		}
 	}
 }
+
+func TestEditThatSplitsTheSiteAndNarrowsALimitDeniesNoReading(t *testing.T) {
+	s := sceneWith(t, *firstSeed, 5, 1, loneMeters(3, time.Second, func(_, _ int) float64 { return 80 }))
+	s.keepAsking("sum(load)", 0, 3, api.Answer)
+	s.strike(100, workload.Fault{Kind: KillField})
+	s.wait(10)
+	rows := slices.Clone(s.Inventory.List())
+	rows[2].Limits.Hi = 60
+	narrowed := Site{Inventory: testtool.MustGet(inventory.New(rows, nil))}
+	stationsApart(&narrowed)
+	s.publish(narrowed.Split, nil, 0)
+	first := len(s.Records)
+	for i := range 2000 {
+		s.Send(1+i%5, api.Request{Query: `max(load{id="m2"}) > 70`, DeadlineMs: 200})
+		s.wait(0.004)
+	}
+	s.wait(1)
+	for _, r := range s.Records[first:] {
+		if r.Reply.High < 80 {
+			t.Fatalf("at %v: got %+v", r.Sent, r.Reply)
+		}
+	}
+	if last := s.Records[len(s.Records)-1].Reply; last.High != 80 || len(last.OutOfRange) != 1 {
+		t.Errorf("in the end it gives %+v", last)
+	}
+}
