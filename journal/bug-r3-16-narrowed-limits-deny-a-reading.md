@@ -14,10 +14,12 @@ A restore had a gap of its own, since the servers agree on its inventory and on 
 
 **Wrong guesses.** The first fix for restores read the ledger from the registry as the inventory came into force. But the registry shows a change only after that, so it must hand the ledger over with the inventory.
 The first traces were taken only by a sensor with no history. The search then found a sensor that moved away and back, and kept the older of two traces.
+A deeper run then found a sensor that moved to a partition which was lost, or had yet to start, and was narrowed there. So the site's node also judges each edit by the traces of the last 30 s.
 
 **Tests.** `TestNarrowedLimitsAreJudgedByTheLastReadingWhateverCameBetween`, `TestBreachesThatComeWithAnInventoryAreInForceWithIt`, and the [search of false limits](searching-false-limits.md).
 
 **Cost.** 24 bytes for each sensor. An edit of a divided site takes about one beat longer, and looks up each sensor of a changed station twice.
 
 **Left open.** A reading inside the limits is kept only in memory. If every server that holds it restarts, and the limits are narrowed before its station is back, it is denied. Storing it would mean logging every reading.
+So it is if the sensor moved over 30 s ago, to a partition that has been lost ever since.
 With over five servers, a partition may share none with the one that it takes sensors from. If over 2,000 then move at once, only the silent ones take their traces along.

@@ -121,8 +121,8 @@ func (s *Store) Adopt(at clock.Time, partition uint64, traces []Trace) {
 		sensor := &s.Sensors[index]
 		sensor.last, sensor.lastAdopted = trace.last(), true
 		// Another edit may have narrowed the limits while the trace was on its way.
-		if row := s.Inventory.At(index); apart(sensor.last, sensor.Limits) {
-			s.recall(index, breach.Breach{Key: trace.Key, Stretch: &breach.Stretch{Low: trace.Low, High: trace.High, At: breach.Place{Station: row.Station, Inventory: s.InventoryVersion}}})
+		if apart(sensor.last, sensor.Limits) {
+			s.recall(index, breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(new(s.Inventory.At(index)), s.InventoryVersion)})
 		}
 		if trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
 			sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Add(-trace.SilentFor)), true
@@ -131,6 +131,14 @@ func (s *Store) Adopt(at clock.Time, partition uint64, traces []Trace) {
 		}
 	}
 	s.summarizeRestated()
+}
+
+// LeftOutBy is nil if a row's limits allow for the trace. Any value from the row's station, under that version, ends the stretch.
+func (t *Trace) LeftOutBy(row *inventory.Sensor, version uint64) *breach.Stretch {
+	if !apart(t.last(), row.Limits) {
+		return nil
+	}
+	return &breach.Stretch{Low: t.Low, High: t.High, At: breach.Place{Station: row.Station, Inventory: version}}
 }
 
 func (t *Trace) last() interval.Interval { return interval.Interval{Lo: t.Low, Hi: t.High} }

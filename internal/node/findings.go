@@ -1,12 +1,14 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 )
 
@@ -90,6 +92,9 @@ func (n *Node) keepTraces(traces []evidence.Trace) {
 // Foresee judges this node's sensors by a later inventory. The grid is nil if that lacks its partition.
 func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid *Grid) {
 	e := &evidence.Edition{Site: site.Site(), Version: version}
+	if n.isSite() {
+		n.findings.Breaches = append(n.findings.Breaches, n.departedLeftOut(site.Site(), version)...)
+	}
 	if n.store == nil || grid != nil && grid.layout.ID == n.store.Layout.ID {
 		return
 	} else if grid != nil {
@@ -100,6 +105,26 @@ func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid
 	if site.Site().IsSplit() || !n.isSite() {
 		n.findings.Breaches = append(n.findings.Breaches, n.store.Unlogged()...)
 	}
+}
+
+// departedLeftOut judges the sensors that have lately moved, since their new partitions may be lost, or have yet to start.
+func (n *Node) departedLeftOut(next *inventory.Site, version uint64) []breach.Breach {
+	present, found := n.Grid.Site.Site(), map[breach.Key]breach.Breach{}
+	for _, d := range n.recentDepartures() {
+		for i := range d.traces {
+			trace := &d.traces[i]
+			if len(d.traces) > mostToldTraces && next.Shares(present, trace.Partition) {
+				continue // That spares most edits a lookup of every sensor of a split.
+			}
+			delete(found, trace.Key)
+			if row := next.Sensor(trace.ID); row != nil && row.Source == trace.Source {
+				if was := present.Sensor(trace.ID); was != nil && was.Limits != row.Limits && trace.LeftOutBy(row, version) != nil {
+					found[trace.Key] = breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(row, version)}
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(found), func(a, b breach.Breach) int { return a.Compare(b.Key) })
 }
 
 // exchangeFindings must come between any change of the store, or of what the site knows, and the next reply.

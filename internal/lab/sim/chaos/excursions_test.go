@@ -187,3 +187,19 @@ func TestEditThatSplitsTheSiteAndNarrowsALimitDeniesNoReading(t *testing.T) {
 		t.Errorf("in the end it gives %+v", last)
 	}
 }
+
+func TestSensorThatMovesToALostPartitionIsStillJudgedByItsLastReading(t *testing.T) {
+	s := sceneWith(t, *firstSeed, 5, 1, loneMeters(2, time.Second, func(_, _ int) float64 { return 80 }), stationsApart)
+	s.keepAsking("sum(load)", 0, 3, api.Answer)
+	s.pauseSecondPartition(20)
+	s.move("s0", 2)
+	s.wait(2)
+	rows := slices.Clone(s.Inventory.List())
+	rows[0].Limits.Hi = 60
+	s.publishWhole(testtool.MustGet(inventory.New(rows, nil)), nil, 0)
+	s.wait(2)
+	ticket := s.Send(2, api.Request{Query: `max(load{id="m0"}) > 70`, DeadlineMs: 200})
+	if s.wait(1); s.Record(ticket).Reply.High != 80 {
+		t.Errorf("got %+v", s.Record(ticket).Reply)
+	}
+}
