@@ -14,4 +14,4 @@
 **Left open.**
 
 - Servers tell each other what was spent only afterwards, so queries that come at once can each spend the savings. The overdraft is repaid before the token gets another probe. Giving each server a share would refuse a query that the savings cover, so a fix needs a reservation that waits for a barrier. That was not tried.
-- The check with 50 small questions still finds 140 of 200 fed sensors narrow, where it allows 120 and its control has 60. By reading, the probes that were paid for make a station change to sending rows, which it does to save bytes. That was not traced.
+- The check with 50 small questions found 140 and then 120 of 200 fed sensors narrow, where it allows 120 and its control has 60. By reading, the probes that were paid for make a station change to sending rows, which it does to save bytes. That was not traced.

@@ -9,6 +9,12 @@ Edits narrow and widen limits, move sensors, and regroup partitions, while a min
 Each sensor rests for some seconds at a value that it never has again, and one more counts the time. A reply must fit one instant of its window. It is excused a value only if no reply had shown that before the query reached its server,
 or if the rate had not yet raised its alarm. The healed site must then answer exactly, and name no sensor.
 
-On the last release, 27 of the first 60 seeds failed: 26 for a denied value, and one for a verdict before any reading. It also found two mistakes in the fix.
+On the last release, 27 of the first 60 seeds failed: 26 for a denied value, and one for a verdict before any reading. It also found five gaps in the fix, four of them among about 1,200 further seeds:
+
+- A sensor that moved away and back kept the older of two traces.
+- A sensor that moved to a lost partition was judged by nobody.
+- A server that had been cut off told the others its stale traces, which replaced theirs. It now keeps those to itself.
+- The stretches of two quick edits had the same place, so the first seemed to keep the second safe, and its end removed both.
+- When a new excursion was logged, its reading also closed the open samples of the one before.
 
 The simulated field has no real devices that are read on demand, so those have their own tests in `internal/node`. The search never restarts all the holders of a reading at once, which would lose it.

@@ -190,7 +190,7 @@ func (s *Store) closeSamples(index int32) {
 		return
 	}
 	ends, sampleGroup := b.withheld.Over(sensor.Limits), &s.SampleGroups[sensor.SampleGroup]
-	closeEnds := func(v *interval.Interval) {
+	closeEnds := func(v *interval.Interval, ends interval.Interval) {
 		if v.Lo == -open {
 			v.Lo = ends.Lo
 		}
@@ -198,13 +198,17 @@ func (s *Store) closeSamples(index int32) {
 			v.Hi = ends.Hi
 		}
 	}
-	for k := range sampleGroup.rowMask + 1 {
-		closeEnds(&s.row(sampleGroup, k)[index-sampleGroup.First].Interval)
-	}
 	for i := range b.former {
-		closeEnds(&b.former[i].Interval)
+		closeEnds(&b.former[i].Interval, ends)
 	}
-	closeEnds(&sensor.Latest)
+	for k := range sampleGroup.rowMask + 1 {
+		if c := &s.row(sampleGroup, k)[index-sampleGroup.First]; c.holds(sensor.LatestSample) {
+			closeEnds(&c.Interval, ends)
+		} else {
+			closeEnds(&c.Interval, ends.Hull(s.widestLimits(index))) // It may be of an earlier excursion.
+		}
+	}
+	closeEnds(&sensor.Latest, ends)
 	b.withheld = nil
 	s.redraw(index)
 }

@@ -126,3 +126,12 @@ func TestBrokenRateNoLongerNarrowsABand(t *testing.T) {
 	b.expect(rated, midway(0), 50, 50)
 	b.expect(rated, midway(1), 0, 100)
 }
+
+func TestLoggingOneExcursionDoesNotCapASampleOfTheLast(t *testing.T) {
+	b := newBench(t)
+	for k, values := range [][]float64{{150}, {50}, {150, 50, 120}} {
+		b.hear(int64(k+1), wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: uint32(k + 2), Sample: int64(k + 1), Values: values}}})
+	}
+	b.expect(unrated, midway(1), 0, 150)
+	b.expect(unrated, midway(3), 0, 120)
+}

@@ -84,12 +84,17 @@ func (s *Store) leftOut(index int32, row *inventory.Sensor, version uint64) *bre
 	if shown := sensor.Latest; sensor.latestSeq != 0 && apart(shown, row.Limits) {
 		was = shown
 	}
-	at := breach.Place{Station: row.Station}
+	at := beforeAnyFrame(row, version)
 	if station.Name == row.Station && station.Process != nil {
 		at = s.place(index)
 	}
 	at.Inventory = version
 	return &breach.Stretch{Low: was.Lo, High: was.Hi, At: at}
+}
+
+// beforeAnyFrame is later for each version, or the log's stretch from an earlier edit would seem to keep this one's safe.
+func beforeAnyFrame(row *inventory.Sensor, version uint64) breach.Place {
+	return breach.Place{Station: row.Station, Inventory: version, Frame: version}
 }
 
 // traces has those of a station's sensors of which there is anything to tell. wanted may be nil.
@@ -138,7 +143,7 @@ func (t *Trace) LeftOutBy(row *inventory.Sensor, version uint64) *breach.Stretch
 	if !apart(t.last(), row.Limits) {
 		return nil
 	}
-	return &breach.Stretch{Low: t.Low, High: t.High, At: breach.Place{Station: row.Station, Inventory: version}}
+	return &breach.Stretch{Low: t.Low, High: t.High, At: beforeAnyFrame(row, version)}
 }
 
 func (t *Trace) last() interval.Interval { return interval.Interval{Lo: t.Low, Hi: t.High} }

@@ -28,6 +28,8 @@ type Findings struct {
 	// Amendment has the breaches that the ledger may lack, and the ends of such.
 	breach.Amendment
 	Departing []evidence.Trace
+	// stale says that its node has been away, so that other servers may have newer traces.
+	stale bool
 }
 
 // departure is the sensors that left some slice at one time.
@@ -66,7 +68,7 @@ func (n *Node) Learn(now clock.Time, f *Findings) {
 	if news := n.learn(&f.Amendment); len(news.Breaches)+len(news.Ends) > 0 {
 		n.toOthers(Message{Amendment: firstPart(news), Era: n.era})
 	}
-	if n.keepTraces(f.Departing); len(f.Departing) == 0 {
+	if n.keepTraces(f.Departing); len(f.Departing) == 0 || f.stale {
 		return
 	}
 	told := f.Departing
@@ -102,6 +104,7 @@ func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid
 	}
 	leftOut, departing := n.store.Foresee(now, e)
 	n.findings.Breaches, n.findings.Departing = append(n.findings.Breaches, leftOut...), append(n.findings.Departing, departing...)
+	n.findings.stale = !n.Ready(now) || n.awayAt != clock.Never
 	if site.Site().IsSplit() || !n.isSite() {
 		n.findings.Breaches = append(n.findings.Breaches, n.store.Unlogged()...)
 	}

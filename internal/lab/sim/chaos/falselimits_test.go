@@ -35,6 +35,16 @@ func TestWhatIsKnownToBeFalseIsNeverReliedOn(t *testing.T) {
 	}
 }
 
+func TestSeedsThatOnceDeniedAReading(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a move to a lost partition": 2783, "a stale trace": 1003, "three quick edits": 2463, "two excursions in one report": 2261,
+	} {
+		if err := newFalseTrial(seed, nil).run(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 const (
 	// Faults and edits come between these times. All values are inside the first limits from then on.
 	falseBegins, falseEnds = 3 * time.Second, 30 * time.Second
