@@ -9,6 +9,7 @@ The pipe measured a stall by the clock that had stopped, so it saw none and allo
 ## Fix
 
 A proven stop now counts as a stall, in a station and in `bracket sensor`. Until the program has rested, or a second has passed, its lines are dated before the proof. So the stop is added to their ages.
+A broker's backlog had the same gap, by reading, so its messages are dated back for a second too (`TestBrokersBacklogIsDatedBeforeAProvenStop`).
 
 ## Test and cost
 

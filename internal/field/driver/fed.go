@@ -78,6 +78,7 @@ func (f *fedSensors) takeFromBrokers(first *mqtt.Event) {
 }
 
 func (f *fedSensors) tick(now clock.Time) (next clock.Time) {
+	f.brokers.HeedStops(now, f.Host.Stops())
 	heard := f.brokers.Heard(now)
 	if f.programs != nil {
 		heard = min(heard, f.programs.Heard())

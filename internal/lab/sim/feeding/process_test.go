@@ -97,6 +97,7 @@ func (p *process) turn() {
 	}
 	for _, i := range p.Perm(3) {
 		if inputs[i](now); p.broker != nil {
+			p.client.HeedStops(now, p.host.Stops())
 			p.client.Tick(now)
 			p.sampler.Tick(now, p.client.Heard(now))
 		} else {
