@@ -378,6 +378,10 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The guess about OPC UA timestamps failed both ways](bug-r3-05-opcua-stamps.md)
 - [An edit or a spelling changed what a question meant](bug-r3-06-an-edit-changes-a-meaning.md)
 - [Files were still misread](bug-r3-07-misread-files.md)
+- [The alert rules guessed the order of holds and noes](bug-r3-08-alert-rules-guess-the-order.md)
+- [A group that was only pending stayed unknown for good](bug-r3-08-pending-group-stays.md)
+- [An alarm held without its waiting time](bug-r3-08-wait-counts-a-slow-round.md)
+- [The console showed old or partial results as current and whole](bug-r3-09-console-shows-old-or-partial.md)
 - [The history and its reports showed a part as the whole](bug-r3-09-history-hides-a-yes.md)
 - [A reply with no id voided `sampled_after`](bug-r3-09-reply-with-no-id.md)
 - [A watch for changes left an old ranking on show](bug-r3-09-watch-stays-quiet.md)
@@ -422,17 +426,24 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A token spent far more than its budget](bug-r3-32-budgets.md)
 - [Replies counted too few unreachable sensors, or gave the wrong reason](bug-r3-33-counts-and-reasons.md)
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
+- [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
 - [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
 - [A station's verdict broke sound rates](bug-r3-36-verdicts-on-jumps.md)
+- [Small ways in which the console misled](bug-r3-37-console-misleads.md)
 - [An operator's tools misled](bug-r3-37-tools-that-mislead.md)
 - [Ordinary MQTT sources were refused with a false cause](bug-r3-38-false-causes-for-mqtt-sources.md)
 - [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
 - [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
+- [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
+- [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
+- [An estimate trusted a rate that its own export broke](bug-r3-new-estimate-trusts-a-false-rate.md)
+- [An estimate replayed readings that were yet to come](bug-r3-new-estimate-uses-later-readings.md)
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
 - [A stretched limit capped an on-demand meter for a minute](bug-r3-new-stretched-limit-caps-a-meter.md)
 - [A node that could not be decoded blinded its whole request](bug-r3-new-undecodable-node.md)
+- [A wall forgot the other servers](bug-r3-new-wall-forgets-servers.md)
 - [A process that gained a station lost its witness](bug-r3-new-witness-lost-with-a-new-station.md)
 - [A search in which the truth breaks the inventory](searching-false-limits.md)
