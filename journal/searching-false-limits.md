@@ -17,4 +17,6 @@ On the last release, 27 of the first 60 seeds failed: 26 for a denied value, and
 - The stretches of two quick edits had the same place, so the first seemed to keep the second safe, and its end removed both.
 - When a new excursion was logged, its reading also closed the open samples of the one before.
 
+After those fixes, 200 more seeds gave one failure, which was the judge's. In seed 5061 a bound at 6 s happened to equal the value that the sensor took at 24 s, and so passed for a showing of it. A value now counts as shown only once it has come.
+
 The simulated field has no real devices that are read on demand, so those have their own tests in `internal/node`. The search never restarts all the holders of a reading at once, which would lose it.

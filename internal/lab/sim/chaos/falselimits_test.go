@@ -242,7 +242,10 @@ func (f *falseTrial) judge() error {
 			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 {
 				show(shownValue{x.Sensor, truth[r.Received/time.Second]}, r.Received+100*time.Millisecond)
 			}
-			show(shownValue{x.Sensor, x.High}, r.Received)
+			// A bound may happen to equal a value that is yet to come.
+			if slices.Contains(f.truths[x.Sensor][:r.Received/time.Second+2], x.High) {
+				show(shownValue{x.Sensor, x.High}, r.Received)
+			}
 		}
 	}
 	for i, r := range f.Records {
