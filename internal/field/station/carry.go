@@ -60,7 +60,7 @@ func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64,
 		m.unansweredSince = clock.Never
 	}
 	m.timeRead(sample, asked, sampling, !math.IsNaN(value))
-	if m.heartbeat == 0 {
+	if m.heartbeat == 0 && !math.IsNaN(value) {
 		m.timeMeasurement(clock.StartOf(sample, m.period).Sub(asked)+age, sampling)
 	} else if !math.IsNaN(value) {
 		asked = asked.Add(-age) // A stop of the clock since it was measured could explain a jump.
