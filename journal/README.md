@@ -425,6 +425,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Full disks, a damaged file or a lost partition stopped more than they should](bug-r3-31-full-disks-stop-too-much.md)
 - [A token spent far more than its budget](bug-r3-32-budgets.md)
 - [Replies counted too few unreachable sensors, or gave the wrong reason](bug-r3-33-counts-and-reasons.md)
+- [One lost reply refused new samples for 10 s](bug-r3-34-failed-read-dated-samples.md)
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
 - [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
 - [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
