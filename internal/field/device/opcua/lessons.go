@@ -2,10 +2,8 @@ package opcua
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -44,7 +42,7 @@ func lessonsOf(n *line.Network, endpoint source.Endpoint) *lessons {
 	}
 	l.histories, l.stored, l.unsaved = map[string]*history{}, map[string]lesson{}, map[string]lesson{}
 	if n.Options.Dir != "" {
-		file := filepath.Join(n.Options.Dir, "stamps", fmt.Sprintf("%.8x.json", sha256.Sum256([]byte(address+path))))
+		file := filepath.Join(n.Options.Dir, "stamps", fileName(address+path)+".json")
 		if l.stored = loadLessons(file); !n.Options.Visitor {
 			l.path = file
 		}
@@ -65,6 +63,29 @@ func loadLessons(path string) map[string]lesson {
 		return map[string]lesson{}
 	}
 	return all
+}
+
+func (l *lessons) all() map[string]lesson {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.stored)
+}
+
+// adopt takes the lessons of nodes that have none of their own.
+func (l *lessons) adopt(others map[string]lesson) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, other := range others {
+		if _, has := l.stored[name]; has || other == (lesson{}) {
+			continue
+		}
+		if l.stored[name] = other; l.path != "" {
+			l.unsaved[name] = other
+		}
+		if h := l.histories[name]; h != nil {
+			h.polls = polling{lesson: other}
+		}
+	}
 }
 
 func (l *lessons) judge(name string, data *ua.DataValue, node source.Node, c serverClock, period time.Duration) line.Reading {

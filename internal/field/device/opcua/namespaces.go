@@ -1,7 +1,6 @@
 package opcua
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -14,11 +13,13 @@ import (
 // It is kept on disk, because a server that is reconfigured may number its namespaces anew while the station is down.
 type namespaces struct {
 	dir, server string
-	checked     map[uint16]string
+	// aliases are the server's other URLs. What an index meant under them counts until it has been used under this one.
+	aliases []string
+	checked map[uint16]string
 }
 
-func namespacesOf(server, dir string) *namespaces {
-	return &namespaces{filepath.Join(dir, "namespaces"), server, map[uint16]string{}}
+func namespacesOf(server string, aliases []string, dir string) *namespaces {
+	return &namespaces{filepath.Join(dir, "namespaces"), server, aliases, map[uint16]string{}}
 }
 
 // check refuses an index that has come to mean another namespace. The standard fixes the meaning of 0.
@@ -26,18 +27,32 @@ func (n *namespaces) check(index uint16, uri string) error {
 	if index == 0 || n.checked[index] == uri {
 		return nil
 	}
-	name := fmt.Sprintf("%.8x-%d", sha256.Sum256([]byte(n.server)), index)
-	path := filepath.Join(n.dir, name)
-	first, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		first, err = []byte(uri), creds.WriteFile(n.dir, name, []byte(uri))
+	own := meaningFile(n.server, index)
+	name, first, err := n.recall(index)
+	if err == nil && string(first) != uri {
+		return fmt.Errorf("namespace %d was %s and is now %s: name the right one with nsu=, or delete %s to accept it", index, first, uri, filepath.Join(n.dir, name))
+	}
+	if errors.Is(err, os.ErrNotExist) || err == nil && name != own {
+		err = creds.WriteFile(n.dir, own, []byte(uri))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot remember what namespace %d means, so name it with nsu= or mend --device-dir: %w", index, err)
 	}
-	if string(first) != uri {
-		return fmt.Errorf("namespace %d was %s and is now %s: name the right one with nsu=, or delete %s to accept it", index, first, uri, path)
-	}
 	n.checked[index] = uri
 	return nil
+}
+
+// recall returns the first file that has a meaning for an index, and that meaning.
+func (n *namespaces) recall(index uint16) (name string, uri []byte, err error) {
+	for _, server := range append([]string{n.server}, n.aliases...) {
+		name = meaningFile(server, index)
+		if uri, err = os.ReadFile(filepath.Join(n.dir, name)); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+	}
+	return name, uri, err
+}
+
+func meaningFile(server string, index uint16) string {
+	return fmt.Sprintf("%s-%d", fileName(server), index)
 }

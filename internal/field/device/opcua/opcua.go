@@ -81,7 +81,8 @@ func (s *opcuaServer) Connect(ctx context.Context) (err error) {
 		return err
 	}
 	s.uris, _ = uris.([]string)
-	s.first, s.published, s.tooMany = namespacesOf(s.endpoint.URL, s.network.Options.Dir), math.MaxInt, line.Refusal{}
+	s.recognise(s.identity())
+	s.published, s.tooMany = math.MaxInt, line.Refusal{}
 	// A server need not publish its limit, and 0 means that it has none.
 	published, _ := s.property(ctx, id.Server_ServerCapabilities_OperationLimits_MaxNodesPerRead)
 	if most, _ := published.(uint32); most > 0 {

@@ -1,0 +1,53 @@
+package opcua
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+func byName(address string) string { return strings.Replace(address, "127.0.0.1", "localhost", 1) }
+
+func TestNamespaceKeepsItsMeaningUnderAnotherNameOfItsServer(t *testing.T) {
+	t.Parallel()
+	server, dir := devicetest.OPCUA(t, false), t.TempDir()
+	server.Do("set load Double 12.5 0")
+	read := func(address string) []line.Reading {
+		n := newNetwork(line.Options{Wait: devicetest.Patience, Dir: dir})
+		return devicetest.Open(t, n, "opc.tcp://"+address+"?security=none&stamps=changes&node=ns=2;s=load").Read()
+	}
+	devicetest.Expect(t, read(server.Address), 12.5)
+	devicetest.Expect(t, read(server.Address+"/"), 12.5)
+	server.Do("rename-namespace urn:other")
+	devicetest.Expect(t, read(byName(server.Address)), "was urn:bracket:test and is now urn:other")
+	testtool.Must(t, os.RemoveAll(filepath.Join(dir, "namespaces")))
+	devicetest.Expect(t, read(byName(server.Address)), 12.5)
+}
+
+func TestFrozenValueStaysUnknownUnderAnotherNameOfItsServer(t *testing.T) {
+	for _, c := range []struct {
+		identity       string
+		restart, known bool
+	}{{"plc", false, false}, {"plc", true, false}, {"another plc", true, true}} {
+		s := newCachingServer(t.TempDir(), 1)
+		s.request.recognise("plc")
+		s.run(10, func() { s.put(61) }, func(line.Reading) {})
+		s.run(5, func() {}, func(line.Reading) {})
+		if c.restart {
+			s.restartStation()
+		}
+		s.request = requestOn(s.request.network, "plc.yard?node=i=1")
+		s.request.recognise(c.identity)
+		s.run(3, func() {}, func(r line.Reading) {
+			if (r.Err == nil) != c.known {
+				t.Errorf("%+v: a value with an old stamp gave %+v", c, r)
+			}
+		})
+		s.run(3, func() { s.put(61) }, func(r line.Reading) { testtool.Must(t, r.Err) })
+	}
+}
