@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -12,9 +13,12 @@ const ratedFile = "id;station;quantity;min;max;Number: Rating;rating\na;n;load;0
 
 func TestNumbersSurviveEveryForm(t *testing.T) {
 	v := testtool.MustGet(ReadSaved(strings.NewReader(ratedFile))) // Only a stored inventory can have a label and a number of one name.
-	for id, want := range map[string]string{"a": "1250.5", "b": "-9.875", "c": "", "d": "400"} {
-		if got := inventory.SiteOf(v).Row(id).Label("number:rating"); got != want {
-			t.Errorf("%s has the rating %q, want %q", id, got, want)
+	unlabelled := regexp.MustCompile(`;[^;]*\n`).ReplaceAllString(ratedFile, "\n")
+	for form, read := range map[string]*inventory.Inventory{"stored": v, "hand-written": testtool.MustGet(Read(strings.NewReader(unlabelled)))} {
+		for id, want := range map[string]string{"a": "1250.5", "b": "-9.875", "c": "", "d": "400"} {
+			if got := inventory.SiteOf(read).Row(id).Label("number:rating"); got != want {
+				t.Errorf("%s of the %s file has the rating %q, want %q", id, form, got, want)
+			}
 		}
 	}
 	var saved, exported strings.Builder
