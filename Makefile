@@ -9,6 +9,24 @@ test:
 	go test -p 2 -count=1 -timeout 60m ./...
 	go test -race -count=1 -run BesideThePlanner ./internal/node
 
+# Fails unless the tests catch every planted bug. It fills every core, so run nothing timed beside it.
+.PHONY: planted
+planted:
+	go test -count=1 -timeout 60m ./internal/lab/sim/planted -plant
+
+# Runs the packages whose tests are short under the race detector. It slows them past their deadlines,
+# so only a race or a broken build fails here, and the test target judges the rest.
+# The detector's pointer checks would stop bbolt on the files that tests damage on purpose.
+LONG_TESTS = clients/python|cmd/bracket|packaging|replica|server|server/(console|standing)|sim/(chaos|feeding|replay)|node|cluster|span|iec104|modbus|opcua|estimate
+RACE_PACKAGES ?= $(shell go list ./... | grep -vE '/($(LONG_TESTS))$$')
+RACE_TEST = go test -race -gcflags=go.etcd.io/bbolt/...=-d=checkptr=0 -vet=off -count=1 -timeout 2m
+.PHONY: race
+race:
+	mkdir -p $(OUT)
+	@$(RACE_TEST) -exec true $(RACE_PACKAGES) >/dev/null
+	@$(RACE_TEST) $(RACE_PACKAGES) 2>&1 | tee $(OUT)/race.log
+	! grep 'WARNING: DATA RACE' $(OUT)/race.log
+
 .PHONY: build
 build:
 	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -o $(OUT)/bracket ./cmd/bracket

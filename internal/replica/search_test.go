@@ -176,3 +176,10 @@ func TestServerWantsTheInventoryThatItJoinsWith(t *testing.T) {
 		t.Errorf("%v after %v", err, way.shortened(wideBounds[0], err))
 	}
 }
+
+// In this walk a barrier would miss a batch if a server that holds nothing counted as heard.
+func TestOneOfTheRandomWalksHearsAServerThatHoldsNothing(t *testing.T) {
+	if way, err := walk(wideBounds[0], 117); err != nil {
+		t.Errorf("%v after %v", err, way.shortened(wideBounds[0], err))
+	}
+}

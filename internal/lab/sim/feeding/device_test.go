@@ -16,14 +16,25 @@ func TestLinkedSensorsStayTrueWhileOnlyTheStationsClockStops(t *testing.T) { try
 
 // The device takes that sample during the stop. By the station's clock, its datagram then comes in good time.
 func TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample(t *testing.T) {
-	try(t, func(seed uint64) *world {
-		w := newLinkedWorld(seed)
-		w.device.queues = seed%2 == 0
-		for at := 3 * time.Second; at < 26*time.Second; at += w.between(3*time.Second, 6*time.Second) {
-			w.after(at, w.stopBeforeASample)
-		}
-		return w
-	})
+	try(t, newWorldThatStopsBeforeSamples)
+}
+
+// Few seeds ask about a sample at whose very start the clock stood. This one does.
+func TestStopWithinATickJustBeforeASampleVoidsIt(t *testing.T) {
+	w := newWorldThatStopsBeforeSamples(709)
+	w.suffer(30 * time.Second)
+	if w.examine(); len(w.faults) > 0 {
+		t.Error(w.faults[0])
+	}
+}
+
+func newWorldThatStopsBeforeSamples(seed uint64) *world {
+	w := newLinkedWorld(seed)
+	w.device.queues = seed%2 == 0
+	for at := 3 * time.Second; at < 26*time.Second; at += w.between(3*time.Second, 6*time.Second) {
+		w.after(at, w.stopBeforeASample)
+	}
+	return w
 }
 
 func (w *world) stopBeforeASample() {

@@ -52,6 +52,18 @@ func (b *bug) overlay(t *testing.T) string {
 	return path
 }
 
+// run returns the line in which the tests failed as they must, if any, and all that they printed.
+func (c catcher) run(t *testing.T, overlay string, flags ...string) (line string, output []byte) {
+	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-run", c.tests, internal + c.pkg}, flags...)
+	test := exec.CommandContext(t.Context(), "go", args...)
+	test.Env = append(os.Environ(), "GOMAXPROCS=1") // A search then takes its seeds in order, and always stops at the same one.
+	output, err := test.CombinedOutput()
+	if err == nil {
+		return "", output
+	}
+	return strings.TrimSpace(string(regexp.MustCompile(".*(" + c.says + ").*").Find(output))), output
+}
+
 func TestEveryBugStillFitsTheSource(t *testing.T) {
 	for _, b := range slices.Concat(bugs, linkBugs, hostBugs) {
 		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
@@ -65,14 +77,15 @@ func TestEveryBugIsCaught(t *testing.T) {
 	for _, b := range slices.Concat(bugs, linkBugs, hostBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			test := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-failfast", "-run", b.caught.tests, internal+b.caught.pkg)
-			output, err := test.CombinedOutput()
-			lines := strings.Split(string(output), "\n")
-			i := slices.IndexFunc(lines, regexp.MustCompile(b.caught.says).MatchString)
-			if err == nil || i < 0 {
+			overlay := b.overlay(t)
+			line, output := b.caught.run(t, overlay, "-failfast")
+			if line == "" { // Which parallel subtest fails first is chance, and it may have other words.
+				line, output = b.caught.run(t, overlay)
+			}
+			if line == "" {
 				t.Fatalf("%s did not fail with %q:\n%.2000s", b.caught.tests, b.caught.says, output)
 			}
-			t.Logf("%.200s", strings.TrimSpace(lines[i]))
+			t.Logf("%.200s", line)
 		})
 	}
 }
