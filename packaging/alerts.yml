@@ -99,6 +99,8 @@ groups:
           label_replace(timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds
           or timestamp(bracket_question_holds) and bracket_question_holds == 1
           or max_over_time((timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds)[1m:5s]), "gauge", "held_at", "", "")
+          or label_replace(last_over_time((bracket_question_held_age_seconds * 0
+          + ignoring (group, exported_group) group_left max without (group) (bracket_question_digest))[1m:5s]), "gauge", "held_under", "", "")
           or label_replace(timestamp(bracket_question_no_age_seconds) - bracket_question_no_age_seconds
           or timestamp(bracket_question_yes) and bracket_question_yes == 0, "gauge", "no_at", "", "")
           or (label_replace({__name__=~"bracket_question_answered|bracket_question_reachable_yes|bracket_question_digest"}, "gauge", "$1", "__name__", ".*_question_(.*)")
@@ -127,15 +129,16 @@ groups:
           max by (question, group) (bracket:question:max{gauge="held_at"} or last_over_time(bracket:question:held_at[1d]))
           and on (question, group) (bracket:question:max{gauge="held_at"} or bracket:question:held_before)
           or bracket:question:held_before * time()
-      # The digest of the last decision that had this group.
+      # The digest of the last decision that had this group. Its server may have been lost before these rules ran.
       - record: bracket:question:group_of
         expr: >-
-          (max without (gauge) (bracket:question:max{gauge="group_of"}) or last_over_time(bracket:question:group_of[1d]))
+          (max without (gauge) (bracket:question:max{gauge="group_of"}) or last_over_time(bracket:question:group_of[1d])
+          or max without (gauge) (bracket:question:max{gauge="held_under"}))
           and last_over_time(bracket:question:held_at[2m])
       # The question has been removed, or replaced by one that decides nothing about this group.
       - record: bracket:question:gone_at
         expr: >-
-          (last_over_time(bracket:question:held_at[2m]) unless on (question) bracket:question:max{gauge!="held_at"}
+          (last_over_time(bracket:question:held_at[2m]) unless on (question) bracket:question:max{gauge!~"held_at|held_under"}
           or bracket:question:group_of != on (question) group_left bracket:question:max{gauge="digest"}
           unless on (question, group) bracket:question:max{gauge="group_of"})
           * 0 + on () group_left (gauge) bracket:question:max{gauge="ready_at"}

@@ -282,22 +282,45 @@ func (s *alarmSite) play(t *testing.T) (tests []any) {
 	return tests
 }
 
+// judgeHistory returns what promtool says, if the rules and the judge disagree.
+func judgeHistory(t *testing.T, seed uint64) error {
+	promtool, file := testtool.Program(t, "promtool"), filepath.Join(t.TempDir(), "history.json")
+	s := newAlarmSite(seed)
+	tests := s.play(t)
+	var input []any
+	for series, values := range s.samples {
+		input = append(input, map[string]string{"series": series, "values": strings.Join(values, " ")})
+	}
+	testtool.Must(t, os.WriteFile(file, testtool.MustGet(json.Marshal(map[string]any{
+		"rule_files": []string{testtool.MustGet(filepath.Abs("../../../packaging/alerts.yml"))}, "evaluation_interval": s.evaluateEvery.String(),
+		"tests": []any{map[string]any{"interval": "1s", "input_series": input, "promql_expr_test": tests}},
+	})), 0o600))
+	if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", file).CombinedOutput(); err != nil {
+		return fmt.Errorf("-history %d -histories 1: %w\n%.400s", seed, err, out)
+	}
+	return nil
+}
+
 func TestAlertRulesFollowRandomHistories(t *testing.T) {
 	t.Parallel()
-	promtool, file := testtool.Program(t, "promtool"), filepath.Join(t.TempDir(), "history.json")
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
-		s := newAlarmSite(seed)
-		tests := s.play(t)
-		var input []any
-		for series, values := range s.samples {
-			input = append(input, map[string]string{"series": series, "values": strings.Join(values, " ")})
+		if err := judgeHistory(t, seed); err != nil {
+			t.Error(err)
 		}
-		testtool.Must(t, os.WriteFile(file, testtool.MustGet(json.Marshal(map[string]any{
-			"rule_files": []string{testtool.MustGet(filepath.Abs("../../../packaging/alerts.yml"))}, "evaluation_interval": s.evaluateEvery.String(),
-			"tests": []any{map[string]any{"interval": "1s", "input_series": input, "promql_expr_test": tests}},
-		})), 0o600))
-		if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", file).CombinedOutput(); err != nil {
-			t.Errorf("-history %d -histories 1: %v\n%.400s", seed, err, out)
+	}
+}
+
+func TestAlertEndsIfItsQuestionIsReplacedBeforeTheRulesRun(t *testing.T) {
+	t.Parallel()
+	testtool.Must(t, judgeHistory(t, 1024))
+}
+
+// These histories show an open bug, and are expected to fail.
+func TestKnownBugAlertOutlastsANoAfterQuickReplacements(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1002, 1022} {
+		if err := judgeHistory(t, seed); err == nil || !strings.Contains(err.Error(), "got: {} 1") {
+			t.Errorf("history %d no longer shows the bug: %v", seed, err)
 		}
 	}
 }
