@@ -433,18 +433,24 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Small ways in which the console misled](bug-r3-37-console-misleads.md)
 - [An operator's tools misled](bug-r3-37-tools-that-mislead.md)
 - [Ordinary MQTT sources were refused with a false cause](bug-r3-38-false-causes-for-mqtt-sources.md)
+- [CI ran no planted bug, and one test under the race detector](bug-r3-39-planted-bugs-and-races.md)
 - [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
 - [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
+- [An alert outlasted a question that was replaced just after a hold](bug-r3-new-alert-outlasts-a-quick-replacement.md)
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
 - [An estimate trusted a rate that its own export broke](bug-r3-new-estimate-trusts-a-false-rate.md)
 - [An estimate replayed readings that were yet to come](bug-r3-new-estimate-uses-later-readings.md)
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
+- [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
 - [A stretched limit capped an on-demand meter for a minute](bug-r3-new-stretched-limit-caps-a-meter.md)
+- [Three cases whose controls stopped passing](bug-r3-new-three-outdated-cases.md)
+- [A topic that two rows read with different options was summed twice](bug-r3-new-topic-twins-with-other-options.md)
 - [A node that could not be decoded blinded its whole request](bug-r3-new-undecodable-node.md)
 - [A wall forgot the other servers](bug-r3-new-wall-forgets-servers.md)
 - [A process that gained a station lost its witness](bug-r3-new-witness-lost-with-a-new-station.md)
 - [A search in which the truth breaks the inventory](searching-false-limits.md)
+- [Where the round on correctness stands](where-the-round-on-correctness-stands.md)
