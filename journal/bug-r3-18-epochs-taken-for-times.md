@@ -35,3 +35,9 @@ Stopping for both would let any station from a rehearsal stop a sound site. So t
 ## A lead that was real
 
 Only a leader answered a seek from a superseded cluster, so a lost disk that reached only followers founded a group. Followers now answer too. See `TestLostDisksThatReachOnlyAFollowerFoundNothing`.
+
+## A regression: a second restore freed lost disks
+
+The check of these fixes found `second-restore-frees-lost-disks`: a lost server answered 20 for 30. Every restore renewed the time in the witness, so lost disks that had started between two restores took their successor for a rehearsal.
+Only a cluster's first restore of another's backup is now dated. Dating each one that names a new cluster would have left the same hole. `TestLaterRestoreDoesNotMakeARebuildARehearsal` has both forms.
+The cost is that a spare which is used for a second rehearsal keeps the date of the first. Its station can stop a site whose group was founded in between.

@@ -17,7 +17,8 @@ func (m *Member) drawIdentity() string { return fmt.Sprintf("%016x", m.random.Ui
 // They are superseded if and only if it is made, and their servers stop when they hear of that.
 func (m *Member) Restore(data []byte, clusters []string, done func(error)) {
 	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return m.ownSummary().IsNamed(cluster) })
-	m.enqueue(&proposal{kind: disk.EntryRestored, data: data, supersedes: strings.Join(others, " "), done: done})
+	rebuilds := len(others) > 0 && m.leading() && len(m.seat.history.Supersedes) == 0
+	m.enqueue(&proposal{kind: disk.EntryRestored, data: data, supersedes: strings.Join(others, " "), rebuilds: rebuilds, done: done})
 }
 
 func (m *Member) bar(why disk.Bar) {

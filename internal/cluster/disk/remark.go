@@ -44,7 +44,7 @@ func (r Remark) addTo(h *lineage.History, at lineage.Position) {
 		h.AskedBefore = h.Asked()
 		h.Unasked = lineage.Position{Group: at.Group, Term: at.Term, Index: at.Index + 1}
 	}
-	if r.RestoredAtMs != 0 {
+	if h.RestoredAtMs == 0 {
 		h.RestoredAtMs = r.RestoredAtMs
 	}
 }

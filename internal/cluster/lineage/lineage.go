@@ -74,7 +74,8 @@ type History struct {
 	// Unasked is the last change that the servers made by themselves, and AskedBefore the last before it that they did not.
 	Unasked     Position `json:"unasked,omitzero" msg:"-"`
 	AskedBefore Position `json:"asked_before,omitzero" msg:"-"`
-	// RestoredAtMs is when another cluster's backup was last restored, by the leader's wall clock.
+	// RestoredAtMs is when another cluster's backup was first restored, by the leader's wall clock.
+	// A later time would look like a rehearsal to lost disks that had started in between.
 	RestoredAtMs uint64 `json:"restored_at_ms,omitempty" msg:"-"`
 }
 
