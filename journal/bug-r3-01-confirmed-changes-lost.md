@@ -22,3 +22,9 @@ Remarks follow the position in a confirmation's entry, where the last release do
 
 A backup or an export takes one more round trip between servers, and so does `token add`. Expired tokens stay in `token list`.
 A server that returns with what a rollback gave up no longer brings it back by itself. It sets that aside, with a backup.
+
+## A regression: a slow follower voided a new token
+
+The check of these fixes found `followers-slow-clock-voids-a-new-token`. With two servers in reach, the lower median was the slow follower's clock, so a new token had already expired. The lower is the safe side only for deleting.
+Neither side is safe for starting a term, since the higher lets a fast follower lengthen it. So the leader's clock breaks that tie. See `TestOnlyFollowersClockNeitherDeletesNorDatesAToken`.
+With only two clocks, a leader whose own is wrong still misdates a new token, as in the last release.

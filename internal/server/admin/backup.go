@@ -78,7 +78,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	if err := r.parameters().Read(call.Parameters); err != nil {
 		return nil, err
 	}
-	now := a.Peers.siteClock(ctx)
+	_, now := a.Peers.siteClocks(ctx)
 	return a.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		r.Applied = Applied{DryRun: r.DryRun} // It is planned again if a revocation overtakes it.
 		change, err := r.toInventory(state, file, a.PartitionSize, call.Caller)

@@ -14,9 +14,9 @@ const clockOperation = "wall clock"
 
 func tellClock(context.Context, *rpc.Call) (any, error) { return time.Now().UnixMilli(), nil }
 
-// siteClock returns a wall clock that more than half of the servers in reach have got to.
-// So no one clock that is ahead ends a token for all the servers, or lengthens its term.
-func (p *Peers) siteClock(ctx context.Context) func() time.Time {
+// siteClocks returns two medians of the wall clocks in reach, which differ only if those are evenly divided.
+// likeliest then leans to this server's, and starts a token's term. reached is the lower, so that no one clock deletes a token.
+func (p *Peers) siteClocks(ctx context.Context) (likeliest, reached func() time.Time) {
 	var adding sync.Mutex
 	leads := []time.Duration{0}
 	p.OnEveryServer(func(member cluster.MemberStatus) {
@@ -29,5 +29,9 @@ func (p *Peers) siteClock(ctx context.Context) func() time.Time {
 	})
 	slices.Sort(leads)
 	began := time.Now()
-	return func() time.Time { return began.Add(leads[(len(leads)-1)/2] + time.Since(began)) }
+	aheadBy := func(lead time.Duration) func() time.Time {
+		return func() time.Time { return began.Add(lead + time.Since(began)) }
+	}
+	lower, upper := leads[(len(leads)-1)/2], leads[len(leads)/2]
+	return aheadBy(min(max(lower, 0), upper)), aheadBy(lower)
 }

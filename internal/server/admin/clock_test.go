@@ -37,3 +37,28 @@ func TestOneWrongClockNeitherDeletesNorDatesAToken(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyFollowersClockNeitherDeletesNorDatesAToken(t *testing.T) {
+	for _, lead := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		inTrouble(t, noTrouble, func(t *testing.T, a *Admin, _ *stubHost) {
+			a.CallPeer = func(ctx context.Context, server int, call *rpc.Call) (*rpc.Outcome, error) {
+				switch {
+				case call.Operation != clockOperation:
+					return a.Peers.Perform(ctx, call), nil
+				case server == 2:
+					return rpc.OutcomeOf(time.Now().Add(lead).UnixMilli(), nil), nil
+				}
+				return nil, context.DeadlineExceeded
+			}
+			want := time.Now().UnixMilli() + 60_000
+			body := []byte(`{"name":"shift","expires_in_ms":60000}`)
+			perform(t, a, &rpc.Call{Operation: AddToken, Body: body})
+			if got := a.Registry.State().Tokens[0].ExpiresAtMs; got != want {
+				t.Errorf("with the follower %v ahead, the term is off by %d ms", lead, got-want)
+			}
+			if a.Peers.Perform(t.Context(), &rpc.Call{Operation: AddToken, Body: body}).Into(new(Changed)) == nil {
+				t.Errorf("with the follower %v ahead, a good token gave up its name", lead)
+			}
+		})
+	}
+}

@@ -56,10 +56,10 @@ func (a *Admin) addToken(ctx context.Context, call *rpc.Call) (any, error) {
 	}
 	call.Name = wanted.Name
 	secret, hash := registry.NewSecret()
-	now := a.Peers.siteClock(ctx)
+	now, reached := a.Peers.siteClocks(ctx)
 	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
 		token, mistake := wanted.token(state, hash, now())
-		tokens := state.TokensWith(token, now())
+		tokens := state.TokensWith(token, reached())
 		if err := cmp.Or(mistake, registry.CheckTokens(tokens)); err != nil {
 			return nil, rpc.Mistake("bad_token", "%v", err)
 		}
