@@ -97,6 +97,11 @@ func (d *Device) StationTime(at time.Duration) time.Duration {
 	return time.Duration(slow(at.Milliseconds())+d.offset) * time.Millisecond
 }
 
+// Limits is the declared limits of the point that has this index in Points.
+func (d *Device) Limits(index int) (low, high float64) {
+	return d.points[index].Min, d.points[index].Max
+}
+
 // Points is the names that the station has given in this session.
 func (d *Device) Points() (names []string) {
 	for i := range d.points {

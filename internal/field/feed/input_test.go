@@ -73,3 +73,22 @@ func TestInputKeepsItsOrderThroughAFloodOfOtherKeys(t *testing.T) {
 		t.Errorf("the value of %v ms came after that of %v ms", v, shown)
 	}
 }
+
+func TestDoubtHidesNoValueOutsideTheLimits(t *testing.T) {
+	for _, c := range []struct{ live, late, want float64 }{{150, 90, 150}, {90, -50, -50}, {150, 200, 200}, {-50, 150, -50}, {80, 90, math.NaN()}} {
+		m := &meter{now: clock.Time(10 * time.Second)}
+		m.Input = NewInput(0, func(string) error { return nil }, func([]byte) {})
+		m.SetLimits("k", 0, 100)
+		for range 500 {
+			m.write("other", 0)
+		}
+		m.Take(Event{Kind: Wrote, At: m.now, Data: fmt.Appendf(nil, `{"key":"k","value":%v}`+"\n", c.live)})
+		for range 20 {
+			m.write("other", 0)
+		}
+		m.Take(Event{Kind: Wrote, At: m.now, Data: fmt.Appendf(nil, `{"key":"k","value":%v,"age_ms":3000}`+"\n", c.late)})
+		if got, _ := m.Value(m.now, "k"); fmt.Sprint(got) != fmt.Sprint(c.want) {
+			t.Errorf("%+v gave %v", c, got)
+		}
+	}
+}

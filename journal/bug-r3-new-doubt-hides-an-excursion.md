@@ -1,0 +1,13 @@
+# A doubt between fed values hid one that was outside the limits
+
+**Found by** the tester of the fixes to the feed. The first two cases came with the new rule for ordering fed values.
+
+**`late-line-hides-a-linked-excursion` is fixed.** A program wrote 150, where the limit is 100, and then a value from its backlog. `bracket sensor` turned that doubt into a bad reading, so "over 120" was answered no.
+In a doubt, the device now samples the value that is furthest outside the limits. `TestDoubtHidesNoValueOutsideTheLimits` fails without that.
+
+**`doubt-tells-only-the-higher-excursion` is open.** With values on both sides of the limits, the station's second call of `Outside` overwrites the first before a frame leaves.
+We tried holding the second side for the next frame. The case then held, but a test of the station saw only the first side, perhaps because it never advanced its clock. That change is left out until this is understood.
+
+**`aged-excursion-is-ignored-by-a-device` is open.** A device can send only samples, and an older 150 could narrow a newer 200 from before its restart. The link needs a message that only widens.
+
+**`second-program-blinds-a-fed-sensor` is open.** Dropping the late line is unsafe if its age was padded. The manual now says that programs which share a key need `margin_ms`.
