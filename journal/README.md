@@ -439,6 +439,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
 - [An alert outlasted a question that was replaced just after a hold](bug-r3-new-alert-outlasts-a-quick-replacement.md)
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
+- [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
 - [An estimate trusted a rate that its own export broke](bug-r3-new-estimate-trusts-a-false-rate.md)
 - [An estimate replayed readings that were yet to come](bug-r3-new-estimate-uses-later-readings.md)

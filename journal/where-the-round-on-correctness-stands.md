@@ -16,7 +16,14 @@ The numbers are those of the list of bugs at 8a76d5be. "Fixed" means that the li
 | 35, 40 | Not begun, apart from the known issues page. |
 | 39, 41 | Partly done. |
 
-No bug has been shown to be unfixable. Several entries argue that two runs have the same bytes, but no second reader has agreed yet.
+No whole bug has been shown to be unfixable. A second reader agreed that these forms have the same bytes as a sound site:
+
+- 4: the first name in a list, a list with no names, a quality that is always 0, payloads that repeat, and a bridge's copy within a heartbeat.
+- 5: a swallowed scan, and a value that froze before its first read.
+- 11: a first delay, and a cached birth.
+- 12: a repeat that hides in jitter, and an RTU that serves no group.
+
+That reader did not accept the arguments for a loss with no gap (11), an age that drops sharply (10), or a made-up refusal, replies under another unit's number and a full line (12). Those have fixes left to try.
 
 ## Cases whose set-up is outdated
 
@@ -37,10 +44,12 @@ Suspected wrong answers come first.
 
 - The search of false limits failed 3 of 2,000 new seeds. In 5101007 and 5100398, a second try's sum leaves out a reading outside the limits. In 5101178, a healed site refuses. None is traced.
 - The search of alert rules failed 12 of 210 new histories before the last change to the rules: 2047, 2067, 2113, 2141, 2156, 2218, 2236, 2245, 2246, 2248, 2266 and 2268. So do 1002 and 1022.
-- `slow-scrape-fires-an-ended-alert-again` and `second-program-blinds-a-fed-sensor` came with this round's fixes. Those fixes stay, since the bugs that they cured were worse.
+- `doubt-tells-only-the-higher-excursion`, `slow-scrape-fires-an-ended-alert-again`, `short-heartbeat-blinds-its-neighbour` and `second-program-blinds-a-fed-sensor` came with this round's fixes. Those fixes stay, since the bugs that they cured were worse.
 - The feeding searches failed 11 of 10,000 runs, and also `LateChangesStayTrueBeside` seed 7700068 and `Padded` seed 1100088. Most look like the loss that leaves no gap. None is traced.
 - The checker of recorded replies still flags two ages as too low, and refusals on divided sites that name no blocker.
 - A restore or an edit that returns to a broken `max_rate` trusts it again. `backup --allow-stale` takes the quickest copy. `GET /v1/questions` passes no barrier.
+- By reading: a good `load_quality` hides a bad `quality` beside it, and a bridge's second copy after a silence is believed if its payload differs. `counts.next` in the IEC 104 driver may index an empty list.
+- The replay of `failover` costs 4.5% more than at 8a76d5be, for an untraced cause.
 - A station that wakes to only a spare server never proves its stop, so a backlog is not dated back.
 - One `GET /v1/questions/NAME` had no `parts` under heavy load, and did not repeat.
 - The C device's check of a revoked station was not looked at. The hub never forgets a device. A scoped operator can use up the 64 label columns.
@@ -50,4 +59,5 @@ Suspected wrong answers come first.
 
 - These open bugs have no test that is expected to fail: a cut file with no stamp, wrong clocks in a recovery, readings lost on full disks, last readings and jumps across a restart of all servers,
   a revoked token at a cut server, two lost servers of five, hung disks, very large uploads, and the lasting overload.
+- The tester of the connectors' fixes ran almost nothing of bugs 10 to 12, 17, 27, 28 and 38, or of OPC UA. They need another.
 - The fixes that followed the testers' finds have had no tester of their own.
