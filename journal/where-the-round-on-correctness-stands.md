@@ -38,6 +38,16 @@ That reader did not accept the arguments for a loss with no gap (11), an age tha
 
 All the successors hold. None has been checked by a second reader.
 
+## What the fixes cost
+
+`bracket bench` ran `day` and `tail` (seed 77031, 60 s) on 16 cores each, three times for each commit in turn. All twelve runs were valid, with nothing wrong or late, and no bad refusal.
+
+| | `day`, 8a76d5be | `day`, ca7be969 | `tail`, 8a76d5be | `tail`, ca7be969 |
+| --- | --- | --- | --- | --- |
+| field cost a second | 7,180 to 7,214 | 7,201 to 7,214 | 22,668 to 22,927 | 22,976 to 23,299 |
+| answered | 99.8 to 99.9% | 99.8 to 99.9% | 85.7 to 85.8% | 85.7 to 85.9% |
+| p99 | 116 to 118 ms | 119 to 124 ms | 971 ms | 971 to 972 ms |
+
 ## Leads
 
 Suspected wrong answers come first.
@@ -48,8 +58,9 @@ Suspected wrong answers come first.
 - The feeding searches failed 11 of 10,000 runs, and also `LateChangesStayTrueBeside` seed 7700068 and `Padded` seed 1100088. Most look like the loss that leaves no gap. None is traced.
 - The checker of recorded replies still flags two ages as too low, and refusals on divided sites that name no blocker.
 - A restore or an edit that returns to a broken `max_rate` trusts it again. `backup --allow-stale` takes the quickest copy. `GET /v1/questions` passes no barrier.
-- By reading: a good `load_quality` hides a bad `quality` beside it, and a bridge's second copy after a silence is believed if its payload differs. `counts.next` in the IEC 104 driver may index an empty list.
+- By reading: a good `load_quality` hides a bad `quality` beside it, and a bridge's second copy after a silence is believed if its payload differs.
 - The replay of `failover` costs 4.5% more than at 8a76d5be, for an untraced cause.
+- By reading: old and new servers rank logs differently after a rollback, and their witnesses can tie. The scope of an expired token can block an edit.
 - A station that wakes to only a spare server never proves its stop, so a backlog is not dated back.
 - One `GET /v1/questions/NAME` had no `parts` under heavy load, and did not repeat.
 - The C device's check of a revoked station was not looked at. The hub never forgets a device. A scoped operator can use up the 64 label columns.
@@ -60,4 +71,5 @@ Suspected wrong answers come first.
 - These open bugs have no test that is expected to fail: a cut file with no stamp, wrong clocks in a recovery, readings lost on full disks, last readings and jumps across a restart of all servers,
   a revoked token at a cut server, two lost servers of five, hung disks, very large uploads, and the lasting overload.
 - The tester of the connectors' fixes ran almost nothing of bugs 10 to 12, 17, 27, 28 and 38, or of OPC UA. They need another.
+- Two tests became weaker. The cluster's forked worlds propose their unconfirmed changes by `ProposeUnasked`, which is not an operator's path. `TestEditsFromBeforeTheHistoryCountAsEverything` now passes for any change.
 - The fixes that followed the testers' finds have had no tester of their own.
