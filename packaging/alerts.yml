@@ -91,21 +91,19 @@ groups:
   - name: bracket-questions
     rules:
       # One rule reads all that the servers say, so that no scrape can land between two readings.
-      # Servers are scraped at different times, and a lost one's samples linger. So each gauge that ends in _at is the time
-      # of an event, on Prometheus's clock. A server that is yet to be upgraded gives no ages, and its scrape's time stands in.
+      # Servers are scraped at different times, so each gauge that ends in _at is the time of an event, on Prometheus's clock.
+      # A slow scrape can make that too early, but never too late. The last minute is read too, for a server that has just been lost.
+      # A server that is yet to be upgraded gives no ages, and its scrape's time stands in.
       - record: bracket:question:scraped
         expr: >-
           max by (question, group, exported_group, gauge) (
           label_replace(timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds
           or timestamp(bracket_question_holds) and bracket_question_holds == 1
           or max_over_time((timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds)[1m:5s]), "gauge", "held_at", "", "")
-          or label_replace(last_over_time((bracket_question_held_age_seconds * 0
-          + ignoring (group, exported_group) group_left max without (group) (bracket_question_digest))[1m:5s]), "gauge", "held_under", "", "")
-          or label_replace(timestamp(bracket_question_no_age_seconds) - bracket_question_no_age_seconds
-          or timestamp(bracket_question_yes) and bracket_question_yes == 0, "gauge", "no_at", "", "")
-          or (label_replace({__name__=~"bracket_question_answered|bracket_question_reachable_yes|bracket_question_digest"}, "gauge", "$1", "__name__", ".*_question_(.*)")
-          or label_replace((timestamp(bracket_question_yes) or bracket_question_held_age_seconds) * 0
-          + ignoring (group, exported_group) group_left max without (group) (bracket_question_digest), "gauge", "group_of", "", "")
+          or label_replace(timestamp(bracket_question_cleared_age_seconds) - bracket_question_cleared_age_seconds
+          or timestamp(bracket_question_yes) and bracket_question_yes == 0
+          or max_over_time((timestamp(bracket_question_cleared_age_seconds) - bracket_question_cleared_age_seconds)[1m:5s]), "gauge", "cleared_at", "", "")
+          or (label_replace({__name__=~"bracket_question_answered|bracket_question_reachable_yes"}, "gauge", "$1", "__name__", ".*_question_(.*)")
           or label_replace(timestamp(bracket_ready) and bracket_ready == 1, "gauge", "ready_at", "", ""))
           unless on (job, instance) up == 0)
       # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
@@ -117,45 +115,35 @@ groups:
       # ALERTS would forget in an outage of Prometheus itself.
       - record: bracket:question:held_before
         expr: last_over_time(bracket:question:held[1d]) == 1
-      # A hold is new if it is later than the last that was known, by more than two scrapes may disagree, or than the no which ended that.
-      - record: bracket:question:held_anew
-        expr: >-
-          max without (gauge) (bracket:question:max{gauge="held_at"} > scalar(min(min_over_time(timestamp(bracket_ready)[10m:1s])))
-          unless (bracket:question:max{gauge="held_at"} <= on (question, group) group_left last_over_time(bracket:question:held_at[10m]) + 1
-          and bracket:question:max{gauge="held_at"} <= on (question, group) group_left last_over_time(bracket:question:cleared_at[10m])))
-      # Prometheus remembers the last hold, since every server may restart. An alert that the last release's rules raised counts from now.
+      # Prometheus remembers the last hold, since every server may be lost. An alert that the last release's rules raised counts from now.
       - record: bracket:question:held_at
         expr: >-
           max by (question, group) (bracket:question:max{gauge="held_at"} or last_over_time(bracket:question:held_at[1d]))
           and on (question, group) (bracket:question:max{gauge="held_at"} or bracket:question:held_before)
           or bracket:question:held_before * time()
-      # The digest of the last decision that had this group. Its server may have been lost before these rules ran.
-      - record: bracket:question:group_of
+      # No server has the question, though one was ready after its hold.
+      - record: bracket:question:removed_at
         expr: >-
-          (max without (gauge) (bracket:question:max{gauge="group_of"}) or last_over_time(bracket:question:group_of[1d])
-          or max without (gauge) (bracket:question:max{gauge="held_under"}))
-          and last_over_time(bracket:question:held_at[2m])
-      # The question has been removed, or replaced by one that decides nothing about this group.
-      - record: bracket:question:gone_at
-        expr: >-
-          (last_over_time(bracket:question:held_at[2m]) unless on (question) bracket:question:max{gauge!~"held_at|held_under"}
-          or bracket:question:group_of != on (question) group_left bracket:question:max{gauge="digest"}
-          unless on (question, group) bracket:question:max{gauge="group_of"})
-          * 0 + on () group_left (gauge) bracket:question:max{gauge="ready_at"}
+          (last_over_time(bracket:question:held_at[2m]) unless on (question) bracket:question:max{gauge="answered"}) * 0
+          + on () group_left bracket:question:max{gauge="ready_at"} >= last_over_time(bracket:question:held_at[2m])
+      # This is remembered for as long as some server may yet tell of an earlier hold.
       - record: bracket:question:cleared_at
         expr: >-
-          max by (question, group) (bracket:question:max{gauge="no_at"} or bracket:question:gone_at or last_over_time(bracket:question:cleared_at[1d]))
-          and bracket:question:held_at
+          max by (question, group) (bracket:question:max{gauge="cleared_at"} or label_replace(bracket:question:removed_at, "gauge", "removed_at", "", "")
+          or bracket:question:cleared_at > time() - 600 or bracket:question:cleared_at and bracket:question:held_at)
       # Only a later no, or the question's going, ends this, with one 0. Losing its sensors or every server must not look like an all-clear.
       - record: bracket:question:held
         expr: >-
           group by (question, group) (bracket:question:held_at unless bracket:question:held_at <= bracket:question:cleared_at)
           or bracket:question:held_before * 0
-      # A hold that was over before these rules saw it.
+      # This is 1 for a hold that is over, and came after the alert was last raised or ended.
       - record: bracket:question:held_unseen
         expr: >-
-          group by (question, group) (bracket:question:held or bracket:question:gone_at) * 0
-          or group by (question, group) (bracket:question:held_anew)
+          group by (question, group) (bracket:question:held or bracket:question:removed_at) * 0
+          or group by (question, group) (bracket:question:held_at > scalar(min(min_over_time(timestamp(bracket_ready)[10m:1s])))
+          unless bracket:question:held_at <= last_over_time(bracket:question:told_at[1h]))
+      - record: bracket:question:told_at
+        expr: (bracket:question:held or bracket:question:held_unseen == 1) * 0 + time() or bracket:question:removed_at
       - alert: BracketQuestionHolds
         expr: bracket:question:held == 1 or last_over_time(bracket:question:held_unseen[2m]) == 1
         labels: {severity: critical}

@@ -218,6 +218,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.hub.OnWitness(s.witnessJudge(guards))
 
 	s.standing = standing.NewScheduler(c.ID, rand.Uint64())
+	s.loadHolds(c.holdsPath())
 	if s.record, err = record.Open(filepath.Join(c.Data, "replies"), int64(c.RecordMiB)<<20); err != nil {
 		return err
 	}
@@ -261,6 +262,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(func() { s.keepRecord(ctx) })
 	parts.Go(func() { s.handler.Admin.KeepSplit(ctx) })
 	parts.Go(func() { s.repeatQuestions(ctx) })
+	parts.Go(func() { s.keepHolds(ctx, c.holdsPath()) })
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
 	vital(func() error { return s.cluster.Run(ctx) })
 	vital(func() error { return s.web.Serve(s.httpListener) })

@@ -67,6 +67,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'bracket_ready{instance="one"}', values: 1x7}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="17"}', values: 1x7}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="18"}', values: 1x7}
       - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: 0x7}
       - {series: 'bracket_question_holds{instance="one", question="over", group="17"}', values: 0x7}
       - {series: 'bracket_question_held_age_seconds{instance="one", question="over", group="17"}', values: _ _ 30+60x5}

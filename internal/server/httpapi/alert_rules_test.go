@@ -32,6 +32,10 @@ var alarmForms = [][]string{{"17", "18"}, {"17", "18"}, {"17", "19"}, {""}, {"17
 // alarmSite is real schedulers in virtual time, with all that Prometheus has scraped from them.
 type alarmSite struct {
 	*rand.Rand
+	// rough, unless it is nil, adds slow scrapes and replacements that keep the query.
+	rough *rand.Rand
+	// The question was last put at putAt, and last missing at removedAt.
+	putAt, removedAt           clock.Time
 	now                        clock.Time
 	scrapeEvery, evaluateEvery time.Duration
 	targetLabels               string
@@ -47,13 +51,15 @@ type alarmSite struct {
 
 type alarmServer struct {
 	*standing.Scheduler
-	id, form int
-	phase    time.Duration
+	id    int
+	phase time.Duration
 	// While it is away, its samples linger if it hangs.
 	awayUntil    clock.Time
 	hangs        bool
 	series       []string
 	heldAt, noAt map[string]clock.Time
+	// had is the last question in which it showed each group.
+	had map[string]api.Standing
 }
 
 // alarmGroup is the truth about one group.
@@ -64,6 +70,12 @@ type alarmGroup struct {
 	heldAt, clearedAt, learnedAt clock.Time
 	// seenOn says that the rules have run between that hold and its end.
 	seenOn bool
+	// These say that only a slow scrape has told of that hold, or of its end.
+	heldVaguely, clearedVaguely bool
+	// shownAt is the last hold that any server showed.
+	shownAt clock.Time
+	// spells has excusedAt as it was at each reply, so it is the same throughout one hold.
+	spells map[clock.Time]clock.Time
 }
 
 func oneOf[T any](s *alarmSite, from ...T) T { return from[s.IntN(len(from))] }
@@ -76,18 +88,26 @@ func newAlarmSite(seed uint64) *alarmSite {
 	s.scrapeEvery, s.evaluateEvery = oneOf(s, 5*time.Second, 15*time.Second, time.Minute), oneOf(s, 5*time.Second, 15*time.Second)
 	s.targetLabels = oneOf(s, "", `,group="production"`)
 	for i := range oneOf(s, 1, 3, 3) {
-		s.servers = append(s.servers, &alarmServer{id: i + 1, phase: time.Duration(s.Int64N(int64(s.scrapeEvery))).Truncate(time.Second)})
+		s.servers = append(s.servers, &alarmServer{
+			id: i + 1, phase: time.Duration(s.Int64N(int64(s.scrapeEvery))).Truncate(time.Second),
+			heldAt: map[string]clock.Time{}, noAt: map[string]clock.Time{}, had: map[string]api.Standing{},
+		})
 		s.restart(s.servers[i])
 	}
-	for name := range s.groups {
-		s.verdicts[name] = api.No
+	for name, g := range s.groups {
+		s.verdicts[name], g.spells = api.No, map[clock.Time]clock.Time{}
 	}
 	s.put(0)
 	return s
 }
 
 func (s *alarmSite) restart(m *alarmServer) {
-	m.Scheduler, m.heldAt, m.noAt = standing.NewScheduler(m.id, s.Uint64()), map[string]clock.Time{}, map[string]clock.Time{}
+	next, wall := standing.NewScheduler(m.id, s.Uint64()), time.Unix(0, int64(s.now))
+	if m.Scheduler != nil {
+		next.Load(s.now, wall, m.Save(s.now, wall))
+	}
+	m.Scheduler = next
+	maps.DeleteFunc(m.noAt, func(name string, _ clock.Time) bool { return m.heldAt[name] == 0 })
 }
 
 // put removes the question, given a form that it cannot have.
@@ -95,7 +115,11 @@ func (s *alarmSite) put(form int) {
 	if s.form, s.questions = form, nil; form < len(alarmForms) {
 		s.questions = []api.Standing{{Name: "over", Request: api.Request{Query: fmt.Sprint("form ", form), DeadlineMs: 200}, EveryMs: 300, ForMs: 500}}
 		s.questions[0].Accuracy.Given = form == len(alarmForms)-1
+		if s.rough != nil {
+			s.questions[0].ForMs += s.rough.IntN(2)
+		}
 	}
+	s.putAt = s.now
 }
 
 func (s *alarmSite) disturb() {
@@ -119,15 +143,19 @@ func (s *alarmSite) reply() *api.Reply {
 	reply := &api.Reply{Status: api.Answer, InstantMs: time.Duration(s.now).Milliseconds()}
 	for _, name := range alarmForms[s.form] {
 		group := api.Group{Value: name, Status: api.Answer, Verdict: s.verdicts[name]}
-		switch {
+		g := s.groups[name]
+		switch g.spells[s.now] = g.excusedAt; {
 		case s.relabelled[name]:
+			if s.putAt > g.shownAt { // The replacement decides nothing about it.
+				g.excusedAt = s.now
+			}
 			continue
 		case s.questions[0].Accuracy.Given:
 			group.Verdict = ""
 		case group.Verdict == api.Unknown:
 			group.Status = api.Refusal
 		case group.Verdict == api.No:
-			s.groups[name].excusedAt = s.now
+			g.excusedAt = s.now
 		}
 		if name == "" {
 			reply.Status, reply.Verdict = group.Status, group.Verdict
@@ -140,11 +168,6 @@ func (s *alarmSite) reply() *api.Reply {
 
 func (s *alarmSite) tick(m *alarmServer) {
 	others := slices.DeleteFunc([]int{1, 2, 3}[:len(s.servers)], func(id int) bool { return id == m.id })
-	if m.form != s.form {
-		m.form = s.form
-		clear(m.heldAt)
-		clear(m.noAt)
-	}
 	m.Use(func() []api.Standing { return s.questions })
 	work := m.Tick(s.now, standing.Condition{Ready: true, Sure: true, Others: others})
 	for _, round := range work.Rounds {
@@ -165,34 +188,54 @@ func (s *alarmSite) look(m *alarmServer) bool {
 	if status.Reply == nil {
 		return false
 	}
+	asked := clock.Time(time.Duration(status.Reply.InstantMs) * time.Millisecond)
 	for _, part := range status.Parts {
-		if times := map[api.State]map[string]clock.Time{api.StateHolds: m.heldAt, api.StateNo: m.noAt}[part.State]; times != nil {
-			times[part.Group] = clock.Time(time.Duration(status.Reply.InstantMs) * time.Millisecond)
+		if part.State == api.StateHolds {
+			m.heldAt[part.Group], s.groups[part.Group].shownAt = asked, max(s.groups[part.Group].shownAt, asked)
+		}
+		if part.State == api.StateNo {
+			m.noAt[part.Group] = asked
+		}
+		if !status.Accuracy.Given {
+			m.had[part.Group] = status.Standing
+		}
+	}
+	for name, had := range m.had {
+		if m.heldAt[name] > m.noAt[name] && !had.Equal(status.Standing) {
+			m.noAt[name] = m.heldAt[name] + 1
 		}
 	}
 	return true
 }
 
-func (s *alarmSite) sample(m *alarmServer, series, value string) {
+func (s *alarmSite) sample(m *alarmServer, began clock.Time, series, value string) {
 	name, labels, _ := strings.Cut(strings.TrimSuffix(series, "}"), "{")
 	if s.targetLabels != "" {
 		labels = strings.Replace(labels, "group=", "exported_group=", 1)
 	}
 	series = fmt.Sprintf(`%s{job="bracket",instance="%d"%s,%s}`, name, m.id, s.targetLabels, labels)
-	second := int(time.Duration(s.now).Seconds())
+	second := int(time.Duration(began).Seconds())
 	s.samples[series] = append(s.samples[series], slices.Repeat([]string{"_"}, second+1-len(s.samples[series]))...)
 	s.samples[series][second] = value
 }
 
+// scrapeBegan keeps a slow scrape between two evaluations, since promtool shows a sample from the time that it bears.
+func (s *alarmSite) scrapeBegan() clock.Time {
+	if s.rough == nil || s.rough.IntN(4) > 0 || s.now == 0 {
+		return s.now
+	}
+	return s.now.Add(-min(3*time.Second, (time.Duration(s.now)-time.Second)%s.evaluateEvery))
+}
+
 func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
-	away := s.now < m.awayUntil
+	away, began := s.now < m.awayUntil, s.scrapeBegan()
 	if !away || !m.hangs {
 		for _, series := range m.series {
-			s.sample(m, series, "stale")
+			s.sample(m, began, series, "stale")
 		}
 		m.series = nil
 	}
-	if s.sample(m, "up", fmt.Sprint(oneIf(!away))); away {
+	if s.sample(m, began, "up", fmt.Sprint(oneIf(!away))); away {
 		return
 	}
 	var page strings.Builder
@@ -200,16 +243,17 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 	for line := range strings.Lines(page.String() + "bracket_ready 1") {
 		if words := strings.Fields(line); words[0] != "#" {
 			m.series = append(m.series, words[0])
-			s.sample(m, words[0], words[1])
+			s.sample(m, began, words[0], words[1])
 		}
 	}
 	current := s.look(m)
 	for name, g := range s.groups {
-		if m.heldAt[name] > g.heldAt {
-			g.heldAt, g.learnedAt, g.seenOn = m.heldAt[name], s.now, g.seenOn && g.heldAt > g.excusedAt
+		held, no, slow := m.heldAt[name], m.noAt[name], began < s.now
+		if s.questions != nil && s.now.Sub(held) <= 10*time.Minute && (held > g.heldAt || held == g.heldAt && g.heldVaguely) {
+			g.heldAt, g.learnedAt, g.heldVaguely, g.seenOn = held, s.now, slow, g.seenOn && g.spells[held] == g.spells[g.heldAt]
 		}
-		if current {
-			g.clearedAt = max(g.clearedAt, m.noAt[name])
+		if current && s.now.Sub(no) <= 10*time.Minute && (no > g.clearedAt || no == g.clearedAt && g.clearedVaguely) {
+			g.clearedAt, g.clearedVaguely = no, slow
 		}
 	}
 }
@@ -217,18 +261,21 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 // verdict says whether the alert must fire now, or must not. Between an event and its scrape, it may do either.
 func (s *alarmSite) verdict(g *alarmGroup) (fires, certain bool) {
 	sinceLearned := s.now.Sub(g.learnedAt)
+	told, longGone := g.seenOn || sinceLearned > 3*time.Minute, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
 	switch {
 	case g.heldAt == 0:
 		return false, true
+	case g.heldVaguely:
+		return false, false
 	case g.heldAt > g.excusedAt:
 		g.seenOn = true
 		return true, true
-	case g.goneSince != clock.Never:
-		return false, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
-	case sinceLearned < s.evaluateEvery:
+	case s.questions == nil:
+		return false, longGone && s.now.Sub(s.putAt) > s.scrapeEvery+10*time.Second
+	case sinceLearned < s.evaluateEvery && s.removedAt < g.heldAt:
 		return true, true
 	}
-	return false, g.clearedAt > g.heldAt && (g.seenOn || sinceLearned > 3*time.Minute)
+	return false, told && (longGone || g.clearedAt > g.heldAt && !g.clearedVaguely)
 }
 
 // expectations lets a hold be told by an alert that was still firing when it began.
@@ -259,6 +306,9 @@ func (s *alarmSite) play(t *testing.T) (tests []any) {
 		if odds > 0 && s.IntN(odds) == 0 {
 			s.disturb()
 		}
+		if s.questions == nil {
+			s.removedAt = s.now
+		}
 		someAway := slices.ContainsFunc(s.servers, func(m *alarmServer) bool { return s.now < m.awayUntil })
 		for name, g := range s.groups {
 			if s.form < len(alarmForms)-1 && slices.Contains(alarmForms[s.form], name) {
@@ -283,9 +333,12 @@ func (s *alarmSite) play(t *testing.T) (tests []any) {
 }
 
 // judgeHistory returns what promtool says, if the rules and the judge disagree.
-func judgeHistory(t *testing.T, seed uint64) error {
+func judgeHistory(t *testing.T, seed uint64, rough bool) error {
 	promtool, file := testtool.Program(t, "promtool"), filepath.Join(t.TempDir(), "history.json")
 	s := newAlarmSite(seed)
+	if rough {
+		s.rough = rand.New(rand.NewPCG(seed, 1))
+	}
 	tests := s.play(t)
 	var input []any
 	for series, values := range s.samples {
@@ -296,7 +349,7 @@ func judgeHistory(t *testing.T, seed uint64) error {
 		"tests": []any{map[string]any{"interval": "1s", "input_series": input, "promql_expr_test": tests}},
 	})), 0o600))
 	if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", file).CombinedOutput(); err != nil {
-		return fmt.Errorf("-history %d -histories 1: %w\n%.400s", seed, err, out)
+		return fmt.Errorf("-history %d -histories 1 (rough: %t): %w\n%.400s", seed, rough, err, out)
 	}
 	return nil
 }
@@ -304,22 +357,27 @@ func judgeHistory(t *testing.T, seed uint64) error {
 func TestAlertRulesFollowRandomHistories(t *testing.T) {
 	t.Parallel()
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
-		if err := judgeHistory(t, seed); err != nil {
+		if err := judgeHistory(t, seed, true); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-func TestAlertEndsIfItsQuestionIsReplacedBeforeTheRulesRun(t *testing.T) {
+// These have quick replacements, and servers that are lost between a scrape and the rules.
+func TestAlertFollowsHistoriesThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	testtool.Must(t, judgeHistory(t, 1024))
+	for _, seed := range []uint64{1002, 1022, 1024, 2113, 2141, 2156, 2218, 2236, 2245, 2246, 2248, 2266, 2268} {
+		if err := judgeHistory(t, seed, false); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
-// These histories show an open bug, and are expected to fail.
-func TestKnownBugAlertOutlastsANoAfterQuickReplacements(t *testing.T) {
+// These histories show an open bug, and are expected to fail. In each, most servers are lost just after a hold or a no.
+func TestKnownBugAlertMissesWhatCameJustBeforeAnOutage(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1002, 1022} {
-		if err := judgeHistory(t, seed); err == nil || !strings.Contains(err.Error(), "got: {} 1") {
+	for _, seed := range []uint64{2047, 2067} {
+		if err := judgeHistory(t, seed, false); err == nil || !strings.Contains(err.Error(), "got: {}") {
 			t.Errorf("history %d no longer shows the bug: %v", seed, err)
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/server/standing"
@@ -85,19 +83,9 @@ func questionMetric(page *bufio.Writer, name, help string) func(question, group 
 // writeQuestionMetrics reads everything before it writes, since the ages count from the start of the scrape.
 func writeQuestionMetrics(page *bufio.Writer, now clock.Time, questions *standing.Scheduler) error {
 	statuses := questions.Statuses(now)
-	holds, noes := questions.Marks(now)
+	holds, clearings := questions.Marks(now)
 	writeMarks(page, "held_age_seconds", "How long ago a decision last held, if that was lately or it has not said no since.", holds)
-	writeMarks(page, "no_age_seconds", "How long ago a decision last said no, if that was lately.", noes)
-	write := questionMetric(page, "digest", "A number that changes with the question's query. It is given only once the question's groups are known.")
-	hasHeld := map[string]bool{}
-	for _, hold := range holds {
-		hasHeld[hold.Question] = true
-	}
-	for _, s := range statuses {
-		if hasHeld[s.Name] || s.Reply != nil && !s.Reply.Unbounded() {
-			write(s.Name, "", float64(uint32(xxhash.Sum64String(s.Query))))
-		}
-	}
+	writeMarks(page, "cleared_age_seconds", "How long ago a group last said no, or an edit of its question ended its alarm, if that was lately.", clearings)
 	return writeQuestionGauges(page, statuses)
 }
 

@@ -33,7 +33,7 @@ type entry struct {
 	// timesHeld counts, for each group, the holds that this server has shown, up to the result counted.
 	timesHeld map[string]int
 	counted   *result
-	marks
+	alarms    alarms
 	// noesShown has, for each other server, the Asked of its last noes that were shown here, and may yet be unrecorded.
 	noesShown  map[int][]int64
 	unrecorded []unrecorded
@@ -44,7 +44,7 @@ func newEntry(q api.Standing) *entry {
 	whole, _ := json.Marshal(q)
 	return &entry{
 		question: q, digest: xxhash.Sum64(whole), hash: xxhash.Sum64String(q.Query),
-		newestAt: -clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{}, marks: newMarks(),
+		newestAt: -clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{}, alarms: alarms{},
 	}
 }
 

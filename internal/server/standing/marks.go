@@ -9,77 +9,153 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// markLasts is how long monitoring has to learn of a hold or a no that is over. packaging/alerts.yml looks back as far.
-const markLasts = 10 * time.Minute
+// An alarm is on from a hold until it is cleared: by a no, by the question's removal, or by a replacement that lacks its group.
+// Marks tell monitoring when each last happened. They belong to the question's name, so they outlast its edits.
 
-// Mark is how long ago a group of a decision last held, or last said no.
+const (
+	// markLasts is how long monitoring has to learn of a hold that is over. packaging/alerts.yml looks back as far.
+	markLasts = 10 * time.Minute
+	unmarked  = -clock.Never
+)
+
+// Mark is how long ago a group of a decision last held, or was last cleared.
 // It is an age, so that monitoring can order the marks of several servers by its own clock.
 type Mark struct {
 	Question, Group string
 	Age             time.Duration
 }
 
-// marks has, for each group, the earliest that the last such round that this server has shown can have been asked.
-type marks struct {
-	heldAt, noAt map[string]clock.Time
+// alarm is what this server has shown of one group. Each time is the earliest that it can have been.
+type alarm struct {
+	heldAt, clearedAt clock.Time
+	// question is the digest of the last that had this group.
+	question uint64
+	// inferred says that clearedAt is not the time of a no that this start has shown. It then yields to any result in which the alarm is on.
+	inferred bool
 }
 
-func newMarks() marks { return marks{map[string]clock.Time{}, map[string]clock.Time{}} }
+// alarms is by group.
+type alarms map[string]*alarm
 
-// mark keeps a group's two marks in the order in which they were shown, whatever the doubt about their times.
-func (e *entry) mark(r *result) {
-	for _, group := range Groups(r.Reply) {
-		own, other := e.noAt, e.heldAt
-		if e.holds(r, group.Value) {
-			own, other = other, own
-		} else if group.Verdict != api.No {
-			continue
+func (a *alarm) isOn() bool { return a.heldAt > a.clearedAt }
+
+func isRecent(now, mark clock.Time) bool { return mark >= now.Add(-markLasts) }
+
+// raise and clear keep a group's two marks in the order in which they were shown, whatever the doubt about their times.
+// Neither goes back, since a result may be shown again with more doubt.
+func (b *Scheduler) raise(a *alarm, at clock.Time) {
+	if !a.isOn() {
+		b.noteUnsaved()
+	}
+	a.heldAt = max(a.heldAt, at, a.clearedAt.Add(time.Millisecond))
+}
+
+func (b *Scheduler) clear(a *alarm, at clock.Time, inferred bool) {
+	if a.isOn() {
+		b.noteUnsaved()
+	}
+	a.clearedAt, a.inferred = max(a.clearedAt, at, a.heldAt.Add(time.Millisecond)), inferred
+}
+
+// mark takes a result that is being shown.
+func (b *Scheduler) mark(e *entry, r *result) {
+	has := func(group string) *alarm {
+		a := e.alarms[group]
+		if a == nil {
+			a = &alarm{heldAt: unmarked, clearedAt: unmarked}
+			e.alarms[group] = a
 		}
-		own[group.Value] = r.asked
-		if before, ok := other[group.Value]; ok {
-			own[group.Value] = max(r.asked, before.Add(time.Millisecond))
+		if a.isOn() && a.question != e.digest {
+			b.noteUnsaved()
+		}
+		a.question = e.digest
+		return a
+	}
+	for _, group := range r.Uncleared {
+		if a := has(group); a.inferred {
+			a.clearedAt, a.inferred = unmarked, false
 		}
 	}
-	maps.DeleteFunc(e.noAt, func(group string, at clock.Time) bool {
-		old := r.asked.Sub(at) > markLasts
-		if old && e.heldAt[group] < at {
-			delete(e.heldAt, group)
+	if e.isDecision() && (r.Reply == nil || r.Reply.Unbounded()) { // It does not say which groups there are.
+		return
+	}
+	var groups []api.Group
+	if e.isDecision() {
+		groups = Groups(r.Reply)
+	}
+	for _, group := range groups {
+		if a := has(group.Value); e.holds(r, group.Value) {
+			b.raise(a, r.asked)
+		} else if group.Verdict == api.No {
+			b.clear(a, r.asked, false)
 		}
-		return old
-	})
+	}
+	if len(e.alarms) > len(groups) {
+		absent := maps.Clone(e.alarms)
+		for _, group := range groups {
+			delete(absent, group.Value)
+		}
+		for group, a := range absent {
+			if b.markAbsent(r.asked, a, a.question != e.digest) {
+				delete(e.alarms, group)
+			}
+		}
+	}
+}
+
+// markAbsent is for a group that has lost its sensors or its question. It reports whether that may be forgotten.
+func (b *Scheduler) markAbsent(now clock.Time, a *alarm, lostQuestion bool) bool {
+	if lostQuestion && (a.isOn() || !a.inferred) {
+		b.clear(a, now, true)
+	}
+	return !a.isOn() && !isRecent(now, a.clearedAt)
+}
+
+// markRemoved needs the registry's latest list. The marks are kept, since the question may be back before a scrape.
+func (b *Scheduler) markRemoved(now clock.Time) {
+	if now < b.sweepAt {
+		return
+	}
+	b.sweepAt = now.Add(time.Minute)
+	kept := 0
+	for name, groups := range b.unlisted {
+		maps.DeleteFunc(groups, func(_ string, a *alarm) bool { return b.markAbsent(now, a, true) })
+		if kept += len(groups); len(groups) == 0 || kept > maxKept {
+			delete(b.unlisted, name)
+		}
+	}
 }
 
 // age allows for time that the clock may have lost. Mere doubt must not hide a hold that monitoring has yet to see.
-func (m marks) age(by time.Duration) {
-	if by >= clock.AnyLoss {
-		clear(m.noAt)
-		return
-	}
-	for _, times := range []map[string]clock.Time{m.heldAt, m.noAt} {
-		for group, at := range times {
-			times[group] = at.Add(-by)
+func (all alarms) age(by time.Duration) {
+	for _, a := range all {
+		if by >= clock.AnyLoss {
+			a.clearedAt, a.inferred = unmarked, false
+		} else {
+			a.heldAt, a.clearedAt = max(unmarked, a.heldAt.Add(-by)), max(unmarked, a.clearedAt.Add(-by))
 		}
 	}
 }
 
-// Marks gives the recent holds and noes, and the last hold of each alarm that is still on.
-// A server that is out of touch gives no noes, since its clock may have stood still.
-func (b *Scheduler) Marks(now clock.Time) (holds, noes []Mark) {
+// Marks gives the recent holds and clearings, and the last hold of each alarm that is still on.
+// A server that is out of touch gives no clearings, since its clock may have stood still.
+func (b *Scheduler) Marks(now clock.Time) (holds, clearings []Mark) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, e := range b.entries {
 		var on []string
-		if b.current(now, e) {
+		current := b.current(now, e)
+		if current {
 			on = e.alarmsOn(e.shown)
-			for group, at := range e.noAt {
-				noes = append(noes, Mark{e.question.Name, group, now.Sub(at)})
-			}
 		}
-		for group, at := range e.heldAt {
-			if _, isOn := slices.BinarySearch(on, group); isOn || now.Sub(at) <= markLasts {
-				holds = append(holds, Mark{e.question.Name, group, now.Sub(at)})
+		for group, a := range e.alarms {
+			if _, isOn := slices.BinarySearch(on, group); isOn && a.isOn() || isRecent(now, a.heldAt) {
+				holds = append(holds, Mark{e.question.Name, group, now.Sub(a.heldAt)})
+			}
+			if current && isRecent(now, a.clearedAt) {
+				clearings = append(clearings, Mark{e.question.Name, group, now.Sub(a.clearedAt)})
 			}
 		}
 	}
-	return holds, noes
+	return holds, clearings
 }

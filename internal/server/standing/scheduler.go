@@ -106,6 +106,10 @@ type Scheduler struct {
 	// groups is the number in all entries' latest results.
 	groups  int
 	records []func()
+	// unlisted has the alarms of questions that are not in the list, by name. They are next looked at by sweepAt.
+	unlisted map[string]alarms
+	sweepAt  clock.Time
+	unsaved  chan struct{}
 }
 
 // NewScheduler takes a random number.
@@ -113,6 +117,7 @@ func NewScheduler(self int, start uint64) *Scheduler {
 	return &Scheduler{
 		self: self, portion: portion, start: start, peers: map[int]*peer{}, briefing: newBriefing(), witnesses: clock.NewWitnesses(),
 		readySince: clock.Never, readyAt: -clock.Never, postedAt: -clock.Never, sharedAt: -clock.Never,
+		unlisted: map[string]alarms{}, unsaved: make(chan struct{}, 1),
 		handover: handover{covered: clock.Instant{At: -clock.Never}, watch: clock.Watch{Vacant: true}, field: map[uint64]*fieldClock{}},
 	}
 }
@@ -135,13 +140,21 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 		if e == nil || !e.question.Equal(q) {
 			e = newEntry(q)
 			e.own = first(e.hash, b.asking) == b.self
-			if old := before[q.Name]; old != nil && old.hash == e.hash {
-				e.marks = old.marks
+			if old := before[q.Name]; old != nil {
+				e.alarms = old.alarms
+			} else if kept := b.unlisted[q.Name]; kept != nil {
+				e.alarms = kept
+				delete(b.unlisted, q.Name)
 			}
 		}
 		b.entries[i], b.byName[q.Name], b.byDigest[e.digest] = e, e, e
 		b.list += e.digest
 		b.groups += e.latest.groups()
+	}
+	for name, old := range before {
+		if b.byName[name] == nil {
+			b.unlisted[name], b.sweepAt = old.alarms, -clock.Never
+		}
 	}
 }
 
@@ -161,6 +174,9 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	}
 	if c.Ready {
 		b.noteReady(now)
+	}
+	if c.Ready && c.Sure {
+		b.markRemoved(now)
 	}
 	b.checkBriefing(now, c)
 	b.share(now)

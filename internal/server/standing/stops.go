@@ -88,7 +88,10 @@ func (b *Scheduler) allowFor(loss clock.Loss) {
 	b.losses, b.readyAt = b.losses.With(loss), max(b.readyAt.Add(-loss.Most), -clock.Never)
 	for _, e := range b.entries {
 		e.latest, e.shown = e.latest.aged(loss.Most), e.shown.aged(loss.Most)
-		e.age(loss.Most)
+		e.alarms.age(loss.Most)
+	}
+	for _, groups := range b.unlisted {
+		groups.age(loss.Most)
 	}
 }
 
@@ -118,7 +121,8 @@ func (b *Scheduler) startAfresh() {
 	b.readySince, b.readyAt, b.sharedAt = clock.Never, -clock.Never, -clock.Never
 	b.forgetPeers()
 	for _, e := range b.entries {
-		e.latest, e.shown, e.passedOver, e.newestAt, e.marks = nil, nil, nil, -clock.Never, newMarks()
+		e.latest, e.shown, e.passedOver, e.newestAt, e.alarms = nil, nil, nil, -clock.Never, alarms{}
 	}
+	clear(b.unlisted)
 	b.endGap(b.tickedAt)
 }

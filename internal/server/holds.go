@@ -1,0 +1,63 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/server/standing"
+)
+
+func (c *Config) holdsPath() string { return filepath.Join(c.Data, "holds") }
+
+// loadHolds lets no damage stop a server, since only monitoring needs the file.
+func (s *server) loadHolds(path string) {
+	var saved []standing.SavedAlarm
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	if err == nil {
+		s.standing.Load(clock.Now(), time.Now(), saved)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("cannot read which decisions held before this start", "file", path, "cause", err)
+	}
+}
+
+// keepHolds saves the standing decisions' holds as they begin and end. No result waits for that, so a bad disk blinds no alarm.
+func (s *server) keepHolds(ctx context.Context, path string) {
+	// The rests bound what alarms that flap can ask of the disk.
+	const leastRest, restPerByte, retryAfter = 50 * time.Millisecond, time.Microsecond, 5 * time.Second
+	var retry <-chan time.Time
+	for last := false; !last; {
+		select {
+		case <-s.standing.Unsaved():
+		case <-retry:
+		case <-ctx.Done():
+			last = true
+		}
+		wall := time.Now() // It is read first, so that a delay here can only make a mark older.
+		saved := s.standing.Save(clock.Now(), wall)
+		if last && saved == nil {
+			return
+		}
+		text, err := json.Marshal(saved)
+		if err == nil {
+			err = durable.WriteFile(path, text)
+		}
+		if err != nil && retry == nil {
+			slog.Warn("cannot save which decisions have held", "cause", err)
+		}
+		if retry = nil; err != nil {
+			retry = time.After(retryAfter)
+		}
+		clock.Sleep(ctx, leastRest+time.Duration(len(text))*restPerByte)
+	}
+}
