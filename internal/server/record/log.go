@@ -75,6 +75,7 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 	}
 	l.start = start{at: clock.Now(), wallMs: time.Now().UnixMilli()}
 	warnOf(l.noteBeginning())
+	warnOf(l.admitCopy())
 	warnOf(l.admitUnfinished())
 	return l, nil
 }

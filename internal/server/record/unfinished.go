@@ -35,6 +35,7 @@ func (l *Log) noteFinished() error {
 	if l.hasUnsavedGap() {
 		return nil
 	}
+	l.dateStop()
 	return os.Rename(l.unfinishedPath(), filepath.Join(l.dir, finishedFile))
 }
 
