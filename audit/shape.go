@@ -69,7 +69,8 @@ func (a *audit) checkResult(e *exchange, q *question, r *result) {
 func (a *audit) checkExplanation(e *exchange) bool {
 	r := e.reply
 	if len(r.Explain) == 0 {
-		if e.Request.Explain && r.fromEvidence() {
+		// A server that has stalled drops an explanation that would make its reply late, and says overloaded.
+		if e.Request.Explain && r.fromEvidence() && r.Reason != "overloaded" {
 			a.convict(malformed, e, "the explanation is missing")
 		}
 		return true
