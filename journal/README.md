@@ -427,12 +427,15 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Replies counted too few unreachable sensors, or gave the wrong reason](bug-r3-33-counts-and-reasons.md)
 - [One lost reply refused new samples for 10 s](bug-r3-34-failed-read-dated-samples.md)
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
+- [A shed query had no bounds between distant centres](bug-r3-34-no-bounds-between-centres.md)
 - [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
+- [A busy server gave 503 for a large new selector](bug-r3-35-no-refusal-for-a-new-selector.md)
 - [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
 - [A station's verdict broke sound rates](bug-r3-36-verdicts-on-jumps.md)
 - [Small ways in which the console misled](bug-r3-37-console-misleads.md)
 - [An operator's tools misled](bug-r3-37-tools-that-mislead.md)
 - [Ordinary MQTT sources were refused with a false cause](bug-r3-38-false-causes-for-mqtt-sources.md)
+- [The audit rejected a refusal that the manual allows](bug-r3-39-audit-rejects-a-stalled-refusal.md)
 - [CI ran no planted bug, and one test under the race detector](bug-r3-39-planted-bugs-and-races.md)
 - [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
 - [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)

@@ -17,7 +17,14 @@ const (
 )
 
 // apart reports whether the distance between the servers takes a real share of a short deadline.
-func (n *Node) apart() bool { return n.replica != nil && n.replica.Trip() >= apartFrom }
+func (n *Node) apart() bool { return n.trip() >= apartFrom }
+
+func (n *Node) trip() time.Duration {
+	if n.replica == nil {
+		return 0
+	}
+	return n.replica.Trip()
+}
 
 // vague reports whether this server knows the stations' clocks much less well than its peers do, so that they may answer where it cannot.
 func (n *Node) vague(now clock.Time) bool {

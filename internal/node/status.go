@@ -21,6 +21,8 @@ type Status struct {
 	BarrierAt                                    clock.Time
 	// Apart says that the servers are far from each other. Vague says that this one is just back, and knows less than the others.
 	Apart, Vague bool
+	// Trip is the quickest round trip to a majority of late.
+	Trip time.Duration
 	// Overhears says that the node wants to know the time in the messages to other partitions.
 	Overhears bool
 	// MajorityAt is when a majority of the servers last answered this one, which need not have caught up.
@@ -41,7 +43,7 @@ func (n *Node) Status(now clock.Time, last *Status) *Status {
 	s := &Status{
 		At: now, Catalog: n.Grid.Site, Stretched: n.Stretched(), Ready: n.Ready(now), Answering: n.Answering(now),
 		ConfirmsInventory: n.ConfirmsInventory(now), Removed: n.Removed(), BarrierAt: n.BarrierAt(), MajorityAt: -clock.Never, Lost: n.lostTime,
-		Watch: n.testimony.Watch(), Readings: n.gateway.Readings(), Apart: n.apart(), Vague: n.vague(now),
+		Watch: n.testimony.Watch(), Readings: n.gateway.Readings(), Trip: n.trip(), Apart: n.apart(), Vague: n.vague(now),
 		Alone: n.replica != nil && n.replica.Alone(), WantedCheck: n.wantedCheck(), Excursions: n.Excursions(), lead: n.lead(),
 	}
 	s.Overhears = s.Alone || n.gateway.SeeksNeighbour(now)

@@ -77,7 +77,7 @@ func (d *Desk) Unsettled() int {
 // Begin takes a query that has been through Admit, with or without success, and sees to it that it is settled.
 func (d *Desk) Begin(now clock.Time, q *Query, question *query.Question) {
 	q.question, q.times = question, timetable.For(&q.Request, question)
-	admitted := q.Admitted() && !d.Withdrawn() && d.admitQuestion(now, q)
+	admitted := q.Admitted() && !d.Withdrawn() && question.Resolved() && d.admitQuestion(now, q)
 	d.mutex.Lock()
 	d.lastTicket++
 	q.ticket, q.stage = d.lastTicket, declined
@@ -150,14 +150,14 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 
 // awaitBarrier returns how long a query that the engine will not answer is to wait, so that its refusal can have bounds.
 func (d *Desk) awaitBarrier(now clock.Time, q *Query) (until clock.Time) {
-	if q.fallback != nil || now >= q.BarrierBy() || !d.Grounds(now, q.Received).AwaitBarrier() {
+	if q.fallback != nil || !q.question.Resolved() || now >= d.BarrierBy(q) || !d.Grounds(now, q.Received).AwaitBarrier() {
 		return now
 	}
 	if q.stage != awaitsBarrier {
 		q.stage, d.atBarrier = awaitsBarrier, append(d.atBarrier, q.ticket)
 		d.host.WantBarrier()
 	}
-	return q.BarrierBy()
+	return d.BarrierBy(q)
 }
 
 func (d *Desk) settleAndUnlock(q *Query) {

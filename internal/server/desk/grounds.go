@@ -58,12 +58,11 @@ func (g Grounds) AfterBarrier() Grounds {
 
 // Refusal is the reply to a query that the engine has not begun on.
 func (g Grounds) Refusal(question *query.Question) *api.Reply {
-	if !g.Ready {
-		return question.AtLimits(api.NoQuorum, nil).WithoutBounds()
+	switch {
+	case !g.Ready:
+		return question.Unbounded(api.NoQuorum)
+	case !question.Resolved() || !g.Confirms(question.InventoryVersion):
+		return question.Unbounded(api.Overloaded)
 	}
-	atLimits := question.AtLimits(api.Overloaded, g.stretched)
-	if !g.Confirms(question.InventoryVersion) {
-		return atLimits.WithoutBounds()
-	}
-	return atLimits
+	return question.AtLimits(api.Overloaded, g.stretched)
 }

@@ -11,7 +11,7 @@ import (
 	"halden.example/bracket/internal/server/share"
 )
 
-// BarrierWait is the longest that a query which is shed waits for a barrier. It is a few ticks of this server and a peer.
+// BarrierWait is what a barrier takes apart from its round trips. It is a few ticks of this server and a peer.
 const BarrierWait = 10 * time.Millisecond
 
 // A server is short of CPU if work waits over starvedLag for a core.
@@ -87,9 +87,14 @@ func milliseconds(n int) time.Duration {
 // ResolveBy is how long the search for its sensors may go on.
 func (q *Query) ResolveBy() clock.Time { return q.Sent.Add(timetable.ToResolve(&q.Request)) }
 
-// BarrierBy is how long it may wait for one if it is shed. A second try comes at the last moment, and its client gives up before the deadline.
-func (q *Query) BarrierBy() clock.Time {
-	return q.Received.Add(min(BarrierWait, q.Due().Sub(q.Received)/3))
+// BarrierBy is how long a query may wait for one if it is shed, which may have to follow one that is under way.
+// Most of its time is left for a try at another server. A second try comes at the last moment, and its client gives up before the deadline.
+func (d *Desk) BarrierBy(q *Query) clock.Time {
+	wait, most := BarrierWait, q.Due().Sub(q.Received)/3
+	if trip := d.host.Status().Trip; trip < most {
+		wait += 2 * trip
+	}
+	return q.Received.Add(min(wait, most))
 }
 
 // LateAt reports whether a reply that is ready only then is late through the server's fault, which raises an alert.

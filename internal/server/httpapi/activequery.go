@@ -79,7 +79,7 @@ func (qs *Queries) begin(q *activeQuery) error {
 	if q.Admitted() {
 		giveUp = q.ResolveBy()
 	}
-	question, err := qs.check(q, giveUp, max(giveUp, q.BarrierBy()))
+	question, err := qs.check(q, giveUp, max(giveUp, qs.desk.BarrierBy(&q.Query)))
 	if err == nil && q.vet != nil {
 		err = q.vet(question, &q.Request)
 	}

@@ -25,7 +25,10 @@ func (qs *Queries) check(q *activeQuery, giveUp, confirmBy clock.Time) (*query.Q
 		catalog := qs.Engine.Status().Catalog
 		question, err := qs.Resolver.Check(catalog, &q.Request, caller, time.Now().Add(giveUp.Sub(clock.Now())))
 		if errors.Is(err, resolver.ErrBusy) {
-			return nil, rpc.Unavailable(err.Error())
+			if q.vet != nil { // Only its sensors can tell whether it is allowed.
+				return nil, rpc.Unavailable(err.Error())
+			}
+			return catalog.Unresolved(&q.Request)
 		}
 		if !query.RestsOnInventory(err) {
 			return question, err

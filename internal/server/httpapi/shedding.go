@@ -29,6 +29,8 @@ type cachedRefusal struct {
 	// refusal is the reply as JSON, with no id and no closing brace.
 	refusal   []byte
 	unbounded *cachedRefusal
+	// unresolved says that its sensors had not been found, so that a later one can do better.
+	unresolved bool
 }
 
 func newCachedRefusal(request api.Request, reply *api.Reply) (*cachedRefusal, error) {
@@ -50,7 +52,7 @@ func (s *stream) awaitBarrier(q *activeQuery) desk.Grounds {
 		if !g.AwaitBarrier() || s.backlog.filling() {
 			return q.Received
 		}
-		return q.BarrierBy()
+		return s.Queries.desk.BarrierBy(&q.Query)
 	})
 }
 
@@ -58,7 +60,11 @@ func (s *refusalCache) find(grounds desk.Grounds, body []byte) *cachedRefusal {
 	if s.grounds != grounds || s.bytes > refusalCacheBytes {
 		*s = refusalCache{grounds: grounds, byRequest: map[string]*cachedRefusal{}}
 	}
-	return s.byRequest[string(body)]
+	known := s.byRequest[string(body)]
+	if known != nil && known.unresolved && grounds.Catalog.Remembers(known.request.Query, known.request.SkipOutOfService) {
+		return nil
+	}
+	return known
 }
 
 // cacheRefusal makes the refusal for a request that is to be shed. It never waits to look a selector up.
@@ -71,6 +77,7 @@ func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error
 	if err != nil {
 		return nil, err
 	}
+	made.unresolved = !question.Resolved()
 	s.refusalCache.byRequest[string(body)] = made
 	s.refusalCache.bytes += 2 * (len(body) + len(made.refusal))
 	return made, nil
