@@ -48,7 +48,11 @@ func (h *Handler) scheduler() *standing.Scheduler {
 }
 
 func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-	if _, err := h.stateUnless(r, h.unready()); err != nil {
+	unready := h.unready()
+	if unready == nil { // Its readiness may be from before a pause.
+		unready = h.Admin.Peers.CatchUp(r.Context())
+	}
+	if _, err := h.stateUnless(r, unready); err != nil {
 		return err
 	}
 	writeJSON(w, QuestionList{h.scheduler().Statuses(clock.Now())})

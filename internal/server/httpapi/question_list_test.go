@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+// By its own clock the server has never been away. Server 3 never answers.
+func TestQuestionsAreListedOnlyIfAMajorityHasNothingNewer(t *testing.T) {
+	for _, c := range []struct{ second, want string }{
+		{"level", `"questions"`},
+		{"ahead", `"added"`},
+		{"ahead for good", `"unavailable"`},
+		{"away", `"unavailable"`},
+	} {
+		h, _ := newHandler(t, nil)
+		h.Cluster = threeVoters{h.Cluster}
+		theirs := applied{h.Registry.State().Revision}
+		added := api.Standing{Name: "added", EveryMs: 1000, Request: api.Request{Query: "sum(load) > 5", DeadlineMs: 1000}}
+		change := registry.Change{Base: theirs.Revision, PutQuestions: []api.Standing{added}}
+		if c.second != "level" {
+			theirs.Revision++
+		}
+		h.CallPeer = func(ctx context.Context, server int, _ *rpc.Call) (*rpc.Outcome, error) {
+			if server == 2 && c.second != "away" {
+				return rpc.OutcomeOf(theirs, nil), nil
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		inVirtualTime(t, func(t *testing.T) {
+			if c.second == "ahead" {
+				time.AfterFunc(30*ms, func() { h.Registry.Apply(testtool.MustGet(change.Encode())) })
+			}
+			w := patientRecorder{httptest.NewRecorder()}
+			if h.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost/v1/questions", nil)); !strings.Contains(w.Body.String(), c.want) {
+				t.Errorf("with server 2 %s: %d %s", c.second, w.Code, w.Body)
+			}
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# A paused server listed old standing questions as current
+
+**Found by** reading the code, while backups and exports were given their round trip.
+
+**Cause.** `GET /v1/questions` trusted the server's readiness, which may be from before a pause that its clock did not count.
+
+**Fix.** The list waits until the server has every change that a majority has. It needs no leader, and `allow_stale` still gives a list that may be behind.
+
+**Test.** `TestQuestionsAreListedOnlyIfAMajorityHasNothingNewer`, which was seen to fail first.
+
+**Cost.** One round trip, which requests share. The list is refused if a stored change takes over a second to apply.
+
+**Left open.** `GET /v1/questions/NAME` makes that round trip only for a name that it lacks. Scripts poll it, and a slow disk must not refuse them.
