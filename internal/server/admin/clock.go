@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
 
@@ -34,4 +35,13 @@ func (p *Peers) siteClocks(ctx context.Context) (likeliest, reached func() time.
 	}
 	lower, upper := leads[(len(leads)-1)/2], leads[len(leads)/2]
 	return aheadBy(min(max(lower, 0), upper)), aheadBy(lower)
+}
+
+// surelyExpired returns a test by both this server's clock and the site's. It asks the others at most once, and only if need be.
+func (p *Peers) surelyExpired(ctx context.Context) func(registry.Token) bool {
+	siteTime := sync.OnceValue(func() time.Time {
+		_, reached := p.siteClocks(ctx)
+		return reached()
+	})
+	return func(t registry.Token) bool { return t.Expired(time.Now()) && t.Expired(siteTime()) }
 }

@@ -130,7 +130,7 @@ func (a *Admin) mark(ctx context.Context, call *rpc.Call, reason string) (Change
 			return nil, rpc.Mistake("bad_reason", "%v", err)
 		}
 		if reason == "" { // Only a sensor that comes back can add to those that a question needs the numbers of.
-			if err := a.checkNumbersKept(state, next); err != nil {
+			if err := a.checkNumbersKept(ctx, state, next); err != nil {
 				return nil, err
 			}
 		}

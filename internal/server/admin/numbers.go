@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
@@ -9,16 +11,17 @@ import (
 
 // checkNumbersKept refuses a change that would silence a standing question, since one sensor with no rating or a misspelt label
 // would do so for all the others. Nor may a change give a question or a token's scope another meaning.
-func (a *Admin) checkNumbersKept(state *registry.State, next *inventory.Site) error {
+func (a *Admin) checkNumbersKept(ctx context.Context, state *registry.State, next *inventory.Site) error {
 	proposal := query.Propose(state.Site, next, a.host.Catalog())
 	for _, q := range state.Questions {
 		if err := proposal.CheckQuestion(q.Query, q.SkipOutOfService); err != nil {
 			return rpc.Conflict("the standing question %s could no longer be asked: %v. Nothing was changed. Mend that in the same change, or first change or remove the question", q.Name, err)
 		}
 	}
+	expired := a.Peers.surelyExpired(ctx)
 	for _, token := range state.Tokens {
 		scope, _ := query.ParseScope(token.Scope) // A token with no scope has no matchers.
-		if err := proposal.CheckScope(scope); err != nil {
+		if err := proposal.CheckScope(scope); err != nil && !expired(token) {
 			return rpc.Conflict("in the scope of the token %s, %v. Nothing was changed. First replace that token", token.Name, err)
 		}
 	}

@@ -128,7 +128,7 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		}
 		change, err := plan(state)
 		if err == nil && !r.Changes.Empty() {
-			err = a.checkNumbersKept(state, r.next)
+			err = a.checkNumbersKept(ctx, state, r.next)
 		}
 		return change, err
 	}
