@@ -13,7 +13,7 @@ import (
 func TestChaosWithDisksAndClocks(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, []int{3, 3, 5}[seed%3])
-		w.forked, w.quiet, w.confirmsLate = true, true, true
+		w.forked, w.quiet = true, true
 		r := &recoveries{world: w, station: w.addFieldProcess()}
 		r.station.unguarded = true
 		all := []func(){r.catchUpAndPutBack, r.rollBack, r.rebuild, r.diverge, r.rehearse}

@@ -7,6 +7,7 @@ import (
 
 func TestChangeThatNobodyAskedForIsNotConfirmedLate(t *testing.T) {
 	w := quietWorld(t, 3)
+	w.unasked = true
 	w.change(w.leader(), false)
 	forEach(w, (*host).kill)
 	forEach(w, (*host).start)
@@ -18,7 +19,6 @@ func TestChangeThatNobodyAskedForIsNotConfirmedLate(t *testing.T) {
 
 func TestLateConfirmationDoesNotOutrankALaterWitness(t *testing.T) {
 	w := quietWorld(t, 3)
-	w.confirmsLate = true
 	p := w.addFieldProcess()
 	w.follower().kill()
 	w.change(w.leader(), false)
@@ -37,7 +37,6 @@ func TestLateConfirmationDoesNotOutrankALaterWitness(t *testing.T) {
 
 func TestLateConfirmationWaitsForRoom(t *testing.T) {
 	w := quietWorld(t, 3)
-	w.confirmsLate = true
 	w.change(w.leader(), false)
 	w.run(50 * ms)
 	forEach(w, func(h *host) { h.disk.SetFull(true) })

@@ -40,8 +40,8 @@ type world struct {
 	quiet   bool               // leaders propose nothing by themselves
 
 	needsPermit bool
-	// Without confirmsLate, a change that a quiet, forked world does not confirm at once is never confirmed.
-	confirmsLate bool
+	// unasked has the servers make changes by themselves, and not for an operator.
+	unasked bool
 }
 
 // host is one server: its process, if it has one, and its disk.
@@ -267,7 +267,7 @@ func (h *host) propose(size int, everyMember bool, done func(error)) {
 	binary.BigEndian.PutUint64(data, id)
 	binary.BigEndian.PutUint64(data[8:], uint64(size))
 	propose := func(data []byte, done func(error)) { h.member.Propose(data, everyMember, done) }
-	if w.forked && w.quiet && !everyMember && !w.confirmsLate {
+	if w.unasked && !everyMember {
 		propose = h.member.ProposeUnasked
 	}
 	propose(data, func(err error) {

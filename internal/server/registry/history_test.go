@@ -66,7 +66,12 @@ func TestForgottenEditsAreStillKept(t *testing.T) {
 
 func TestEditsFromBeforeTheHistoryCountAsEverything(t *testing.T) {
 	s := openThirdRelease(t).State()
-	if s.CheckRestorable(inventory.Changes{Edited: []inventory.Edit{inventory.MarkOf("a")}}) == nil {
-		t.Error("the mark that made version 2 may be undone")
+	unmarked := testtool.MustGet(s.Site.WithOutOfService("a", ""))
+	if err := s.CheckRestorable(s.Site.ChangesTo(unmarked)); err == nil || !strings.Contains(err.Error(), "may undo") || len(s.History) > 0 {
+		t.Errorf("undoing the mark that made version 2 gave %v, with the history %+v", err, s.History)
+	}
+	remarked := testtool.MustGet(unmarked.WithOutOfService("a", "flooded"))
+	if err := s.CheckRestorable(s.Site.ChangesTo(remarked)); err != nil {
+		t.Errorf("a restore that keeps the mark gave %v", err)
 	}
 }
