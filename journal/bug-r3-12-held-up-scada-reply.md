@@ -20,4 +20,7 @@ Frames that wait inside the RTU, or behind a converter, get that count too late.
 | A test frame before each request (argued) | It costs a round trip, and shows no more than the count. |
 | Compare with the latest request only | The search found confirmations that cross two requests, and a marker that is left from the last reading. |
 
-**Left.** A reply that waits inside an RTU which serves no group, or whose line is over half full.
+**The full line.** The second reader rejected leaving out a line that is over half full. Markers now go by their own time, which is short for an empty group. `TestAnotherMastersReplyThatWaitsInsideABusyRTUIsNotTaken` shows it, and failed before.
+Sending them always, once another master has been seen, failed: a sound RTU that takes 500 ms over each request gave 45% of its samples. Sending the marker and the request together is left to try.
+
+**Left.** A reply that waits inside an RTU which serves no group. The same on a line with no room even for a marker.

@@ -56,10 +56,10 @@ type account struct {
 	silences uint64
 	// listenedLast says that the last reading ended by listening after a numbered reply, so that the next should not.
 	listenedLast bool
-	// hasTime says that the line could carry twice its requests.
-	hasTime bool
-	numbers numbers
-	reading reading
+	// checksEach says that the line has time for a marker before each interrogation.
+	checksEach bool
+	numbers    numbers
+	reading    reading
 }
 
 func newAccount(firstNumber uint8) *account {

@@ -90,3 +90,28 @@ func TestDeadRTUWithManyPointsTakesLittleOfTheLine(t *testing.T) {
 		devicetest.Expect(t, s.Read()[30:], 7.0)
 	})
 }
+
+func TestAnotherMastersReplyThatWaitsInsideABusyRTUIsNotTaken(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		var waiting []*asdu.ASDU
+		load := float32(100)
+		scada := func() []*asdu.ASDU { return replyTo(frame{subject: wholeStation}.commandTo(1), 0, float(1, load)) }
+		g.serve = func(request *asdu.ASDU) (frames []*asdu.ASDU) {
+			g.locked(func() { frames, waiting = waiting, nil })
+			if isMarker(request) {
+				time.Sleep(10 * time.Millisecond)
+				return append(frames, replyTo(request, 0)...)
+			}
+			time.Sleep(700 * time.Millisecond)
+			g.locked(func() { frames = append(frames, replyTo(request, 0, float(1, load))...) })
+			return frames
+		}
+		s := g.open(t, line.Options{}, "/1/1")
+		devicetest.Expect(t, s.Read(), 100.0)
+		for range 20 {
+			time.Sleep(time.Second)
+			g.locked(func() { waiting = scada(); load += 50 })
+			devicetest.Expect(t, s.Read(), float64(load))
+		}
+	})
+}

@@ -72,7 +72,7 @@ func (a *account) probing() bool { return a.silences > 0 && a.Markers[groupMarke
 
 // marksEach reports whether every reading begins with a marker, since no number tells our reply from another master's that was held up.
 func (a *account) marksEach() bool {
-	return a.hasTime && a.Markers[groupMarker].Served && a.Echoes.of(frame{role: confirmation}).Left == 0
+	return a.checksEach && a.Markers[groupMarker].Served && a.Echoes.of(frame{role: confirmation}).Left == 0
 }
 
 // missedMarker reports whether the last reading ended for want of a marker's reply, which is the fault of no one point.

@@ -1,6 +1,7 @@
 package iec104
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (o *outstation) request(ctx context.Context, object source.Object, declared
 	}
 	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), began: time.Now()}
 	r, s, options := x.rtu, subjectFor(object), o.network.Options
-	r.hasTime = !s.byRead && o.parts.Round() <= period/2
+	r.checksEach = !s.byRead && (o.parts.Round()+o.rtus.markersTake() <= period*9/10 || o.parts.Round() <= period/2)
 	if r.begin(s, declared, x.began); !r.owesForGood(s) || options.Visitor {
 		return x.run(ctx)
 	}
@@ -166,6 +167,9 @@ func (x *exchange) hear(a arrival) {
 	x.data = x.data[len(x.data)-r.kept:]
 	f, _ := frameOf(a.ASDU)
 	x.confirmed = x.confirmed || a.CommonAddr == x.rtu.common && f.subject == r.last.subject
+	if r.marked && a.CommonAddr == x.rtu.common && f.role == termination && f.isMarkerGroup() {
+		x.rtu.markerTook = min(time.Since(x.sentAt), cmp.Or(x.rtu.markerTook, time.Hour))
+	}
 	if r.state == open && !r.waiting && time.Since(x.began) > 2*interrogationWaits*x.network.Options.Wait {
 		r.state = tooManyOwed
 	}

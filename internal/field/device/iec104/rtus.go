@@ -19,6 +19,8 @@ type rtu struct {
 	common asdu.CommonAddr
 	// slowest is the longest that the reply to an interrogation, and to a read, has taken. It is zero before the first.
 	slowest [2]time.Duration
+	// markerTook is how long its quickest marker of a group took.
+	markerTook time.Duration
 	// unsureSince is the last time at which a request that no ledger lists may have been made.
 	unsureSince time.Time
 	// asked says that this process reads it, so that it has a record.
@@ -156,4 +158,12 @@ func (s *rtus) anyOwes() bool {
 		}
 	}
 	return false
+}
+
+// markersTake is the time for one marker to each RTU.
+func (s *rtus) markersTake() (took time.Duration) {
+	for _, r := range s.byCommon {
+		took += r.markerTook
+	}
+	return took
 }

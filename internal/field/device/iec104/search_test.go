@@ -170,7 +170,7 @@ func searchKind(k kind, r rule, faults, readings int) (states int, failure strin
 	starts := []*world{cold, seasoned}
 	if k.groups == "serves" {
 		idle := seasoned.clone()
-		idle.station.hasTime = true
+		idle.station.checksEach = true
 		starts = append(starts, idle)
 	}
 	if k.asked.byRead {
