@@ -380,6 +380,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Files were still misread](bug-r3-07-misread-files.md)
 - [The alert rules guessed the order of holds and noes](bug-r3-08-alert-rules-guess-the-order.md)
 - [A group that was only pending stayed unknown for good](bug-r3-08-pending-group-stays.md)
+- [The alert rules guessed what an edit meant, and which hold was new](bug-r3-08-servers-say-when-an-alarm-ends.md)
 - [An alarm held without its waiting time](bug-r3-08-wait-counts-a-slow-round.md)
 - [The console showed old or partial results as current and whole](bug-r3-09-console-shows-old-or-partial.md)
 - [The history and its reports showed a part as the whole](bug-r3-09-history-hides-a-yes.md)
@@ -391,6 +392,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Four more ways for a gateway to cross replies](bug-r3-12-gateway-crosses-replies.md)
 - [Another master's reply was held up, and passed for ours](bug-r3-12-held-up-scada-reply.md)
 - [The record lacked replies and admitted no gap](bug-r3-13-gaps-not-admitted.md)
+- [A lone server's folder was put back, and its record admitted no gap](bug-r3-13-lone-folder-put-back.md)
 - [Paging through the record skipped replies](bug-r3-13-pages-skip-replies.md)
 - [A jump went unnoticed when its station restarted](bug-r3-14-jump-across-a-restart.md)
 - [Jumps went unnoticed in the field](bug-r3-14-jumps-that-went-unnoticed.md)
@@ -402,6 +404,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A reading outside the limits was lost with old or full disks](bug-r3-19-readings-lost-with-disks.md)
 - [A reading that only one disk had kept came back late, or not at all](bug-r3-19-recalled-readings.md)
 - [Rounding gave a wrong list, bound or verdict](bug-r3-20-rounding.md)
+- [Polled values that show no sign of their age](bug-r3-21-polled-values-with-no-sign-of-age.md)
 - [One query killed every server](bug-r3-22-a-limit-past-every-float.md)
 - [Requests within the stated limits exhausted a server's memory](bug-r3-23-requests-exhaust-memory.md)
 - [A forked Python worker could hang, lose its server, or read another's answers](bug-r3-24-forks-hang-or-cross-answers.md)
@@ -446,7 +449,9 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
 - [An estimate trusted a rate that its own export broke](bug-r3-new-estimate-trusts-a-false-rate.md)
 - [An estimate replayed readings that were yet to come](bug-r3-new-estimate-uses-later-readings.md)
+- [The scope of an expired token blocked an edit](bug-r3-new-expired-scope-blocks-an-edit.md)
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
+- [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
