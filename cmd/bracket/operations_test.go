@@ -63,6 +63,7 @@ func TestAnOperatorsDay(t *testing.T) {
 		{"restore site.json --if-version 4", 0, "version 5: 1 added"},
 		{"question list", 0, "1s 10s sum(load)>5"},
 		{"restore site.json --dry-run", 0, "revoked after the backup: scada"},
+		{"restore site.json --dry-run", 0, "Dry run against version 5"},
 		{"restore site.json --trust-tokens scada", 1, "give each client the new secret"},
 		{"inventory apply second.csv", 1, "would undo what local changed in version 5"},
 		{"token revoke scada", 1, "no token named"},

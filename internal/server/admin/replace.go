@@ -143,8 +143,8 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		if state, err = a.committer.latestState(ctx); err != nil {
 			return nil, err
 		}
-		r.InventoryVersion = state.InventoryVersion
 		_, err = prepare(state)
+		r.Changed = Changed{InventoryVersion: state.InventoryVersion}
 	} else {
 		r.Changed, err = a.committer.changeSensors(ctx, call, prepare)
 	}
