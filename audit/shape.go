@@ -70,7 +70,8 @@ func (a *audit) checkExplanation(e *exchange) bool {
 	r := e.reply
 	if len(r.Explain) == 0 {
 		// A server that has stalled drops an explanation that would make its reply late, and says overloaded.
-		if e.Request.Explain && r.fromEvidence() && r.Reason != "overloaded" {
+		stalled := r.Reason == "overloaded" && e.Received > (e.Sent+e.due())/2
+		if e.Request.Explain && r.fromEvidence() && !stalled {
 			a.convict(malformed, e, "the explanation is missing")
 		}
 		return true

@@ -453,6 +453,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
+- [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
 - [A stretched limit capped an on-demand meter for a minute](bug-r3-new-stretched-limit-caps-a-meter.md)

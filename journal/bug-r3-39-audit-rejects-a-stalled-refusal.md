@@ -6,6 +6,8 @@
 
 **Cause.** The audit demanded an explanation of every reply that rests on evidence.
 
-**Fix.** It excuses only an `overloaded` refusal, as docs/refusals.md does. The bounds are still held to the truth.
+**Fix.** It excuses only an `overloaded` refusal that came in the second half of its deadline, since docs/refusals.md asks for a stall. The bounds are still held to the truth.
 
-**Test.** The row "no explanation for want of time" in audit/check_test.go required the bug. Two rows replace it: a `too_slow` refusal and an answer are still malformed without one.
+**Test.** Two new rows in audit/check_test.go: a `too_slow` refusal and an answer are still malformed without one.
+
+**What failed.** The first fix excused every `overloaded` refusal, and removed the row "no explanation for want of time". A second reader found that too loose, so the row is back.
