@@ -30,3 +30,25 @@ func TestUrgentReportIsSoonRepeatedOnceTheStationIsHeard(t *testing.T) {
 		t.Error("the report still waits")
 	}
 }
+
+func TestHeartbeatExcusesAClimbOnlyOnce(t *testing.T) {
+	// The rate is 1 a second, and there are five samples a second.
+	for name, c := range map[string]struct {
+		value  func(k int64) int64
+		jumped bool
+	}{
+		"a steady climb":                   {func(k int64) int64 { return k }, true},
+		"a steady fall":                    {func(k int64) int64 { return -k }, true},
+		"a sound climb":                    {func(k int64) int64 { return k / 5 }, false},
+		"a sound climb, told every minute": {func(k int64) int64 { return k / 300 * 60 }, false},
+	} {
+		var m memory
+		m.describe(sensorwire.Point{Name: "p", Period: 200, Heartbeat: 60_000, Step: 60.4})
+		for k := range int64(1000) {
+			m.jumps(float64(c.value(k)), 200*k, 0)
+		}
+		if (m.jump > 0) != c.jumped {
+			t.Errorf("%s left a jump of %v", name, m.jump)
+		}
+	}
+}

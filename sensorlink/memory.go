@@ -62,8 +62,9 @@ func (m *memory) jumps(v float64, estimate, late int64) bool {
 	samples := max(1, sensorwire.SampleAt(estimate, m.of.Period)-sensorwire.SampleAt(m.goodAt, m.of.Period))
 	// A step allows for two periods and for a value's age, which counts only once. The conversion forbids a fused multiply-add.
 	gap, age := 2*m.of.Period, m.of.Heartbeat
-	deadband, most := float64(m.of.Deadband), float64(m.of.Step*(float64(samples*gap+age)/float64(gap+age)))
-	over := m.reach.MoveTo(v-deadband, v+deadband, most)
+	deadband, most := float64(m.of.Deadband), float64(m.of.Step*(float64(samples*gap)/float64(gap+age)))
+	slack := float64(m.of.Step * (float64(age) / float64(gap+age)))
+	over := m.reach.MoveTo(v-deadband, v+deadband, most, slack)
 	if m.goodAt = estimate; over <= 0 {
 		return false
 	}

@@ -110,9 +110,10 @@ static void recall(bracket_device *d, int64_t shift) {
 
 static bool jumps(bracket_memory *m, double v, int64_t estimate, int64_t late, int64_t age) {
     int64_t samples = most(1, sample_at(estimate, m->period) - sample_at(m->good_at, m->period));
-    double steps = (double)(samples * 2 * m->period + age) / (double)(2 * m->period + age);
+    double steps = (double)(samples * 2 * m->period) / (double)(2 * m->period + age);
     double move = product(m->step, steps), from = m->lo - move, to = m->hi + move;
-    double lo = v - m->deadband, hi = v + m->deadband, over = fmax(lo - to, from - hi);
+    double slack = product(m->step, (double)age / (double)(2 * m->period + age));
+    double lo = v - m->deadband, hi = v + m->deadband, over = fmax(lo - to, from - hi) - slack;
     m->lo = over > 0 ? lo : fmax(lo, from);
     m->hi = over > 0 ? hi : fmin(hi, to);
     m->good_at = estimate;
