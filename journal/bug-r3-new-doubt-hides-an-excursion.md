@@ -5,8 +5,11 @@
 **`late-line-hides-a-linked-excursion` is fixed.** A program wrote 150, where the limit is 100, and then a value from its backlog. `bracket sensor` turned that doubt into a bad reading, so "over 120" was answered no.
 In a doubt, the device now samples the value that is furthest outside the limits. `TestDoubtHidesNoValueOutsideTheLimits` fails without that.
 
-**`doubt-tells-only-the-higher-excursion` is open.** With values on both sides of the limits, the station's second call of `Outside` overwrites the first before a frame leaves.
-We tried holding the second side for the next frame. The case then held, but a test of the station saw only the first side, perhaps because it never advanced its clock. That change is left out until this is understood.
+**`doubt-tells-only-the-higher-excursion` is fixed.** With values on both sides of the limits, the station's second call of `Outside` overwrote the first before a frame left.
+We tried holding the second side for the next frame. The case then held, but a test of the station saw only the first side, perhaps because it never advanced its clock. That change was dropped.
+The station now keeps the furthest value on each side, in `station/unsampled.go`. Each is owed until a frame has told it, and again after a snapshot. That costs one or two more frames for each such doubt.
+`TestValuesOnBothSidesOfTheLimitsAreEachToldOnce` was seen to fail first. It also showed that the old code sent a frame at every turn of such a doubt.
+The station's disk still keeps one side, so a crash before the servers have logged both can lose the other.
 
 **`aged-excursion-is-ignored-by-a-device` is open.** A device can send only samples, and an older 150 could narrow a newer 200 from before its restart. The link needs a message that only widens.
 

@@ -50,6 +50,7 @@ func (s *station) recallExcursion(m *member, spec wire.Spec) {
 func (s *station) endRecalledExcursion(sensor int, value float64, sampling clock.Time) {
 	if m := &s.members[sensor]; m.outOfRange != nil && m.seq == 0 && m.limits.Contains(value) {
 		m.bad, m.outOfRange, m.toldLag, s.speakBy = false, nil, 0, min(s.speakBy, sampling)
+		m.unsampled = unsampled{}
 		s.noteExcursion(sensor)
 	} else if m.excused && m.limits.Contains(value) {
 		m.excused = false
@@ -63,8 +64,11 @@ func (h *Host) Outside(now clock.Time, station int, sensor uint16, value float64
 	if m == nil || m.limits.Stretch(value) == m.limits {
 		return false
 	}
-	if m.outOfRange == nil || !m.limits.Stretch(*m.outOfRange).Contains(value) {
-		m.bad, m.outOfRange, m.outsideUntold, s.speakBy = true, &value, true, min(s.speakBy, sampling)
+	if m.outOfRange != nil {
+		m.unsampled.widen(m.limits, *m.outOfRange) // The last sample may still be the latest value.
+	}
+	if m.unsampled.widen(m.limits, value) {
+		m.bad, m.outOfRange, s.speakBy = true, &value, min(s.speakBy, sampling)
 		s.noteExcursion(int(sensor))
 	}
 	return true

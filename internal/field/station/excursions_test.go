@@ -61,3 +61,31 @@ func TestValueOutsideThatIsNoSampleIsToldOnce(t *testing.T) {
 		t.Errorf("it told %v", told)
 	}
 }
+
+func TestValuesOnBothSidesOfTheLimitsAreEachToldOnce(t *testing.T) {
+	for _, values := range [][]float64{{-50, 150}, {150, -50}, {-20, 150, -50, 120}} {
+		y := newYard()
+		s := &y.stations[0]
+		s.members[0].limits.Lo, s.members[0].limits.Hi = 0, 100
+		for _, snapshot := range []bool{false, true} {
+			s.snapshotDue = snapshot
+			var told []float64
+			for range 4 {
+				for _, v := range values {
+					y.Outside(y.now, 0, 0, v)
+				}
+				y.pass(20 * time.Millisecond)
+				for _, f := range y.frames() {
+					for _, health := range f.Health {
+						if health.Sensor == 0 {
+							told = append(told, *health.OutOfRange)
+						}
+					}
+				}
+			}
+			if slices.Sort(told); !slices.Equal(told, []float64{-50, 150}) {
+				t.Errorf("of %v it told %v (snapshot: %t)", values, told, snapshot)
+			}
+		}
+	}
+}

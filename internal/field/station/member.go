@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -56,8 +57,7 @@ type member struct {
 	outOfRange      *float64
 	toldLag         time.Duration
 	toldSilent      bool
-	// outsideUntold says that outOfRange is in no report, and has been in no frame.
-	outsideUntold bool
+	unsampled       unsampled
 	// excused says that its last value was outside its earlier limits, and is inside these.
 	excused bool
 
@@ -166,9 +166,9 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 	// Only a value ends an excursion, since the servers may have yet to hear of it.
 	for _, v := range r.Values {
 		if m.limits.Contains(v) {
-			m.outOfRange, m.excused = nil, false
+			m.outOfRange, m.excused, m.unsampled = nil, false, unsampled{}
 		} else if m.limits.Stretch(v) != m.limits {
-			m.outOfRange = new(v)
+			m.outOfRange, m.unsampled = new(v), unsampled{}
 		}
 	}
 }
@@ -228,12 +228,15 @@ func (m *member) recovered(sampling clock.Time) bool {
 func (m *member) health(index int, sampling clock.Time, always bool) (wire.Health, bool) {
 	silentFor := m.silentFor(sampling)
 	moved := (m.lag-m.toldLag).Abs() > m.toldLag/4+lagFloor || m.toldLag == 0 && m.lag > 0
-	if !always && !moved && !m.rate.changed && !m.outsideUntold && m.toldSilent == (silentFor > 0) {
+	if !always && !moved && !m.rate.changed && !m.unsampled.owed() && m.toldSilent == (silentFor > 0) {
 		return wire.Health{}, false
 	}
-	m.toldLag, m.toldSilent, m.rate.changed, m.outsideUntold = m.lag, silentFor > 0, false, false
+	m.toldLag, m.toldSilent, m.rate.changed = m.lag, silentFor > 0, false
+	if always {
+		m.unsampled.retell()
+	}
 	return wire.Health{
-		Sensor: uint16(index), Lag: m.lag, SilentFor: silentFor, Bad: m.bad, OutOfRange: m.outOfRange,
+		Sensor: uint16(index), Lag: m.lag, SilentFor: silentFor, Bad: m.bad, OutOfRange: cmp.Or(m.unsampled.next(), m.outOfRange),
 		RateBroken: m.rateBroken || m.rate.broken, RateDoubted: m.rate.doubted, JumpExcused: m.rate.doubted && m.rate.excess == 0,
 	}, true
 }

@@ -276,6 +276,9 @@ func (s *station) tell(frame *wire.Frame, sampling clock.Time) {
 		if health, changed := m.health(i, sampling, frame.Snapshot); changed {
 			frame.Health = append(frame.Health, health)
 		}
+		if m.unsampled.owed() {
+			s.speakBy = sampling
+		}
 	}
 }
 
