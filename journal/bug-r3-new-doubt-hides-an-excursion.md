@@ -9,7 +9,7 @@ In a doubt, the device now samples the value that is furthest outside the limits
 We tried holding the second side for the next frame. The case then held, but a test of the station saw only the first side, perhaps because it never advanced its clock. That change was dropped.
 The station now keeps the furthest value on each side, in `station/unsampled.go`. Each is owed until a frame has told it, and again after a snapshot. That costs one or two more frames for each such doubt.
 `TestValuesOnBothSidesOfTheLimitsAreEachToldOnce` was seen to fail first. It also showed that the old code sent a frame at every turn of such a doubt.
-The station's disk still keeps one side, so a crash before the servers have logged both can lose the other.
+The station's file has an entry for each side, of which the last release reads the higher. `TestValuesOnBothSidesOfTheLimitsOutlastARestart` failed before that.
 
 **`aged-excursion-is-ignored-by-a-device` is open.** A device can send only samples, and an older 150 could narrow a newer 200 from before its restart. The link needs a message that only widens.
 

@@ -3,6 +3,7 @@ package station
 import (
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -17,8 +18,9 @@ type Breach struct {
 // Those start afresh at a restart, or when no inventory lists the station, and the servers may have yet to log the breach.
 // A device that has failed since would never tell of it again.
 type excursions struct {
-	// furthest has one reading of each excursion. It moves only outwards, so that one that wanders does not wear out a disk.
-	furthest map[breach.Key]float64
+	// furthest has one reading of each excursion, or one on each side if either may be the latest.
+	// It moves only outwards, so that one that wanders does not wear out a disk.
+	furthest map[breach.Key]interval.Interval
 	// jumped has the rates that are broken, or whose jumps await a verdict.
 	jumped  map[breach.Key]breach.Rate
 	changed bool
@@ -27,23 +29,26 @@ type excursions struct {
 func pointOf(spec wire.Spec) breach.Key { return breach.Key{ID: spec.ID, Source: spec.Source} }
 
 func (s *station) recallExcursions(all []Breach) {
-	s.excursions = excursions{furthest: map[breach.Key]float64{}, jumped: map[breach.Key]breach.Rate{}}
+	s.excursions = excursions{furthest: map[breach.Key]interval.Interval{}, jumped: map[breach.Key]breach.Rate{}}
 	for _, x := range all {
 		if x.Rate != nil {
 			s.excursions.jumped[x.Key] = *x.Rate
+		} else if other, ok := s.excursions.furthest[x.Key]; ok {
+			s.excursions.furthest[x.Key] = other.Stretch(x.Reading)
 		} else {
-			s.excursions.furthest[x.Key] = x.Reading
+			s.excursions.furthest[x.Key] = interval.Point(x.Reading)
 		}
 	}
 }
 
 // recallExcursion leaves a new member's limits in doubt until a reading is inside them.
 func (s *station) recallExcursion(m *member, spec wire.Spec) {
-	if v, ok := s.excursions.furthest[pointOf(spec)]; ok && m.limits.Stretch(v) != m.limits {
-		m.bad, m.outOfRange = true, &v
-	} else {
-		m.excused = ok
+	furthest, ok := s.excursions.furthest[pointOf(spec)]
+	if !ok {
+		return
 	}
+	below, above := m.mayBeOutside(furthest.Lo), m.mayBeOutside(furthest.Hi)
+	m.excused = !below && !above
 }
 
 // endRecalledExcursion is for a sensor that has started afresh, and so sees no news in a reading inside its limits.
@@ -64,13 +69,22 @@ func (h *Host) Outside(now clock.Time, station int, sensor uint16, value float64
 	if m == nil || m.limits.Stretch(value) == m.limits {
 		return false
 	}
+	if m.mayBeOutside(value) {
+		s.speakBy = min(s.speakBy, sampling)
+		s.noteExcursion(int(sensor))
+	}
+	return true
+}
+
+// mayBeOutside reports whether a value that is no sample widens the excursion.
+func (m *member) mayBeOutside(value float64) bool {
 	if m.outOfRange != nil {
 		m.unsampled.widen(m.limits, *m.outOfRange) // The last sample may still be the latest value.
 	}
-	if m.unsampled.widen(m.limits, value) {
-		m.bad, m.outOfRange, s.speakBy = true, &value, min(s.speakBy, sampling)
-		s.noteExcursion(int(sensor))
+	if !m.unsampled.widen(m.limits, value) {
+		return false
 	}
+	m.bad, m.outOfRange = true, &value
 	return true
 }
 
@@ -85,8 +99,10 @@ func (s *station) noteExcursion(sensor int) {
 	case m.outOfRange == nil && noted && !m.excused:
 		delete(x.furthest, at)
 		x.changed = true
-	case m.outOfRange != nil && (!noted || !m.limits.Stretch(furthest).Contains(*m.outOfRange)):
-		x.furthest[at], x.changed = *m.outOfRange, true
+	case m.outOfRange != nil:
+		if all, kept := m.unsampled.with(*m.outOfRange), m.limits.Hull(furthest); !noted || kept.Hull(all) != kept {
+			x.furthest[at], x.changed = all, true
+		}
 	}
 }
 
@@ -112,7 +128,9 @@ func (h *Host) keepExcursions() {
 		if s := &h.stations[i]; s.excursions.changed {
 			var all []Breach
 			for at, v := range s.excursions.furthest {
-				all = append(all, Breach{Key: at, Reading: v})
+				if all = append(all, Breach{Key: at, Reading: v.Lo}); v.Hi != v.Lo {
+					all = append(all, Breach{Key: at, Reading: v.Hi})
+				}
 			}
 			for at, rate := range s.excursions.jumped {
 				all = append(all, Breach{Key: at, Rate: &rate})

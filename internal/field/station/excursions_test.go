@@ -89,3 +89,24 @@ func TestValuesOnBothSidesOfTheLimitsAreEachToldOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesOnBothSidesOfTheLimitsOutlastARestart(t *testing.T) {
+	var saved []Breach
+	start := func() *yard {
+		y := newYard()
+		y.KeepExcursions = func(_ string, all []Breach) { saved = all }
+		y.stations[0].recallExcursions(saved)
+		y.stations[0].enrol(&wire.SensorList{Sensors: []wire.Spec{{ID: "m", Source: "meter", Period: time.Second, Max: 100}}}, y.now, true)
+		return y
+	}
+	y := start()
+	y.Outside(y.now, 0, 0, -50)
+	y.Outside(y.now, 0, 0, 150)
+	y.pass(time.Millisecond)
+	m := &start().stations[0].members[0]
+	for _, want := range []float64{-50, 150} {
+		if health, _ := m.health(0, y.now, false); health.OutOfRange == nil || *health.OutOfRange != want {
+			t.Errorf("after saving %v, it did not tell of %v", saved, want)
+		}
+	}
+}

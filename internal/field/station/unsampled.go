@@ -15,11 +15,22 @@ func (u *unsampled) widen(limits interval.Interval, value float64) bool {
 	if value > limits.Hi {
 		side = &u[1]
 	}
-	if limits.Contains(value) || side.furthest != nil && limits.Stretch(*side.furthest).Contains(value) {
+	if limits.Stretch(value) == limits || side.furthest != nil && limits.Stretch(*side.furthest).Contains(value) {
 		return false
 	}
 	side.furthest, side.owed = &value, true
 	return true
+}
+
+// with spans its values and another.
+func (u *unsampled) with(value float64) interval.Interval {
+	all := interval.Point(value)
+	for _, side := range u {
+		if side.furthest != nil {
+			all = all.Stretch(*side.furthest)
+		}
+	}
+	return all
 }
 
 func (u *unsampled) owed() bool { return u[0].owed || u[1].owed }
