@@ -394,6 +394,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The record lacked replies and admitted no gap](bug-r3-13-gaps-not-admitted.md)
 - [A lone server's folder was put back, and its record admitted no gap](bug-r3-13-lone-folder-put-back.md)
 - [Paging through the record skipped replies](bug-r3-13-pages-skip-replies.md)
+- [A linked device missed a steady climb](bug-r3-14-device-hides-a-steady-climb.md)
 - [A jump went unnoticed when its station restarted](bug-r3-14-jump-across-a-restart.md)
 - [Jumps went unnoticed in the field](bug-r3-14-jumps-that-went-unnoticed.md)
 - [A feed program's backlog seemed new after a stop of the clock](bug-r3-15-backlog-after-a-stop.md)
@@ -440,6 +441,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Ordinary MQTT sources were refused with a false cause](bug-r3-38-false-causes-for-mqtt-sources.md)
 - [The audit rejected a refusal that the manual allows](bug-r3-39-audit-rejects-a-stalled-refusal.md)
 - [CI ran no planted bug, and one test under the race detector](bug-r3-39-planted-bugs-and-races.md)
+- [Seven seeds of the feeders' simulation had not been traced](bug-r3-39-untraced-seeds-of-the-feeders.md)
 - [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
 - [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)

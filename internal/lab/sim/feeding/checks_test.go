@@ -26,6 +26,10 @@ func (w *world) checkSample(q *quantity, turn clock.Time, age time.Duration, val
 	if q.samples = append(q.samples, sample{measured, w.now, math.IsNaN(value)}); math.IsNaN(value) {
 		return
 	}
+	if !told {
+		w.failf("%s was sampled as %v, which no feeder gave for it", q.id, value)
+		return
+	}
 	w.checkOrder(q, measured)
 	m := &w.machine
 	// A stop of the clock puts ages out by its length, until a server has proven it.
@@ -37,8 +41,6 @@ func (w *world) checkSample(q *quantity, turn clock.Time, age time.Duration, val
 		return m.reading(d.at) < turn.Add(-feed.Prompt) && d.measured > measured.Add(feed.Prompt+stood)
 	}
 	switch {
-	case !told:
-		w.failf("%s was sampled as %v, which no feeder gave", q.id, value)
 	case m.now().Sub(m.reading(measured)) > q.heartbeat+feed.Prompt:
 		w.failf("%s was sampled from %v, beyond its heartbeat", q.id, measured.Sub(0))
 	case turn.Add(-age) > m.reading(measured).Add(feed.Prompt):

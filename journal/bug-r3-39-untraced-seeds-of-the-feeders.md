@@ -1,0 +1,20 @@
+# Seven seeds of the feeders' simulation had not been traced
+
+**Found by** a deeper run of that search. Its trace now shows the messages that the broker loses, which settled the four wrong answers.
+
+| seed | what happened |
+| --- | --- |
+| `LateChanges` 2200309, 2201617 | The broker lost another host's request and the birth that answered it, straight after a birth that it had delivered. |
+| `LateChanges` 7700068 | It delivered message 1, lost four more, a birth and its message 1, and delivered message 2. |
+| `CopiesOfBirths` 2200014 | It delivered message 1, lost a birth and its message 1, and delivered message 2. |
+
+All four are the known loss that leaves no gap, and are named as expected failures. The first three seemed to go back to time 0. In fact the lost birth had other aliases, so a metric got another's value, for which the checker had no date. It now says so.
+Only 7700068 had any sign: a request for a birth had not been answered yet.
+
+The three refusals have other causes.
+
+| seed | what happened |
+| --- | --- |
+| `HaveOldStamps` 2201482 | The station asked for a birth 5 s after the last fault. One sample was unknown, and the question fell on it. |
+| `LateChanges` 2201929 | A steady metric was still dated 4 s too early, 20 s after the last fault, so `sampled_after` could not be met. It looks like a lateness that is remembered until the metric's next change. |
+| `Padded` 1100088 | The question's instant lay within a periodic sensor's bound on lateness, so that sensor spanned two samples. The server refused after 18 ms of its 4 s, and tried no later instant. |
