@@ -23,4 +23,13 @@ Frames that wait inside the RTU, or behind a converter, get that count too late.
 **The full line.** The second reader rejected leaving out a line that is over half full. Markers now go by their own time, which is short for an empty group. `TestAnotherMastersReplyThatWaitsInsideABusyRTUIsNotTaken` shows it, and failed before.
 Sending them always, once another master has been seen, failed: a sound RTU that takes 500 ms over each request gave 45% of its samples. Sending the marker and the request together is left to try.
 
-**Left.** A reply that waits inside an RTU which serves no group. The same on a line with no room even for a marker.
+**An RTU that serves no group** (`scadas-reply-waits-inside-the-rtu`). The second reader proposed asking twice, which passes over one waiting reply.
+A refused marker does better, and is cheaper. The RTU confirmed the SCADA's interrogations before it refused ours, so once the refusal has come, the ledger lists all of them. Only an RTU that gives no refusal is asked twice.
+The model now has frames that wait inside the RTU, and `TestRepliesThatWaitInsideAnRTUWithNoGroupsAreNotTaken` has real ones. Both fail on the old account.
+
+The search found a bug in the first try. With `overlap=restart`, a confirmation that came during the marker counted for the request after it, so the SCADA's data was kept. A confirmation now lapses when nothing is owed.
+The room for a check was judged by a round that included the last check, so a line near the limit was checked every other time. That time is now left out.
+
+It costs a refused request in each period, or a second interrogation, for an RTU with no group and no originator address.
+
+**Left.** Two replies that wait inside an RTU which ignores groups: asking n+1 times passes over n, and nothing bounds n. A refusal that a converter makes while the RTU behind it holds the confirmation. A line with no room for the check.

@@ -9,4 +9,4 @@ These stay open. Each row has two runs with the same bytes at the same times. Th
 | `node-frozen-before-its-first-read` | The server stamps changes, as the standard says, and the value has been 10 for an hour. | It stamps polls, and lost the device an hour ago. | Reads already have a `MaxAge` of 0. A neighbour that stamps polls proves nothing, since one server mixes both kinds. | agreed |
 | `scadas-reply-waits-inside-the-rtu` | Our reply says 100. The load then rises, and the SCADA's says 150. | The SCADA's old reply says 100, and ours says 150. | See below. | agreed, but see below |
 
-The last proof covers only an RTU that may hold any number of replies. Asking twice and taking the second reply would cure the case itself, in which one waits, at twice the interrogations. That fix is left to try.
+The last proof covers only an RTU that may hold any number of replies. The case itself [has since been fixed](bug-r3-12-held-up-scada-reply.md).

@@ -56,7 +56,7 @@ type account struct {
 	silences uint64
 	// listenedLast says that the last reading ended by listening after a numbered reply, so that the next should not.
 	listenedLast bool
-	// checksEach says that the line has time for a marker before each interrogation.
+	// checksEach says that the line has time for a marker before each interrogation, or else for a second one.
 	checksEach bool
 	numbers    numbers
 	reading    reading

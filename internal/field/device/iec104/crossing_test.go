@@ -3,6 +3,7 @@ package iec104
 import (
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,4 +115,44 @@ func TestAnotherMastersReplyThatWaitsInsideABusyRTUIsNotTaken(t *testing.T) {
 			devicetest.Expect(t, s.Read(), float64(load))
 		}
 	})
+}
+
+func TestRepliesThatWaitInsideAnRTUWithNoGroupsAreNotTaken(t *testing.T) {
+	for name, c := range map[string]struct {
+		refuses bool
+		replies int
+		takes   time.Duration
+	}{
+		"it refuses groups": {true, 3, 700 * time.Millisecond},
+		"it ignores groups": {false, 1, 200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+				var waiting []*asdu.ASDU
+				load := float32(100)
+				g.serve = func(request *asdu.ASDU) (frames []*asdu.ASDU) {
+					g.locked(func() { frames, waiting = waiting, nil })
+					if !isMarker(request) {
+						time.Sleep(c.takes)
+						g.locked(func() { frames = append(frames, replyTo(request, 0, float(1, load))...) })
+					} else if c.refuses {
+						refused := replyTo(request, 0)[0]
+						refused.Negative = true
+						frames = append(frames, refused)
+					}
+					return frames
+				}
+				s := g.open(t, line.Options{}, "/1/1")
+				devicetest.Expect(t, s.Read(), 100.0)
+				for range 20 {
+					time.Sleep(time.Second)
+					g.locked(func() {
+						waiting = slices.Repeat(replyTo(frame{subject: wholeStation}.commandTo(1), 0, float(1, load)), c.replies)
+						load += 50
+					})
+					devicetest.Expect(t, s.Read(), float64(load))
+				}
+			})
+		})
+	}
 }

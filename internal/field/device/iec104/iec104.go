@@ -14,8 +14,9 @@
 // is of the reading in hand. With k owed, asking k+1 times is therefore always safe. But the debts then stay, and so a reading
 // in doubt first sends a marker: the interrogation of another group, whose termination ends every earlier debt.
 //
-// Another master's reply may be on its way unseen. So an RTU that serves a group and numbers nothing gets a marker before each interrogation,
-// if its line has the time. With any RTU, a frame that does not acknowledge our request is no reply to it.
+// Another master's reply may be on its way unseen. So an RTU that numbers nothing gets a marker before each interrogation, if its line
+// has the time. Even its refusal follows every earlier confirmation. An RTU that does not answer markers is interrogated twice instead.
+// With any RTU, a frame that does not acknowledge our request is no reply to it.
 //
 // An RTU that serves no group needs two assumptions more. What no ledger lists on a new connection comes within Options.Wait.
 // And a reply's number is true unless a second reply has it within that time.

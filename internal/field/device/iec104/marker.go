@@ -70,9 +70,9 @@ func (m *marker) passedOver(a attempt) attempt {
 
 func (a *account) probing() bool { return a.silences > 0 && a.Markers[groupMarker].Answered }
 
-// marksEach reports whether every reading begins with a marker, since no number tells our reply from another master's that was held up.
-func (a *account) marksEach() bool {
-	return a.checksEach && a.Markers[groupMarker].Served && a.Echoes.of(frame{role: confirmation}).Left == 0
+// mayHideAReply reports whether every reading needs a check, since no number tells our reply from another master's that was held up.
+func (a *account) mayHideAReply() bool {
+	return a.Echoes.of(frame{role: confirmation}).Left == 0 || a.misnumbers()
 }
 
 // missedMarker reports whether the last reading ended for want of a marker's reply, which is the fault of no one point.
@@ -84,7 +84,7 @@ func (a *account) mayMark(kind int) bool {
 	r := &a.reading
 	// A refusal costs little, so an RTU that gives one is also asked on each new connection.
 	m := a.Markers[kind]
-	worth := m.worthTrying() || m.Answered && (a.silences > 0 || a.unsure || a.declared.QueuesRefusals)
+	worth := m.worthTrying() || m.Answered && (a.silences > 0 || a.unsure || r.unchecked || a.declared.QueuesRefusals)
 	if r.attempts[kind] == available && !worth {
 		r.attempts[kind] = unserved
 	}
@@ -128,7 +128,7 @@ func (a *account) markerEnded(s subject, serial uint64, listed bool) {
 	if !listed || serial < r.marksFrom {
 		return
 	}
-	a.unsure, r.spare, r.marked = false, false, r.last.subject != r.subject
+	a.unsure, r.unchecked, r.spare, r.marked = false, false, false, r.last.subject != r.subject
 	for a.Reads.Oldest() < r.readsBefore {
 		a.Reads.Settle(func(debt) bool { return true })
 	}

@@ -67,6 +67,8 @@ type world struct {
 	// held has the frames that have left the RTU on a link that has stalled. stalls says that the next one begins that.
 	held   []job
 	stalls bool
+	// inside says that they wait in the RTU instead, so that they acknowledge each request which comes meanwhile.
+	inside bool
 	latest uint8
 	// unacknowledged is the last reply, until our next request shows that it came.
 	unacknowledged []job
@@ -112,7 +114,7 @@ func (w *world) settle() step {
 			w.wrong = w.wrong || w.station.reading.state == taken && slices.Contains(w.kept, true)
 			return next
 		}
-		for i := range w.held {
+		for i := 0; i < len(w.held) && !w.inside; i++ {
 			w.held[i].crossed++
 		}
 		w.unacknowledged = nil
@@ -188,6 +190,7 @@ func (w *world) send(j job) {
 func (w *world) release() {
 	j := w.held[0]
 	w.held = w.held[1:]
+	w.inside = w.inside && len(w.held) > 0
 	w.arrive(j)
 }
 
@@ -229,7 +232,7 @@ func (w *world) reconnect(repeat bool) {
 		w.jobs = slices.Concat(w.unacknowledged, w.jobs)
 	}
 	w.unlisted = w.unlisted || slices.ContainsFunc(w.jobs, func(j job) bool { return j.foreign || j.repeated })
-	w.kept, w.unacknowledged, w.held = nil, nil, nil
+	w.kept, w.unacknowledged, w.held, w.inside = nil, nil, nil, false
 }
 
 // handOver is a restart, or the turn of a check. The other process knows only what was saved.
@@ -286,13 +289,17 @@ func (w *world) events(waits step) (events []event) {
 	scada := func(s subject) func(*world) {
 		return func(w *world) { w.receive(job{frame: frame{subject: s, number: scadaNumber}, foreign: true}) }
 	}
-	if w.confirmsAtOnce {
+	// With no answer to a marker, only one reply that waits inside the RTU can be passed over.
+	if w.confirmsAtOnce && (!w.inside || w.station.Markers[groupMarker].Answered) {
 		add("the SCADA interrogates", true, scada(wholeStation))
 	}
 	if len(w.held) > 0 {
 		add("a held frame comes", false, (*world).release)
 	} else if w.confirmsAtOnce {
 		add("the SCADA interrogates as the link stalls", true, func(w *world) { w.stalls = true; scada(wholeStation)(w) })
+		if w.station.checksEach {
+			add("the SCADA interrogates as the RTU stalls", true, func(w *world) { w.stalls, w.inside = true, true; scada(wholeStation)(w) })
+		}
 	}
 	// Another master's first read of the point is byte for byte ours, unless it has a true number.
 	if w.asked.byRead && (w.met || w.seasoned && (w.numbers == "all" || w.numbers == "data")) {

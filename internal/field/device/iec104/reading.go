@@ -32,6 +32,8 @@ type reading struct {
 	subject
 	// from is the serial number of the first debt whose reply is new enough.
 	from uint64
+	// unchecked says that another master's reply may wait unseen, with its confirmation.
+	unchecked bool
 	// kept counts the latest data frames that belong to the reply in hand. confirmed says that one may have begun.
 	// dataNumbered says that some of its data had our number, and strays that some had another's.
 	kept                            int
@@ -85,7 +87,8 @@ func (a *account) begin(s subject, declared source.Habits, now time.Time) {
 		a.reading.attempts[groupMarker] = ignored
 	}
 	a.forgetHabits(now)
-	a.unsure = a.unsure || a.marksEach()
+	a.reading.unchecked = a.checksEach && a.mayHideAReply()
+	a.unsure = a.unsure || a.reading.unchecked && a.Markers[groupMarker].Served
 }
 
 // mayBeginWith reports whether the reply to the latest request could begin with f.
@@ -104,6 +107,8 @@ func (a *account) next() step {
 		return await
 	case len(r.numbers) == mostRequests:
 		return a.finish(tooManyOwed)
+	case r.unchecked && a.Markers[groupMarker].Answered && a.mayMark(groupMarker):
+		return a.mark(groupMarker, a.markerGroup())
 	case !inDoubt || r.marked:
 	case a.mayMark(groupMarker):
 		return a.mark(groupMarker, a.markerGroup())
@@ -149,6 +154,7 @@ func (a *account) numberFor(s subject) uint8 {
 func (a *account) request(s subject) step {
 	r := &a.reading
 	a.trimUnconfirmed(s)
+	r.confirmed = r.confirmed && a.owed(r.subject) > 0 // With nothing owed, it was another master's or is over.
 	r.last = frame{subject: s, number: a.numberFor(s)}
 	copy(a.latest[1:], a.latest[:])
 	a.latest[0] = s
@@ -157,6 +163,9 @@ func (a *account) request(s subject) step {
 	r.overtaken, r.acknowledges = false, a.Unacknowledged
 	if r.lastSerial = a.ledgerOf(s).Owe(r.last.debt()); !s.byRead {
 		a.unconfirmed.Owe(debt{What: s.what})
+	}
+	if r.unchecked && s == r.subject { // No marker has helped, so the first reply is passed over.
+		r.from, r.unchecked = r.lastSerial+1, false
 	}
 	return send
 }
@@ -194,6 +203,8 @@ func (a *account) refused() {
 	r.waiting, a.silences = false, 0
 	if r.last.subject != r.subject {
 		a.Markers[r.marker].Answered = true
+		// A refusal may overtake data, but not a confirmation that was given before it.
+		r.unchecked = r.unchecked && a.unconfirmed.Count(r.last.fits) > 0
 		r.markerMissed(unserved)
 		return
 	}

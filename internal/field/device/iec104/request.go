@@ -50,7 +50,7 @@ func (o *outstation) request(ctx context.Context, object source.Object, declared
 	}
 	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), began: time.Now()}
 	r, s, options := x.rtu, subjectFor(object), o.network.Options
-	r.checksEach = !s.byRead && (o.parts.Round()+o.rtus.markersTake() <= period*9/10 || o.parts.Round() <= period/2)
+	r.checksEach = !s.byRead && o.rtus.withChecks(o.parts.Round()) <= r.roomForChecks(period)
 	if r.begin(s, declared, x.began); !r.owesForGood(s) || options.Visitor {
 		return x.run(ctx)
 	}
@@ -167,7 +167,7 @@ func (x *exchange) hear(a arrival) {
 	x.data = x.data[len(x.data)-r.kept:]
 	f, _ := frameOf(a.ASDU)
 	x.confirmed = x.confirmed || a.CommonAddr == x.rtu.common && f.subject == r.last.subject
-	if r.marked && a.CommonAddr == x.rtu.common && f.role == termination && f.isMarkerGroup() {
+	if ended := r.marked && f.role == termination || f.role == refusal; ended && a.CommonAddr == x.rtu.common && f.isMarkerGroup() {
 		x.rtu.markerTook = min(time.Since(x.sentAt), cmp.Or(x.rtu.markerTook, time.Hour))
 	}
 	if r.state == open && !r.waiting && time.Since(x.began) > 2*interrogationWaits*x.network.Options.Wait {
@@ -178,7 +178,9 @@ func (x *exchange) hear(a arrival) {
 func (x *exchange) outcome() (reply, error) {
 	switch r := &x.rtu.reading; r.state {
 	case taken:
-		x.rtu.took(r.subject, time.Since(x.sentAt))
+		if x.rtu.took(r.subject, time.Since(x.sentAt)); !r.byRead {
+			x.rtu.leadIn, x.rtu.lastTook = x.sentAt.Sub(x.began), time.Since(x.sentAt)
+		}
 		x.warnOfDebts()
 		return reply{x.data, time.Since(x.sentAt) * time.Duration(1+min(x.rtu.owed(r.subject), mostRequests))}, nil
 	case refused:

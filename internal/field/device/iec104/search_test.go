@@ -167,12 +167,9 @@ func searchKind(k kind, r rule, faults, readings int) (states int, failure strin
 		seasoned.readInPeace()
 	}
 	seasoned.seasoned = true
-	starts := []*world{cold, seasoned}
-	if k.groups == "serves" {
-		idle := seasoned.clone()
-		idle.station.checksEach = true
-		starts = append(starts, idle)
-	}
+	idle := seasoned.clone()
+	idle.station.checksEach = true
+	starts := []*world{cold, seasoned, idle}
 	if k.asked.byRead {
 		met := seasoned.clone()
 		met.receive(job{frame: frame{subject: k.asked, number: scadaNumber}, foreign: true})
