@@ -391,6 +391,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An old or dead Sparkplug value seemed fresh](bug-r3-11-old-sparkplug-values.md)
 - [Four more ways for a gateway to cross replies](bug-r3-12-gateway-crosses-replies.md)
 - [Another master's reply was held up, and passed for ours](bug-r3-12-held-up-scada-reply.md)
+- [Stray replies and made-up refusals still crossed Modbus values](bug-r3-12-strays-and-made-up-refusals.md)
 - [The record lacked replies and admitted no gap](bug-r3-13-gaps-not-admitted.md)
 - [A lone server's folder was put back, and its record admitted no gap](bug-r3-13-lone-folder-put-back.md)
 - [Paging through the record skipped replies](bug-r3-13-pages-skip-replies.md)

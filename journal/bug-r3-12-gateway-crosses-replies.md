@@ -26,4 +26,4 @@
 | Let any reply shorten the usual time | It crossed values in 5 seeds of 2,000, for the same reason. Only a reply that can be to no earlier request now does. |
 | Confirm the other units' moving values (argued) | The third reply is taken unconfirmed, so a reply that is three requests late still passes. |
 
-**Left.** A repeat that hides within a link's own jitter. A gateway that makes up a prompt refusal while its unit is already behind: the search met that while its gateway kept stray replies for ever, and it now keeps them for 500 ms. Several replies in a row under another unit's number, or one that is later than two waits.
+**Left.** A repeat that hides within a link's own jitter. A gateway that makes up a prompt refusal while its unit is already behind: the search met that while its gateway kept stray replies for ever, and it now keeps them for 500 ms. Several replies in a row under another unit's number, or one that is later than two waits. [A later fix](bug-r3-12-strays-and-made-up-refusals.md) took up all but the first.

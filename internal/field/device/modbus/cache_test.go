@@ -18,8 +18,12 @@ var (
 	seeds     = flag.Uint64("seeds", 60, "how many random gateways of each kind are tried")
 )
 
-func eachSeed(t *testing.T, test func(*testing.T, *gateway, *rand.Rand)) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+// eachSeed also tries the seeds that are given, which once failed.
+func eachSeed(t *testing.T, test func(*testing.T, *gateway, *rand.Rand), tried ...uint64) {
+	for seed := range *seeds {
+		tried = append(tried, *firstSeed+seed)
+	}
+	for _, seed := range tried {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withGateway(t, func(t *testing.T, g *gateway) { test(t, g, rand.New(rand.NewPCG(seed, 5))) })
 		})

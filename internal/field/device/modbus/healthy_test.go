@@ -183,7 +183,7 @@ func TestNoisySpellLeavesNoPause(t *testing.T) {
 		if s.Read(); time.Since(began) > 500*time.Millisecond {
 			t.Errorf("a minute after the repair, a round took %v", time.Since(began))
 		}
-	})
+	}, 811130)
 }
 
 func TestTimeThatARequestTakesIncludesItsPause(t *testing.T) {

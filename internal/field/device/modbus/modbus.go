@@ -15,17 +15,18 @@
 //   - A gateway repeats a request only after a timeout, at most source.Path.Retries times, and not once it has replied.
 //     Its timeout is no shorter than timeoutsWithin takes it to be, or else a reply that follows one stands out as slow.
 //   - Exceptions 1 to 3 under the unit's number are the unit's, and so is a 4 that comes before any timeout.
-//     That is not assumed of the first for a block that was given last time.
+//     That is not assumed of the first six for a request that has brought data.
 //   - Exception 6 is the last word on some request, if it comes through a serial server or the unit ignores markers.
-//   - A reply under another unit's number comes alone, and within two waits.
-//   - Every master shares the device folder. Another is looked for, but cannot always be seen.
+//
+// Replies of another master, or under another unit's number, are outvoted. The known issues say when that fails.
 //
 // The decisions are in account, unit and read, which the tests search exhaustively against that model.
 //
 // # Extra requests
 //
 // A changed value is read twice, since the first reply may have been another master's. A block that differs in three replies in a row
-// moves faster than its line, so the third is taken, and so is each of the next 30 for as long as it keeps changing.
+// moves faster than its line, so the third is taken unless it stands out. Its next 30 are read once, unless they jump.
+// A jump takes up to five equal replies, or the middle of nine, while another unit owes some.
 //
 // A unit that is new to the process gets one marker. After a lost or slow reply, it gets one if it answers markers,
 // or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.
@@ -86,8 +87,8 @@ func (m *modbus) tripTo(id uint8) time.Duration {
 	return trip
 }
 
-// read returns one word for each address of the block.
-func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Path) ([]uint16, error) {
+// read returns one reply, or several to choose from. Each has one word for each address of the block.
+func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Path, d doubt) ([][]uint16, error) {
 	if m.units[id] == nil {
 		m.units[id] = &served{unit: newUnit(id, m.gateway.RTU), rests: line.NewParts[block](m.network.Options.Wait)}
 		if !m.followed { // Otherwise it is to count as changed.
@@ -99,7 +100,7 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 	if err := cmp.Or(ofUnit.Resting(), ofBlock.Resting()); err != nil {
 		return nil, err
 	}
-	words, err := m.readNow(ctx, u, want, path)
+	replies, err := m.readNow(ctx, u, want, path, d)
 	silentBesideAnother := errors.Is(err, line.ErrLate) && m.rests.IsShared()
 	switch {
 	case err == nil || concernsSpan(err):
@@ -112,7 +113,7 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 	case !u.rests.Failed(ofBlock, err, began):
 		m.rests.Failed(ofUnit, err, began)
 	}
-	return words, err
+	return replies, err
 }
 
 func isBroken(err error) bool {
@@ -120,13 +121,13 @@ func isBroken(err error) bool {
 	return broken
 }
 
-func (m *modbus) readNow(ctx context.Context, u *served, want block, path source.Path) ([]uint16, error) {
+func (m *modbus) readNow(ctx context.Context, u *served, want block, path source.Path, d doubt) ([][]uint16, error) {
 	m.resume(u)
 	defer func() { _ = m.save(u.unit) }() // The line sees for itself whether its turn was lost.
 	if err := m.clearLine(ctx, u); err != nil {
 		return nil, err
 	}
-	r, began := u.begin(want, path), time.Now()
+	r, began := u.begin(want, path, d), time.Now()
 	for asked := false; !r.done; {
 		if err := m.step(ctx, u, r); err != nil {
 			return nil, err
@@ -138,7 +139,7 @@ func (m *modbus) readNow(ctx context.Context, u *served, want block, path source
 	if u.suspect {
 		return nil, errSecondMaster
 	}
-	return r.words, r.err
+	return r.replies, r.err
 }
 
 // step makes a read's next request. It fails if the read cannot go on.

@@ -2,7 +2,7 @@ package modbus
 
 import (
 	"cmp"
-	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -10,46 +10,56 @@ import (
 	"halden.example/bracket/internal/inventory/source"
 )
 
-// A gateway may pass on one unit's late reply under another's number. No marker of that other unit can end the debt,
-// and a moving value cannot be confirmed. But of three replies, the middle value lies between two that are the unit's own.
+// A stray is a reply that the unit's ledger cannot list: another master's, or another unit's under this one's number.
+// No marker can show that there is none. But a value outvotes n strays if it comes n+1 times, or is the middle one of 2n+1.
 
-// readToOutvote returns one reply, or three while a changed one may be another unit's.
-func (m *modbus) readToOutvote(ctx context.Context, id uint8, want block, path source.Path) (replies [][]uint16, err error) {
-	var last []uint16
-	if u := m.units[id]; u != nil {
-		last = u.blocks[want].words
-	}
-	doubted := m.anotherOwes(id, want)
-	for heldUp := time.Duration(0); len(replies) < 3; {
-		words, err := m.read(ctx, id, want, path)
-		if err != nil || !doubted || slices.Equal(words, last) {
-			return [][]uint16{words}, err
+// mostStrays is every copy of one request, by default. A dead unit owes ever more, and would otherwise stop its line.
+const mostStrays = 4
+
+// doubt returns how many strays a changed reply must outvote.
+type doubt func(words []uint16, restless bool) int
+
+// doubtAbout is for the registers from that index on, which lie in the block.
+func (q *modbusRequest) doubtAbout(want block, from, count int) doubt {
+	first := q.registers[from]
+	return func(words []uint16, restless bool) int {
+		owed, lately := q.othersOwe(first.Unit, want)
+		for i, r := range q.registers[from:][:count] {
+			if m := &q.moves[from+i]; m.jumpsTo(line.ReadingOf(r.Decode(want.span.First, words))) && (owed > 0 || m.isKnown()) {
+				return max(1, owed)
+			}
 		}
-		if replies == nil {
-			heldUp = m.heldUp
+		if (first.Path.OneMaster || restless) && !lately {
+			return 0
 		}
-		replies, last, m.heldUp = append(replies, words), words, heldUp
+		return 1
 	}
-	return replies, nil
 }
 
-// anotherOwes leaves out units that have long been dead, which would slow their line for good.
-func (m *modbus) anotherOwes(id uint8, want block) bool {
+// othersOwe counts the missing replies of other units that could pass for the block's, and says whether one has only just been missed.
+func (m *modbus) othersOwe(id uint8, want block) (owed int, lately bool) {
 	for _, u := range m.units {
-		if !u.rtu && u.id != id && time.Since(u.missedAt) < 2*m.network.Options.Wait && u.Owed.Count(u.shapeOf(want).isLike) > 0 {
-			return true
+		if n := u.Owed.Count(u.shapeOf(want).isLike); n > 0 && !u.rtu && u.id != id && (u.unheard > 0 || !u.missedAt.IsZero()) {
+			owed, lately = int(min(uint64(owed)+n, mostStrays)), lately || time.Since(u.missedAt) < 2*m.network.Options.Wait
 		}
 	}
-	return false
+	return owed, lately
 }
 
-// middleOf returns a register's middle reading, and the reply that it is from.
-func middleOf(r source.Register, span source.Span, replies [][]uint16) (line.Reading, []uint16) {
+// choose returns a register's latest reading, and the reply that it is from. It returns the middle one instead
+// if the latest stands out, or if strict says that a stray is likely enough to be ruled out however small it is.
+func choose(r source.Register, span source.Span, replies [][]uint16, strict bool) (line.Reading, []uint16) {
 	decode := func(words []uint16) line.Reading { return line.ReadingOf(r.Decode(span.First, words)) }
-	slices.SortFunc(replies, func(a, b []uint16) int { return cmp.Compare(decode(a).Value, decode(b).Value) })
-	words := replies[len(replies)/2]
-	if len(replies) > 1 && decode(replies[0]).Err != nil { // It sorts first, and the middle one may then be the stranger.
-		words = replies[0]
+	words := replies[len(replies)-1]
+	if half := len(replies) / 2; half > 0 {
+		sorted := slices.SortedFunc(slices.Values(replies), func(a, b []uint16) int { return cmp.Compare(decode(a).Value, decode(b).Value) })
+		off := func(words []uint16) float64 { return math.Abs(decode(words).Value - decode(sorted[half]).Value) }
+		switch {
+		case decode(sorted[0]).Err != nil: // It sorts first, and the middle one may then be a stray.
+			words = sorted[0]
+		case strict || off(words) > jumpFactor*min(off(sorted[0]), off(sorted[2*half])):
+			words = sorted[half]
+		}
 	}
 	reading := decode(words)
 	reading.Step = r.Step(span.First, words)

@@ -16,8 +16,10 @@ const (
 	mostRefusals = 3
 	// A block that differs in this many replies in a row moves faster than its line, so no repeat can confirm it.
 	restlessAfter = 3
-	// restlessReads is how many reads it is then taken at its word, unless it comes to rest.
+	// restlessReads is how many reads it then counts as restless, unless it comes to rest.
 	restlessReads = 30
+	// mostSurprises is how many refusals in a row may be a gateway's. Any more would add up while a unit refuses everything.
+	mostSurprises = 6
 	// fewTimeouts is as many as a link's varying delay can seem to hold.
 	fewTimeouts = 3
 )
@@ -38,11 +40,12 @@ type history struct {
 // Until it is done, its caller sends what next returns, and then calls replied or failed.
 //
 // It takes a value only if the ledger puts the reply down to one of its own requests for that block.
-// The ledger knows nothing of a master on another machine, so a changed value must also come twice, unless there is none.
+// The ledger knows nothing of strays, so a changed value must also outvote as many as its doubt says.
 type read struct {
 	*unit
-	want block
-	path source.Path
+	want  block
+	path  source.Path
+	doubt doubt
 	// first is the serial number of its first request.
 	first uint64
 
@@ -52,17 +55,20 @@ type read struct {
 	// seen has the values that came when the block was asked for, and own counts those that are proven to be this read's.
 	seen [][]uint16
 	own  int
+	// strays is the most that any of them had to outvote.
+	strays int
 
-	done  bool
-	words []uint16
-	err   error
+	done bool
+	// replies has the value, or several to choose from.
+	replies [][]uint16
+	err     error
 }
 
-func (u *unit) begin(want block, path source.Path) *read {
+func (u *unit) begin(want block, path source.Path, d doubt) *read {
 	if _, known := u.blocks[want]; !known {
 		u.blocks[want], u.shapes[u.shapeOf(want)] = history{}, true
 	}
-	r := &read{unit: u, want: want, path: path, first: u.Owed.Next}
+	r := &read{unit: u, want: want, path: path, doubt: d, first: u.Owed.Next}
 	if u.markerRest = max(0, u.markerRest-1); u.markerRest > 0 && u.Owed.Count(u.shapeOf(want).isLike) >= mostRequests {
 		r.end(nil, errNoMarker)
 	}
@@ -115,6 +121,11 @@ func (r *read) replied(timeouts int, reply frame) {
 		return
 	}
 	code, refused := reply.exception()
+	if reply.unit == r.id && r.mayBeMadeUp(reply) {
+		r.refusals = mostRefusals - 1 // Another try would add another debt.
+		r.settled(reply, false)
+		return
+	}
 	if reply.unit == r.id {
 		if serial, ok := r.settle(reply); ok {
 			r.settled(reply, serial >= r.first)
@@ -138,6 +149,19 @@ func (r *read) replied(timeouts int, reply frame) {
 	}
 }
 
+// mayBeMadeUp takes each frame under the unit's number. A gateway may refuse a request and pass it on all the same,
+// so the refusal of one that has lately brought data ends no debt.
+func (r *read) mayBeMadeUp(reply frame) bool {
+	if _, refused := reply.exception(); !refused && !r.rtu && reply.hasBytes(r.asked.bytes()) {
+		r.surprises[r.asked] = mostSurprises
+	}
+	if !reply.isUnitsRefusal() || r.surprises[r.asked] == 0 || !r.endsDebts(1) || r.isWorking() {
+		return false
+	}
+	r.surprises[r.asked]--
+	return true
+}
+
 // isLagging reports whether a frame that was taken looks like an earlier request's, with more to come.
 func (r *read) isLagging(reply frame) bool {
 	if _, refused := reply.exception(); refused {
@@ -154,7 +178,7 @@ func (r *read) settled(reply frame, own bool) {
 	case refused:
 		// While a marker is owed, the refusal is more likely the marker's.
 		if r.refusals++; r.Owed.Len() == 0 || r.refusals == mostRefusals {
-			r.refused(code)
+			r.end(nil, code)
 		}
 	case reply.hasBytes(r.want.bytes()):
 		r.weigh(wordsOf(reply, r.want), own)
@@ -162,36 +186,35 @@ func (r *read) settled(reply frame, own bool) {
 	r.endIfLong()
 }
 
-// refused goes on owing a block that was given last time, since a gateway may have refused it and passed it on.
-func (r *read) refused(code exception) {
-	if r.blocks[r.want].words != nil && !r.rtu && r.endsDebts(0) {
-		r.Owed.Owe(r.shapeOf(r.want))
-		r.blocks[r.want] = history{}
-	}
-	r.end(nil, code)
-}
-
 func (r *read) weigh(words []uint16, own bool) {
-	last := r.blocks[r.want]
-	same := func(other []uint16) bool { return slices.Equal(words, other) }
-	confirmed := r.path.OneMaster || same(last.words) || slices.ContainsFunc(r.seen, same)
+	last, votes := r.blocks[r.want], 0
 	if r.seen = append(r.seen, words); !own {
 		return
 	}
-	now := history{words: words}
-	switch r.own++; {
-	case confirmed:
-	case last.restless > 0:
-		now.restless = last.restless - 1
-	case r.own == restlessAfter:
+	for _, other := range r.seen {
+		if slices.Equal(words, other) {
+			votes++
+		}
+	}
+	now, changed := history{words: words}, !slices.Equal(words, last.words)
+	if r.own++; changed {
+		r.strays = max(r.strays, r.doubt(words, last.restless > 0))
+	}
+	switch {
+	case r.strays == 0 && changed:
+		now.restless = max(0, last.restless-1)
+		r.end([][]uint16{words}, nil)
+	case !changed || votes > r.strays:
+		r.end([][]uint16{words}, nil)
+	case r.own > 2*r.strays:
 		now.restless = restlessReads
+		r.end(r.seen[len(r.seen)-r.own:], nil)
 	default:
 		return
 	}
 	if r.blocks[r.want], r.given = now, r.want; r.missed == r.want {
 		r.missed = block{}
 	}
-	r.end(words, nil)
 }
 
 // failed takes any other end of the latest request, which stays owed.
@@ -216,4 +239,4 @@ func (r *read) endIfLong() {
 	}
 }
 
-func (r *read) end(words []uint16, err error) { r.done, r.words, r.err = true, words, err }
+func (r *read) end(replies [][]uint16, err error) { r.done, r.replies, r.err = true, replies, err }

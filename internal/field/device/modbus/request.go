@@ -20,6 +20,8 @@ type modbusRequest struct {
 	// registers are in order of their spans.
 	registers []source.Register
 	onDemand  bool
+	// moves is in the order of registers.
+	moves []moves
 	// refusals has the spans that are asked for in halves, and failing those that cannot be halved.
 	refusals map[source.Span]line.Refusal
 	failing  map[source.Span]bool
@@ -46,6 +48,7 @@ func (m *modbus) Prepare(request *source.Request) line.Asker {
 		modbus: m, registers: line.SourcesOf[source.Register](request), onDemand: request.Kind == wire.Live,
 		refusals: map[source.Span]line.Refusal{}, failing: map[source.Span]bool{},
 	}
+	q.moves = make([]moves, len(q.registers))
 	q.counts = !q.registers[0].Heartbeat.Toggles
 	q.seen.mustCount, q.sure.mustCount = q.counts, q.counts
 	if q.registers[0].Heartbeat.Within > 0 {
@@ -154,13 +157,13 @@ func (q *modbusRequest) vouchFor(proof *heartbeat, values, readings []line.Readi
 
 func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
 	r := q.registers[0]
-	r.Path.OneMaster = true // A heartbeat is meant to change, so no repeat could confirm it.
-	words, err := q.read(ctx, r.Unit, block{r.Heartbeat.Table, source.Span{First: r.Heartbeat.Address, End: r.Heartbeat.Address + 1}}, r.Path)
+	none := func([]uint16, bool) int { return 0 } // A heartbeat is meant to change, so no repeat could confirm it.
+	replies, err := q.read(ctx, r.Unit, block{r.Heartbeat.Table, source.Span{First: r.Heartbeat.Address, End: r.Heartbeat.Address + 1}}, r.Path, none)
 	if err != nil {
 		return 0, fmt.Errorf("reading its heartbeat: %w", err)
 	}
 	q.takes += q.tripTo(r.Unit)
-	return words[0], nil
+	return replies[0][0], nil
 }
 
 // requestsFor is how many a changed value takes. A pause gives it time to change again before it is confirmed.
@@ -184,20 +187,24 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []li
 		span = span.Join(r.Span())
 	}
 	if !divisible || !q.refusals[span].Stands() {
-		replies, err := q.readToOutvote(ctx, registers[0].Unit, block{registers[0].Table, span}, registers[0].Path)
+		id, want := registers[0].Unit, block{registers[0].Table, span}
+		replies, err := q.read(ctx, id, want, registers[0].Path, q.doubtAbout(want, from, len(registers)))
 		switch {
 		case err == nil:
-			q.takes += time.Duration(q.requestsFor(registers[0])) * q.tripTo(registers[0].Unit)
+			q.takes += time.Duration(q.requestsFor(registers[0])) * q.tripTo(id)
+			_, lately := q.othersOwe(id, want)
 			for i, r := range registers {
 				var words []uint16
-				readings[i], words = middleOf(r, span, replies)
+				readings[i], words = choose(r, span, replies, lately)
+				q.moves[from+i].add(readings[i])
 				if q.cache == nil { // Otherwise the heartbeat's read dates it.
 					readings[i].HeldUp = q.heldUp
 				} else if q.cache[from+i].see(r, span, words, q.seen.asked) {
 					q.turnedBlank = true
 				}
 			}
-			if q.blank = q.blank || isBlank(registers[0].Table, replies[len(replies)/2]...); q.failing[span] {
+			q.blank = q.blank || slices.ContainsFunc(replies, func(words []uint16) bool { return isBlank(want.table, words...) })
+			if q.failing[span] {
 				// What was refused along with it has probably passed too.
 				clear(q.failing)
 				clear(q.refusals)

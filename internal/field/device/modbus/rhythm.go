@@ -12,6 +12,8 @@ const (
 // rhythm is how long a unit's replies usually take. A gateway's timeout may be of any length, but it breaks that rhythm.
 type rhythm struct {
 	mean, spread time.Duration
+	// sure is the mean as it was when nothing was last owed.
+	sure time.Duration
 	// fours counts the stalls that have ended in exception 4 since the unit last answered a marker in another way.
 	fours int
 }
@@ -28,14 +30,18 @@ func (h *rhythm) stalled(took time.Duration, reply frame, marker, alone bool) bo
 	case code >= deviceFailure: // Its time may be the gateway's.
 		return stalled
 	case h.mean == 0:
-		h.mean = took
+		h.mean, h.sure = took, took
 	case marker:
 		h.fours = 0
 	}
-	if took < h.mean && !alone { // An earlier request's reply can come at once.
+	if took < h.mean && !alone { // An earlier request's reply can come at once, so this one only undoes what stalls have added.
+		h.mean -= (h.mean - max(took, h.sure)) / 8
 		return false
 	}
 	off := min(max(took-h.mean, -usual/2), usual/2)
 	h.mean, h.spread = h.mean+off/8, h.spread+(off.Abs()-h.spread)/8
+	if alone {
+		h.sure = h.mean
+	}
 	return stalled
 }

@@ -65,6 +65,7 @@ func (t *trail) String() string {
 
 func cloneUnit(u unit) *unit {
 	u.Owed, u.blocks, u.shapes = u.Owed.Clone(), maps.Clone(u.blocks), maps.Clone(u.shapes)
+	u.surprises = maps.Clone(u.surprises)
 	return &u
 }
 
@@ -103,7 +104,8 @@ func renumbered(a account) account {
 func (w *world) begin(u *unit, want block) *world {
 	u.account = w.stored
 	// Confirming could hide a fault of the ledger's, so only one block does.
-	w.read, w.stored = u.begin(want, source.Path{Retries: w.declared, OneMaster: want != stationBlocks[0]}), account{}
+	strays := map[block]int{stationBlocks[0]: 1}[want]
+	w.read, w.stored = u.begin(want, source.Path{Retries: w.declared}, func([]uint16, bool) int { return strays }), account{}
 	return w
 }
 
@@ -199,7 +201,7 @@ func (w *world) eachOutcome(visit func(*world)) (wrong *world) {
 			finish(next)
 		}
 		w.eachFrame(func(next *world, reply frame, to pending) {
-			if next.read.replied(timeouts, reply); next.read.words != nil && (!to.current || to.block != next.read.want) {
+			if next.read.replied(timeouts, reply); next.read.replies != nil && (!to.current || to.block != next.read.want) {
 				wrong = next
 			}
 			finish(next)
@@ -300,7 +302,7 @@ func (h healthy) gives(w *world, want block) bool {
 		}
 	}
 	w.endRead()
-	return r.words != nil
+	return r.replies != nil
 }
 
 // outage loses all that is owed, and says what is wrong unless the unit is then read within that many reads, and stays so.

@@ -19,6 +19,8 @@ type unit struct {
 	blocks map[block]history
 	shapes map[shape]bool
 	given  block
+	// surprises has, for each request that has brought data, how many more of its refusals may be made up.
+	surprises map[block]int
 
 	// unheard counts the requests since the unit's last reply. Meanwhile it is sent markers, whose debts cost nothing.
 	// It may be alive and ignore them, so a block is asked for when unheard reaches due, which doubles each time.
@@ -32,7 +34,7 @@ type unit struct {
 }
 
 func newUnit(id uint8, rtu bool) *unit {
-	return &unit{id: id, rtu: rtu, blocks: map[block]history{}, shapes: map[shape]bool{}}
+	return &unit{id: id, rtu: rtu, blocks: map[block]history{}, shapes: map[shape]bool{}, surprises: map[block]int{}}
 }
 
 func (u *unit) shapeOf(b block) shape { return shapeOf(b, u.rtu) }

@@ -1,0 +1,43 @@
+package modbus
+
+import (
+	"math"
+	"slices"
+
+	"halden.example/bracket/internal/field/device/line"
+)
+
+const (
+	// With fewer moves kept, some register of a large block would jump by chance in most reads.
+	movesKept = 32
+	// A jump is this many times as large as a sensor's usual move.
+	jumpFactor = 3
+)
+
+// moves is how far a sensor's latest changes took it. It only chooses which replies are checked with more.
+type moves struct {
+	sizes         [movesKept]float64
+	moved, values int
+	last          line.Reading
+}
+
+func (m *moves) add(r line.Reading) {
+	if m.values > 0 && r.Err == nil && m.last.Err == nil && r.Value != m.last.Value {
+		m.sizes[m.moved%movesKept] = math.Abs(r.Value - m.last.Value)
+		m.moved++
+	}
+	m.values, m.last = m.values+1, r
+}
+
+// isKnown holds from the fourth value.
+func (m *moves) isKnown() bool { return m.values > 3 }
+
+// jumpsTo goes by the second largest move, so that one jump does not excuse the next.
+func (m *moves) jumpsTo(r line.Reading) bool {
+	if m.values == 0 || r.Err != nil || m.last.Err != nil {
+		return r.Err == nil
+	}
+	sizes := m.sizes
+	slices.Sort(sizes[:])
+	return math.Abs(r.Value-m.last.Value) > jumpFactor*sizes[movesKept-2]
+}

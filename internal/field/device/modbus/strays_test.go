@@ -1,0 +1,96 @@
+package modbus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// A unit falls silent for good. The replies that it owed come in a row, at any later time, in place of its neighbour's.
+func TestRepliesUnderAnotherUnitsNumberMayBeSeveralAndLate(t *testing.T) {
+	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+		dead, moves, takes := false, random.IntN(2), millis(random, 1, oneOf(random, 10, 200))
+		served, after, strays := 0, 0, 0
+		g.serve = func(q query) []byte {
+			time.Sleep(takes)
+			if served++; q.unit == 1 && dead {
+				return nil
+			}
+			if after--; after < 0 && strays > 0 {
+				strays--
+				return query{frame: q.frame, first: 100, count: 1}.give(1000)
+			}
+			return q.give(1000*int(q.unit) + moves*served%50)
+		}
+		masters := oneOf(random, "&masters=one", "")
+		s := g.open(t, "100?unit=1"+masters, "100?unit=2"+masters, "200?unit=2"+masters)
+		for round, comesIn := 0, 5+random.IntN(60); round < comesIn+10; round++ {
+			if dead = round >= 5; round == comesIn {
+				after, strays = random.IntN(6), 1+random.IntN(4)
+			}
+			if readAround(t, s, 1100, 2100, 2200) < 2 {
+				t.Fatal("the sound unit is unknown")
+			}
+		}
+	})
+}
+
+// Now and then the station's reply is lost, and the reply to another master's read comes in its place.
+func TestSecondMastersReplyIsNotTaken(t *testing.T) {
+	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+		noise, takes, masters := oneOf(random, 1, 50), oneOf(random, 10, 300), oneOf(random, "?masters=one", "?masters=any")
+		after := -1
+		g.rtu = random.IntN(2) == 0
+		g.serve = func(q query) []byte {
+			time.Sleep(time.Duration(takes) * time.Millisecond)
+			if after--; after == 0 {
+				return q.give(5000)
+			}
+			return q.give(random.IntN(noise))
+		}
+		s := g.open(t, "100"+masters, "200"+masters)
+		for round := range 80 {
+			if round%10 == 9 {
+				after = 1 + random.IntN(6)
+			}
+			if readAround(t, s, 100, 200) < 2 {
+				t.Fatal("the unit is unknown")
+			}
+		}
+	})
+}
+
+func TestOrdinaryMetersAreSeldomReadAgain(t *testing.T) {
+	for name, move := range map[string]func(*rand.Rand) float64{
+		"noisy":  func(r *rand.Rand) float64 { return 10 * r.NormFloat64() },
+		"uneven": func(r *rand.Rand) float64 { return 10 * r.ExpFloat64() * oneOf(r, -1.0, 1) },
+		"slow":   func(r *rand.Rand) float64 { return float64(r.IntN(20) / 19) },
+	} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			random, values := rand.New(rand.NewPCG(1, 2)), make([]float64, 20)
+			g.serve = func(q query) []byte {
+				pdu := q.give(0)
+				for i := 0; i < q.count && q.count == len(values); i++ {
+					binary.BigEndian.PutUint16(pdu[2+2*i:], uint16(30000+values[i]))
+				}
+				return pdu
+			}
+			var registers []string
+			for i := range values {
+				registers = append(registers, fmt.Sprint(i, "?masters=one"))
+			}
+			s := g.open(t, registers...)
+			for range 2000 {
+				for i := range values {
+					values[i] += move(random)
+				}
+				s.Read()
+			}
+			if t.Log(name, len(g.queries)); len(g.queries) > 2100 {
+				t.Errorf("2000 reads of 20 %s values took %d requests", name, len(g.queries))
+			}
+		})
+	}
+}

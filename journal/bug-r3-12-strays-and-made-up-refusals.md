@@ -1,0 +1,32 @@
+# Stray replies and made-up refusals still crossed Modbus values
+
+**Found by** the second reader, who rejected the arguments that these could not be fixed.
+
+**How it showed.** One register's value was given as another's, after a gateway refused a request and passed it on while its unit was behind. So it was when replies came under another unit's number several at a time or very late, and when a second master's reply took the place of a restless value's.
+
+**Cause.** A surprising refusal was owed again only if it ended the read, so one in the middle of a read ended an older debt. Strays had two rules, "twice" and "three times for two waits", each with an exemption.
+
+**Fix.** The first six refusals of a request that has brought data end no debt, whether it is a block or a marker (`mayBeMadeUp`).
+Strays have one rule: a value outvotes n of them if it comes n+1 times, or is the middle of 2n+1 (`outvote.go`). A jump outvotes one, or up to four that other units owe, however old. Of several replies the latest counts, unless it stands out.
+
+**Tests.** The mock gateway again keeps stray replies for a day, and `strays_test.go` has the late replies and a second master. Before the fix the three searches failed 34, 173 and 151 of 200 seeds. Some of the 34 were unknown values: a gateway that stays 15 replies behind for good is still not read, and the search allows that.
+
+**Cost.** A jump takes two or three requests even with `masters=one`, and five to nine beside a dead unit. Blocks of 20 noisy, uneven or slow values take at most 1.5% more requests (`TestOrdinaryMetersAreSeldomReadAgain`). A newly refused address costs a marker in each of six reads. A marker's late refusal can cost one sample.
+
+| what failed | why |
+| --- | --- |
+| Doubt refusals while the unit has put a request aside | The search of decisions found that the debts grew. Those refusals end no debt anyway. |
+| Always take the middle of three, on a line with the time | The control of `slow-reply-in-a-sum` gave 12 wrong replies of 20, since the middle is not the meter's latest sample. It also tripled the requests for ordinary meters, and seed 811130 of the noisy spell left one slow. |
+| Judge a jump by the last eight moves, with those of 0 (argued) | Each step of a slow value is then a jump, and a large block has one in most reads. |
+| Outvote all that a neighbour owes (argued) | A dead unit owes about a hundred after a day. |
+
+**Seed 810685** crossed values for another reason. While a unit was behind, stalls raised its usual time and nothing lowered it, until a repeat after 78 ms hid beside replies of 48 ms. Such replies now bring that time back down, as far as it stood when nothing was owed (`rhythm.go`).
+Seed 900401 crossed them before these changes. All three seeds are now in every run.
+
+**Left.** None of these is shown to be impossible.
+
+- A stray that is no jump, for a restless value or with `masters=one`; or one that equals the last value.
+- Two of a second master's replies in one read, or five of another unit's. A stray among the first four values of such a sensor.
+- Seven made-up refusals of one request with no data between, or one of a marker that the unit also refuses. Only the vote guards against those.
+
+A read of a length that no neighbour owes would shut out other units' replies exactly, for units that give the next address. It was not tried.
