@@ -11,7 +11,18 @@
 
 **Cost.** Such tokens are refused more often, as the manual always said.
 
-**Left open.**
+## Each server spent the whole savings
 
-- Servers tell each other what was spent only afterwards, so queries that come at once can each spend the savings. The overdraft is repaid before the token gets another probe. Giving each server a share would refuse a query that the savings cover, so a fix needs a reservation that waits for a barrier. That was not tried.
-- The check with 50 small questions found 140 and then 120 of 200 fed sensors narrow, where it allows 120 and its control has 60. By reading, the probes that were paid for make a station change to sending rows, which it does to save bytes. That was not traced.
+Servers told each other what was spent only afterwards, so three queries at once had 269 meters read where 120 were allowed. That news was also dropped if it was a second old or crossed an edit, and a restarted server began with full savings.
+
+A server now spends at once only its even share of a balance. For more it tells of a claim first, and probes when every peer in touch holds the claim and the balance covers all that it has heard of. In a conflict the higher server gives way.
+A new question likewise shapes bands only once the others have heard of it. A copy of the evidence carries the balances. An older server takes a claim as spending and its return as a negative cost, so no level is needed.
+
+A barrier after the claim was rejected, since it takes two round trips. Fixed shares alone would refuse what the savings cover.
+The tests are in `internal/lab/sim/chaos/budget_test.go`. The cost is one round trip between servers for a large plan of such a token, and for each of its plans while a server is lost.
+Balances are kept only in memory, so a restart of all the servers together fills the savings again.
+
+## Narrow sensors that were not narrow bands
+
+The check with 50 small questions found 120 to 140 of 200 fed sensors narrow, and allowed 120. They were whole stations that had changed to rows, which are exact and were cheaper than the probes that the token had paid for.
+No band was under 22 wide, there was no push, and there were 248 probes of the 250 allowed. So the check measured the wrong thing, and its successor counts probes and pushes.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/budget"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/node"
@@ -123,9 +124,13 @@ func (s *frontServer) Stretched(partition uint64) *query.Stretched {
 }
 
 func (s *frontServer) Affords(caller deal.Caller, cost float64) bool {
-	return s.front.site.Load().budgets.Affords(s.front.Now(), caller.Client, caller.Budget, cost)
+	return s.account(caller).Affords(s.front.Now(), cost)
+}
+
+func (s *frontServer) account(caller deal.Caller) *budget.Account {
+	return s.front.site.Load().budgets.Of(s.front.Now(), caller.Client, caller.Budget)
 }
 
 func (s *frontServer) MayShape(caller deal.Caller, question string, streaming float64) bool {
-	return s.front.site.Load().budgets.MayShape(s.front.Now(), caller.Client, caller.Budget, question, streaming)
+	return s.account(caller).MayShape(s.front.Now(), question, streaming)
 }

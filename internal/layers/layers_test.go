@@ -22,7 +22,7 @@ var (
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
 		"internal/breach", "internal/interval", "internal/query", "internal/rank", "internal/shape", "internal/prefetch", "internal/sparse",
-		"internal/evidence", "internal/cover", "internal/tally", "internal/deal", "internal/span", "internal/prospect", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
+		"internal/evidence", "internal/cover", "internal/tally", "internal/deal", "internal/span", "internal/prospect", "internal/budget", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
 		"internal/node", "internal/host", "internal/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/mqtt", "internal/field/hub", "internal/sensorwire", "internal/field/station", "internal/field/device/ledger",
 	}
 	vocabulary = []string{"api", "internal/clock", "internal/contain", "internal/wire", "internal/inventory"}
@@ -109,12 +109,13 @@ var layers = map[string][]string{
 	"internal/span":             {"internal/deal", "internal/tally"},
 	"internal/replica":          {"internal/evidence"},
 	"internal/prospect":         {"internal/evidence"},
+	"internal/budget":           {"internal/evidence"},
 	"internal/demand":           {"internal/evidence", "internal/prospect"},
 	"internal/gateway":          {"internal/evidence", "internal/prospect", "internal/demand"},
-	"internal/planner":          {"internal/deal", "internal/evidence", "internal/cover", "internal/tally", "internal/prospect"},
+	"internal/planner":          {"internal/budget", "internal/deal", "internal/evidence", "internal/cover", "internal/tally", "internal/prospect"},
 	"internal/planner/ondemand": {"internal/evidence", "internal/cover", "internal/tally", "internal/prospect"},
-	"internal/node":             {"internal/deal", "internal/evidence", "internal/replica", "internal/demand", "internal/gateway", "internal/planner"},
-	"internal/host":             {"internal/deal", "internal/span", "internal/replica", "internal/node", "internal/cluster"},
+	"internal/node":             {"internal/budget", "internal/deal", "internal/evidence", "internal/replica", "internal/demand", "internal/gateway", "internal/planner"},
+	"internal/host":             {"internal/budget", "internal/deal", "internal/span", "internal/replica", "internal/node", "internal/cluster"},
 	"internal/cluster":          nil,
 	"internal/field":            nil,
 }

@@ -14,8 +14,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -34,6 +34,14 @@ func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Ledger)
 	o = msgp.AppendInt(o, z.Offset)
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shortfalls)))
+	for za0002 := range z.Shortfalls {
+		o, err = z.Shortfalls[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortfalls", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -119,6 +127,27 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortfalls")
+			return
+		}
+		if cap(z.Shortfalls) >= int(zb0004) {
+			z.Shortfalls = (z.Shortfalls)[:zb0004]
+		} else {
+			z.Shortfalls = make([]evidence.Spent, zb0004)
+		}
+		for za0002 := range z.Shortfalls {
+			bts, err = z.Shortfalls[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shortfalls", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -137,7 +166,10 @@ func (z *Copy) Msgsize() (s int) {
 	for za0001 := range z.Stations {
 		s += z.Stations[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Shortfalls {
+		s += z.Shortfalls[za0002].Msgsize()
+	}
 	return
 }
 

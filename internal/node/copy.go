@@ -111,7 +111,9 @@ func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) (more bool) {
 		x := n.store.Export(at, n.store.Cursors[next])
 		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
 	}
-	c.Last, c.Ledger = next >= len(n.store.Cursors), n.stableRevision
+	if c.Last, c.Ledger = next >= len(n.store.Cursors), n.stableRevision; c.Last {
+		c.Shortfalls = n.Budgets().Shortfalls(n.now)
+	}
 	if n.answered == nil {
 		n.answered = map[int]CopyRequest{}
 	}
@@ -154,6 +156,7 @@ func (n *Node) takeCopy(from int, c *Copy) {
 	}
 	if c.Last {
 		n.stableRevision, n.copiedAt = max(n.stableRevision, c.Ledger), n.now
+		n.Budgets().Adopt(n.now, c.Shortfalls)
 		n.replica.Copied()
 	}
 }

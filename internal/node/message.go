@@ -57,4 +57,6 @@ type Copy struct {
 	// Offset is how many stations earlier parts have given for this request. More says that another follows unasked.
 	Offset int
 	More   bool
+	// Shortfalls, in the last part, is what clients lack of their full savings.
+	Shortfalls []evidence.Spent
 }

@@ -112,7 +112,7 @@ type Node struct {
 	// toldBytes is how many of FieldBytes its batches have told of.
 	toldBytes uint64
 	// peerRequests waits until the frames that came with it are applied, or a request made since those would seem a repeat.
-	peerRequests []replica.Entry
+	peerRequests []peerEntry
 	unresolved   []unresolved
 	copying
 	ledgers
@@ -190,6 +190,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	}
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
 	n.era, n.leaving, n.fieldDue, n.tickedAt = n.eraOf(m), false, now.Add(fieldWait), now
+	n.Budgets().Retell()
 	n.gateway.SetOriginal(n.Partition == wire.SitePartition && m.Founders.Index == 1)
 	if !n.replica.Alone() {
 		n.witnesses.GiveUp() // Every peer is new, and there is no evidence to lose.
@@ -320,6 +321,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.agreeOnLedger()
 	n.exchangeFindings()
 	n.amend()
+	n.hearBudgets()
 	for _, e := range n.peerRequests {
 		n.actOnPeers(e.Sealed, e.Batch.Requests)
 	}
@@ -346,6 +348,9 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.readAhead()
 	n.actOnOwn()
 	n.gateway.Flush(now, confirmed.At)
+	if n.Ready(now) {
+		n.requests.Spent = n.Budgets().Tell(r.Appended() + 1)
+	}
 	if n.requests.Size() > 0 {
 		requests := n.requests
 		if n.requests, requests.Layout = (evidence.Requests{}), n.store.Layout.ID; n.Ready(now) {

@@ -31,9 +31,9 @@ func (n outputs) Confirm() {
 	}
 }
 
-func (n outputs) Held(_ replica.Identity, e replica.Entry) {
+func (n outputs) Held(stream replica.Identity, e replica.Entry) {
 	if n.hearOfLedger(e.Batch); e.Batch.Requests != nil {
-		n.peerRequests = append(n.peerRequests, e)
+		n.peerRequests = append(n.peerRequests, peerEntry{e, stream.Server})
 	}
 }
 

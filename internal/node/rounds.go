@@ -7,12 +7,6 @@ import (
 	"halden.example/bracket/internal/replica"
 )
 
-// Budgets is what clients may still spend on probes.
-type Budgets = planner.Budgets
-
-// Budgets are those that this node keeps in step with its peers'.
-func (n *Node) Budgets() *Budgets { return n.planner.Budgets() }
-
 // FromFront takes a message about a query that some server has, which may be this one. Its probes are paid for from the site replica's budgets.
 func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budgets, send func(*deal.Message)) {
 	n.now = now

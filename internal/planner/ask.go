@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/budget"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
@@ -28,7 +29,7 @@ type Ask struct {
 	catalog  *query.Catalog
 	// These are the planner's own, unless the query came in a Letter.
 	replies  Replies
-	budgets  *Budgets
+	budgets  *budget.Accounts
 	inLetter bool
 }
 
@@ -48,10 +49,10 @@ func (a *Ask) Resolve(catalog *query.Catalog) (*query.Question, error) {
 type waiter struct {
 	Ask
 	// dealt is nil for a client's query.
-	dealt   *dealt
-	ticket  uint64
-	account *account
-	payer   payer
+	dealt  *dealt
+	ticket uint64
+	purse
+	payer payer
 	// A barrier must pass notBefore, which is never before arrived. The instant may be as early as sent, if those two are equal.
 	sent, arrived, notBefore, replyBy clock.Time
 	// floor is Never, or else nothing that was measured before it may be used.
@@ -70,16 +71,16 @@ type waiter struct {
 	// readFirst is the reads on demand that were sent for it before it had a round.
 	readFirst []int32
 
-	probed          int
-	cost            float64
-	rounds          int
-	overdrawn, done bool
+	probed int
+	cost   float64
+	rounds int
+	done   bool
 }
 
 // Ask takes a query. Unless sampledAfter is Never, only samples taken since then may answer it.
 func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock.Time) {
 	if !ask.inLetter {
-		ask.replies, ask.budgets = p.Out, p.budgets
+		ask.replies, ask.budgets = p.Out, p.Budgets
 	}
 	if p.pending >= maxPending || ask.Left <= 0 {
 		if p.find(&ask, p.catalog) == nil { // Otherwise the inventory has just changed, and the server's own timer replies.
@@ -96,7 +97,7 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 func (p *Planner) newWaiter(now clock.Time, ask Ask) *waiter {
 	arrived := clock.NoLater(now, -ask.Waited)
 	return &waiter{
-		Ask: ask, account: ask.budgets.accountOf(now, ask.Client, ask.Budget), payer: p.shares.of(ask.Client, ask.Request.Client), floor: clock.Never,
+		Ask: ask, purse: purseOf(ask.budgets.Of(now, ask.Client, ask.Budget)), payer: p.shares.of(ask.Client, ask.Request.Client), floor: clock.Never,
 		sent: clock.NoLater(arrived, -time.Duration(ask.Request.AgeMs)*time.Millisecond), arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
 	}
 }

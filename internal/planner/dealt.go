@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/budget"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/evidence"
@@ -42,7 +43,7 @@ type Letter struct {
 	*deal.Message
 	Arrived clock.Time
 	// Budgets pay for its probes, and Answer takes what this replica has to say of it.
-	Budgets *Budgets
+	Budgets *budget.Accounts
 	Answer  func(*deal.Message)
 }
 

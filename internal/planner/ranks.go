@@ -23,7 +23,7 @@ func (tg *tightener) planRanks(now clock.Time, r *round, g *group) (sent bool) {
 	plans, fresh := g.plans, false
 	g.weighAgainAt = until
 	for _, w := range r.strictestFirst(g) {
-		for outlook := first; !w.overdrawn && now >= g.holdUntil; {
+		for outlook := first; w.canPay(g) && now >= g.holdUntil; {
 			var aim tally.Aim
 			if w.goal().In(g.index).Extend(&aim, &g.total, outlook); aim.IsEmpty() || tg.mover.mustMove(now, r, g) {
 				break
@@ -60,13 +60,15 @@ func (r *round) strictestFirst(g *group) (some []*waiter) {
 // followRanking acts on a coordinator's aim. Its windows stand until the next, but its guesses are for one batch.
 func (tg *tightener) followRanking(now clock.Time, r *round, g *group) (sent bool) {
 	told, plans := r.dealt.target(g).Ranking, g.plans
-	if told == nil || told.Aim.IsEmpty() || told.Aim.Guesses() && told.Batch == g.batch {
+	if told == nil || !r.waiters[0].canPay(g) || told.Aim.IsEmpty() || told.Aim.Guesses() && told.Batch == g.batch {
 		return false
 	}
-	g.batch = told.Batch
 	tg.reader.readLoose(now, r, g)
 	for more := true; more && now >= g.holdUntil; {
 		more = tg.pursue(now, r, g, r.waiters[0], &told.Aim) && !told.Aim.Guesses()
+	}
+	if r.waiters[0].canPay(g) {
+		g.batch = told.Batch
 	}
 	return g.plans > plans
 }
@@ -80,8 +82,7 @@ func (tg *tightener) pursue(now clock.Time, r *round, g *group, payer *waiter, a
 	if len(probes) == 0 {
 		return false
 	}
-	if !payer.budgets.spend(payer, tg.prober.costOf(probes)) {
-		payer.overdrawn, r.replyBy = true, now
+	if !r.payForPlan(now, g, payer, tg.prober.costOf(probes)) {
 		return false
 	}
 	return tg.sendPlan(now, r, g, payer, plan{probes: probes})

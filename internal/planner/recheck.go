@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/budget"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/prospect"
@@ -87,11 +88,12 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 // readFor counts a read as the query's own, since its round will find it under way and ask for no other.
 func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) {
 	before, cost := pr.sent, pr.store.CostOf(sensor)
-	if w.account != nil && !w.budgets.Affords(now, w.Client, w.Budget, cost) {
+	if !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, recheckEvery) || w.pay(now, cost) != budget.Granted {
 		return
 	}
-	if pr.recheck(now, sensor, recheckEvery); pr.sent > before {
-		w.budgets.spend(w, cost)
+	if pr.probe(now, now, sensor); pr.sent == before {
+		w.claim.Refund(cost)
+	} else {
 		w.probed, w.cost, w.readFirst = w.probed+1, w.cost+cost, append(w.readFirst, pr.store.Layout.ProbedAs(sensor))
 	}
 }
@@ -127,13 +129,19 @@ func (pr *Prober) recheck(now clock.Time, sensor int32, after time.Duration) {
 }
 
 func (pr *Prober) readAfter(now clock.Time, sensor int32, after time.Duration) {
+	if pr.mayRead(now, sensor, after) {
+		pr.probe(now, now, sensor)
+	}
+}
+
+func (pr *Prober) mayRead(now clock.Time, sensor int32, after time.Duration) bool {
 	if last := &pr.store.Probes[sensor]; last.Sent && now.Sub(last.SentAt) < after {
-		return
+		return false
 	}
-	if request := pr.store.Layout.RequestOf(sensor); request != nil {
-		if _, backlog := pr.Underway.Backlog(now, request.Line); !pr.Underway.HasRoom(request, backlog) {
-			return
-		}
+	request := pr.store.Layout.RequestOf(sensor)
+	if request == nil {
+		return true
 	}
-	pr.probe(now, now, sensor)
+	_, backlog := pr.Underway.Backlog(now, request.Line)
+	return pr.Underway.HasRoom(request, backlog)
 }

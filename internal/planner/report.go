@@ -16,7 +16,8 @@ type ReportWitness interface {
 
 // report tells a coordinator how its round stands, if that is news. Reports that list their sensors are spaced out, unless they may be the last.
 func (p *Planner) report(now clock.Time, r *round, changed bool) {
-	if len(r.waiters) == 0 || r.unchecked {
+	// A coordinator would take a target whose plan waits for a claim as missed, and deal its cost out again.
+	if len(r.waiters) == 0 || r.unchecked || r.dealt.last != nil && r.awaitsClaim() {
 		return
 	}
 	d, w, replier := r.dealt, r.waiters[0], replier{Planner: p, now: now, round: r}
