@@ -115,12 +115,17 @@ type unitTable struct {
 // Own returns the addresses of the number itself.
 func (r Register) Own() Span { return Span{r.First, r.First + r.kind.bits/16} }
 
+// ScaleRegister returns the span of its power of ten, if it has one.
+func (r Register) ScaleRegister() (Span, bool) {
+	return Span{r.scaleRegister, r.scaleRegister + 1}, r.scaleRegister != absent
+}
+
 // Span returns what must come in one reply. Apart, the halves of a number, or a number and
 // its scale factor, could be of different measurements.
 func (r Register) Span() Span {
 	span := r.Own()
-	if r.scaleRegister != absent {
-		span = span.Join(Span{r.scaleRegister, r.scaleRegister + 1})
+	if scale, ok := r.ScaleRegister(); ok {
+		span = span.Join(scale)
 	}
 	return span
 }

@@ -3,6 +3,7 @@ package modbus
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -47,7 +48,9 @@ type scanner struct {
 	leaves, returns clock.Time
 	filler          int
 	// Each load stays the same for this many polls.
-	steady   int
+	steady int
+	// fixed has the values of the two loads instead, if they never change.
+	fixed    map[int]int
 	cache    map[int]int
 	polledAt map[int]clock.Time
 }
@@ -61,6 +64,8 @@ func (s *scanner) serve(q query) []byte {
 			}
 		case address == 99:
 			s.cache[address] = 1 + s.polls
+		case s.fixed != nil:
+			s.cache[address] = s.fixed[address]
 		default:
 			s.cache[address], s.polledAt[address] = 1+s.polls/s.steady, at
 		}
@@ -106,6 +111,30 @@ func TestNoCachingGatewayPassesOffFillerOrAnOldValue(t *testing.T) {
 					case age > r.Cached || age > 2*within:
 						t.Fatalf("load %d is %v old, and passes for %v", i, age, r.Cached)
 					}
+				}
+				reader.Prepare(t.Context(), reply, clock.StartOf(reply.Answered.Sample(period)+1, period))
+			}
+		}
+	})
+}
+
+func TestNoCachingGatewayPassesOffFillerAsAScale(t *testing.T) {
+	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+		const within = 3 * time.Second
+		period, scale := oneOf(random, 200*time.Millisecond, time.Second, 5*time.Second, 30*time.Second), oneOf(random, -2, -1, 0, 1)
+		s := &scanner{
+			order: oneOf(random, []int{99, 0, 1}, []int{99, 1, 0}), start: clock.Now().Add(-within), step: millis(random, 90, 810),
+			filler: oneOf(random, 0, 0xFFFF), fixed: map[int]int{0: 2500, 1: scale}, cache: map[int]int{},
+		}
+		g.serve = s.serve
+		reader := devicetest.OpenLike(t, g.network, wire.Spec{Period: period}, "modbus://gateway/holding/0?type=uint16&nodata=none&scale_register=1&heartbeat=holding/99").Readers[0]
+		for range 5 {
+			s.leaves = clock.Now().Add(period + millis(random, 0, 9000))
+			s.returns = s.leaves.Add(millis(random, 100, oneOf(random, 2000, 20000)))
+			for clock.Now() < s.returns.Add(3*within) {
+				reply := reader.Read(t.Context())
+				if r := reply.Readings[0]; r.Err != nil && reply.Answered < s.leaves || r.Err == nil && r.Value != math.Round(2500*math.Pow10(scale)) {
+					t.Fatalf("2500 with a scale of %d gave %v, %v", scale, r.Value, r.Err)
 				}
 				reader.Prepare(t.Context(), reply, clock.StartOf(reply.Answered.Sample(period)+1, period))
 			}

@@ -19,8 +19,11 @@ func isBlank(table source.Table, words ...uint16) bool {
 	return slices.Max(words) == 0 || slices.Min(words) == math.MaxUint16 || table.HoldsBits() && slices.Min(words) == 1
 }
 
-// cached is what a gateway last served for one sensor.
-type cached struct {
+// cached is what a gateway last served for one sensor. It may clear a value and its scale register at different times.
+type cached struct{ value, scale entry }
+
+// entry is what a gateway last served for one number.
+type entry struct {
 	words []uint16
 	blank bool
 	// since is when these words were first read. They took the place of another true value after polledAfter.
@@ -30,7 +33,20 @@ type cached struct {
 
 // see takes the words of a span that holds the sensor, from a turn that began at asked. It reports whether they have turned blank.
 func (c *cached) see(r source.Register, span source.Span, words []uint16, asked clock.Time) bool {
-	own := words[r.First-span.First : r.Own().End-span.First]
+	turned := c.value.see(r, r.Own(), span, words, asked)
+	if scale, ok := r.ScaleRegister(); ok {
+		turned = c.scale.see(r, scale, span, words, asked) || turned
+	}
+	return turned
+}
+
+// stoodAt is for words that were read with no beat since that time.
+func (c *cached) stoodAt(at clock.Time) {
+	c.value.since, c.scale.since = min(c.value.since, at), min(c.scale.since, at)
+}
+
+func (c *entry) see(r source.Register, of, span source.Span, words []uint16, asked clock.Time) bool {
+	own := words[of.First-span.First : of.End-span.First]
 	if !r.Table.HoldsBits() { // One bit is always blank, so it goes by its neighbours.
 		words = own
 	}
@@ -39,7 +55,7 @@ func (c *cached) see(r source.Register, span source.Span, words []uint16, asked 
 		c.blank, c.askedAt = blank, asked
 		return false
 	}
-	next := cached{words: own, blank: blank, since: clock.Now(), polledAfter: -clock.Never, askedAt: asked}
+	next := entry{words: own, blank: blank, since: clock.Now(), polledAfter: -clock.Never, askedAt: asked}
 	if recent && !blank && !c.blank {
 		next.polledAfter = c.askedAt
 	}
@@ -47,7 +63,8 @@ func (c *cached) see(r source.Register, span source.Span, words []uint16, asked 
 	return blank
 }
 
-// doubts reports whether a value is blank, and has yet to stand through a whole scan of the gateway's.
+// doubts reports whether a value or its scale is blank, and has yet to stand through a whole scan of the gateway's.
 func (h *heartbeat) doubts(c cached) bool {
-	return c.blank && (h.beats < line.BeatsNeeded || c.since > h.scannedAfter)
+	doubts := func(e entry) bool { return e.blank && (h.beats < line.BeatsNeeded || e.since > h.scannedAfter) }
+	return doubts(c.value) || doubts(c.scale)
 }

@@ -110,7 +110,7 @@ func (q *modbusRequest) readIfLive(ctx context.Context, readings []line.Reading)
 			return err
 		}
 		for i := 0; i < len(q.cache) && after == beat; i++ {
-			q.cache[i].since = min(q.cache[i].since, asked)
+			q.cache[i].stoodAt(asked)
 		}
 	}
 	// Filler is only one of a toggle's two values, so blank values that have stood through both are the device's.
@@ -141,7 +141,7 @@ func (q *modbusRequest) vouchFor(proof *heartbeat, values, readings []line.Readi
 			*r, doubted = line.Unknown(errTurnedBlank), doubted+1
 			continue
 		}
-		polledAfter := max(proof.scannedAfter, min(c.polledAfter, proof.changedAfter))
+		polledAfter := max(proof.scannedAfter, min(c.value.polledAfter, proof.changedAfter))
 		if r.BeatAfter, r.Cached = proof.changedAfter, q.seen.asked.Sub(polledAfter); q.onDemand {
 			r.Age = r.Cached
 		}
