@@ -30,6 +30,9 @@ The model now has frames that wait inside the RTU, and `TestRepliesThatWaitInsid
 The search found a bug in the first try. With `overlap=restart`, a confirmation that came during the marker counted for the request after it, so the SCADA's data was kept. A confirmation now lapses when nothing is owed.
 The room for a check was judged by a round that included the last check, so a line near the limit was checked every other time. That time is now left out.
 
+With two faults, the search then gave an old value for three kinds of RTU that do give numbers back. A waiting confirmation of the SCADA's stood in for ours, or made the station give up numbers in a reading that had no check.
+So a reading is also checked after a miss of our number, and while anything is owed beside another master. Those kinds now get two faults in every run.
+
 It costs a refused request in each period, or a second interrogation, for an RTU with no group and no originator address.
 
 **Left.** Two replies that wait inside an RTU which ignores groups: asking n+1 times passes over n, and nothing bounds n. A refusal that a converter makes while the RTU behind it holds the confirmation. A line with no room for the check.

@@ -72,7 +72,8 @@ func (a *account) probing() bool { return a.silences > 0 && a.Markers[groupMarke
 
 // mayHideAReply reports whether every reading needs a check, since no number tells our reply from another master's that was held up.
 func (a *account) mayHideAReply() bool {
-	return a.Echoes.of(frame{role: confirmation}).Left == 0 || a.misnumbers()
+	e := a.Echoes.of(frame{role: confirmation})
+	return e.Left < echoesFor || e.Missed || a.misnumbers() // After one miss, numbers may be given up during this reading.
 }
 
 // missedMarker reports whether the last reading ended for want of a marker's reply, which is the fault of no one point.

@@ -87,7 +87,8 @@ func (a *account) begin(s subject, declared source.Habits, now time.Time) {
 		a.reading.attempts[groupMarker] = ignored
 	}
 	a.forgetHabits(now)
-	a.reading.unchecked = a.checksEach && a.mayHideAReply()
+	// Another master's confirmation may stand in for ours even if it has a number, and would then end the debts before ours.
+	a.reading.unchecked = a.checksEach && (a.mayHideAReply() || a.Masters && a.Interrogations.Len() > 0)
 	a.unsure = a.unsure || a.reading.unchecked && a.Markers[groupMarker].Served
 }
 

@@ -198,7 +198,9 @@ func TestNoHistoryOfAnRTUGivesAnOldValue(t *testing.T) {
 		t.Run(fmt.Sprint(k), func(t *testing.T) {
 			t.Parallel()
 			faults := *mostFaults
-			if k.numbers == "none" && k.overlap == "queues" && k.asked != groupOf(3) { // These have the least to go by.
+			onceFailed := k.asked == wholeStation && k.confirmsAtOnce &&
+				slices.Contains([]string{"control refuses", "latest refuses", "latest queues"}, k.numbers+" "+k.groups)
+			if (k.numbers == "none" || onceFailed) && k.overlap == "queues" && k.asked != groupOf(3) { // With no numbers there is the least to go by.
 				faults = max(faults, 2)
 			}
 			states, failure := searchKind(k, byProof, faults, *mostReadings)
