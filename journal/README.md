@@ -448,12 +448,14 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
 - [An alert outlasted a question that was replaced just after a hold](bug-r3-new-alert-outlasts-a-quick-replacement.md)
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
+- [A cleared scale register multiplied a dead meter's value](bug-r3-new-cleared-scale-register.md)
 - [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
 - [An estimate trusted a rate that its own export broke](bug-r3-new-estimate-trusts-a-false-rate.md)
 - [An estimate replayed readings that were yet to come](bug-r3-new-estimate-uses-later-readings.md)
 - [The scope of an expired token blocked an edit](bug-r3-new-expired-scope-blocks-an-edit.md)
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
+- [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)

@@ -22,8 +22,11 @@ const LongestWaitForBeat = 3 * time.Second
 const BeatsNeeded = 2
 
 // Prepare sleeps until the next read is due, and reports whether ctx is still alive.
-// Meanwhile it reads ahead, for as many beats as that read would have no time to wait for.
+// Meanwhile it clears the line, and reads ahead for as many beats as that read would have no time to wait for.
 func (r *Reader) Prepare(ctx context.Context, last Reply, due clock.Time) bool {
+	if slices.ContainsFunc(last.Readings, func(r Reading) bool { return r.Untidy }) {
+		r.tidy(ctx, due)
+	}
 	var within time.Duration
 	if r.Line != nil {
 		if register, ok := r.Request.Sources[0].(source.Register); ok {

@@ -61,6 +61,8 @@ type Reading struct {
 	Takes time.Duration
 	// HeldUp is how long the turn had gone on, at least, before this value was asked for.
 	HeldUp time.Duration
+	// Untidy says that the next read of it would begin with other requests, which can be made before it is due.
+	Untidy bool
 	Err    error
 	// Step is the least by which a whole number's value can change. It is 0 for a float.
 	Step float64

@@ -193,10 +193,12 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []li
 		case err == nil:
 			q.takes += time.Duration(q.requestsFor(registers[0])) * q.tripTo(id)
 			_, lately := q.othersOwe(id, want)
+			untidy := q.units[id].isUntidy()
 			for i, r := range registers {
 				var words []uint16
 				readings[i], words = choose(r, span, replies, lately)
 				q.moves[from+i].add(readings[i])
+				readings[i].Untidy = untidy
 				if q.cache == nil { // Otherwise the heartbeat's read dates it.
 					readings[i].HeldUp = q.heldUp
 				} else if q.cache[from+i].see(r, span, words, q.seen.asked) {
