@@ -29,6 +29,8 @@ var (
 
 // document is a payload, or a part of one. It is parsed once, however many sensors read it.
 type document struct {
+	// name is as its object spells it.
+	name     string
 	text     []byte
 	tooLarge bool
 	parsed   bool
@@ -36,7 +38,7 @@ type document struct {
 	members map[string]*document
 	list    []*document
 	// These are made when they are first needed.
-	spellings map[string]string
+	spellings map[string][]*document
 	indexes   map[string]map[string][]*document
 }
 
@@ -52,7 +54,7 @@ func (d *document) parse() {
 	}
 	d.members = make(map[string]*document, len(members)+len(list))
 	for name, text := range members {
-		d.members[name] = &document{text: text}
+		d.members[name] = &document{name: name, text: text}
 	}
 	for i, text := range list {
 		d.list = append(d.list, &document{text: text})
@@ -67,16 +69,22 @@ func (d *document) isCompound() bool {
 
 // usual finds a member by its plain name. It is nil if there is none.
 func (d *document) usual(name string) *document {
-	if d.parse(); d.spellings == nil && d.members != nil && d.list == nil {
-		d.spellings = make(map[string]string, len(d.members))
-		for _, spelt := range slices.Sorted(maps.Keys(d.members)) {
-			d.spellings[plainName(spelt)] = spelt
-		}
-	}
-	if spelt, found := d.spellings[name]; found {
-		return d.members[spelt]
+	if all := d.allUsual(name); len(all) > 0 {
+		return all[len(all)-1]
 	}
 	return nil
+}
+
+// allUsual finds each member that has this plain name.
+func (d *document) allUsual(name string) []*document {
+	if d.parse(); d.spellings == nil && d.members != nil && d.list == nil {
+		d.spellings = make(map[string][]*document, len(d.members))
+		for _, spelt := range slices.Sorted(maps.Keys(d.members)) {
+			plain := plainName(spelt)
+			d.spellings[plain] = append(d.spellings[plain], d.members[spelt])
+		}
+	}
+	return d.spellings[name]
 }
 
 var separators = strings.NewReplacer("_", "", "-", "", ".", "", " ", "")

@@ -27,6 +27,9 @@ type field struct {
 	// number is the last that was given to the sampler. It stands until a bad value follows. withdrawn says that one with this stamp was taken back.
 	number            float64
 	stands, withdrawn bool
+	// waits says that it has yet to be given its topic's suspect.
+	waits bool
+	pace  pace
 	// skipped is why the last message gave nothing, or nil.
 	skipped error
 }
@@ -50,6 +53,10 @@ func (f *field) take(m *message, content *document) (skipped error) {
 		skipped = f.takeEntry(m, value, beside(f.TimeField), beside(f.QualityField))
 	}
 	return skipped
+}
+
+func (f *field) isIn(content *document) bool {
+	return content.check(f.Field) == nil && content.find(f.Field) != nil
 }
 
 func lacking(path string) error { return fmt.Errorf("%w %q", errNoField, path) }

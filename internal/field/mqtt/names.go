@@ -52,7 +52,7 @@ func (f *field) checkNames(path string, to trail) error {
 			if first := f.recall(subject); first == "" {
 				f.learn(subject, seen)
 			} else if seen != first && f.recall(varying) == "" && (name.text[0] == '"' || isNumbered(member)) {
-				f.learn(varying, within+holder.spellings[member])
+				f.learn(varying, within+holder.usual(member).name)
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -22,19 +21,21 @@ func (f *field) checkQuality(value, stated trail) error {
 		return nil
 	case f.QualityField == "":
 		return f.checkUsualQualities(value)
-	case stated == nil, f.Good != "" && stated.end().word() != f.Good, f.Good == "" && f.saysBad("quality", stated.end()):
+	case stated == nil, f.Good != "" && stated.end().word() != f.Good, f.Good == "" && f.saysBad("quality", 0, stated.end()):
 		return errNotGood
 	}
 	return nil
 }
 
-// checkUsualQualities looks beside the value, and beside each object that holds it.
+// checkUsualQualities looks beside the value, and beside each object that holds it. No good mark outweighs a bad one.
 func (f *field) checkUsualQualities(value trail) error {
 	own := plainName(f.Field[strings.LastIndex(f.Field, ".")+1:])
 	for i, holder := range value[:len(value)-1] {
 		for _, name := range qualityNames {
-			if q := cmp.Or(holder.usual(own+name), holder.usual(name)); q != nil && q != value[i+1].document && f.saysBad(name, q) {
-				return fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
+			for rank, q := range slices.Concat(holder.allUsual(own+name), holder.allUsual(name)) {
+				if q != value[i+1].document && f.saysBad(name, rank, q) {
+					return fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
+				}
 			}
 		}
 	}
@@ -42,9 +43,11 @@ func (f *field) checkUsualQualities(value trail) error {
 }
 
 // saysBad allows for a q that is reactive power, and for a status that is the state of a switch.
-func (f *field) saysBad(name string, q *document) bool {
-	if inner := cmp.Or(q.usual("code"), q.usual("symbol"), q.usual("validity"), q.usual("value")); inner != nil {
-		q = inner
+func (f *field) saysBad(name string, rank int, q *document) bool {
+	if parts := slices.Concat(q.allUsual("code"), q.allUsual("symbol"), q.allUsual("validity"), q.allUsual("value")); len(parts) > 0 {
+		if q = parts[0]; slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }) {
+			return true
+		}
 	}
 	code, err := decimal(q.word())
 	switch {
@@ -55,7 +58,7 @@ func (f *field) saysBad(name string, q *document) bool {
 	case code >= 1<<30 || code <= -1<<30: // OPC UA's codes for uncertain and bad.
 		return true
 	case strings.Contains(name, "qual"):
-		return f.isBadCode(code)
+		return f.isBadCode(rank, code)
 	case name == "validity":
 		return code != 0
 	default:
@@ -64,8 +67,9 @@ func (f *field) saysBad(name string, q *document) bool {
 }
 
 // isBadCode reads those of classic OPC. Zero is bad there, but good in OPC UA, so it goes by whether this field has been good in another way.
-func (f *field) isBadCode(code float64) bool {
-	const goodCode = "the code for good"
+// Marks that stand side by side may use different codes, so each is learnt by its rank among them.
+func (f *field) isBadCode(rank int, code float64) bool {
+	goodCode := "the code for good" + strings.Repeat(" beside that", rank)
 	if code == 1 || 192 <= code && code < 220 {
 		f.learn(goodCode, "not 0")
 	}
