@@ -27,6 +27,14 @@ The tests are `TestFieldGivesOnlyItsOwnGoodValue`, the first three of `mqtt/brok
 - A live message could come between a second subscription and the unmarked retained one, which then passed for live.
 - The second connection took an unmarked retained message for a sample.
 
+## A chosen tag of another device
+
+A tester had `tags[id=P].v` give one meter's value for another's. The check of names stopped at the chosen entry, as if a tag's name were unique across devices.
+It now covers every step of the path. That includes the chosen entry itself, where `[name=P].v` mixed up phases in the same way. Choices can be chained to say which is meant.
+
+Four rows of `TestFieldGivesOnlyItsOwnGoodValue` failed before the fix, and four show that sound sources are still read.
+The cost is that renaming a device above a chosen tag makes its sensor unknown until the source is changed.
+
 ## Options that we rejected for the backlog
 
 We built none of these. Sending an unsubscription in place of a ping would satisfy the mock, but we expect a broker that answers pings ahead of its queue to answer that so too.

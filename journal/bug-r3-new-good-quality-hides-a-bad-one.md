@@ -7,3 +7,11 @@ Every mark now counts, and so does a bad word in any part of one. Whether 0 is b
 
 Four new rows of `TestFieldGivesOnlyItsOwnGoodValue` failed before the fix. Two more show that sound values are still read.
 The cost is that a value is unknown while its message's overall quality is bad, even if its own is good.
+
+## Limit bits
+
+A tester then had a dead meter answered under the classic OPC qualities 17, 18, 23, 82 and 86. The code knew only the codes whose two limit bits are 0.
+It now masks those bits, and the vendor's byte. Once a mark has been good in the classic way, every other code is bad, including 1.
+
+What a mark has shown is now kept by its name and depth. Its rank among its neighbours, which we used at first, changes when one of them is left out.
+Eight more rows of that test failed before the fix. The cost is that a `quality` which is a percentage is taken for bad more often, and the log then suggests `quality=none`.

@@ -30,7 +30,9 @@ func (all Lessons) Learn(place, subject, lesson string) {
 var (
 	namesOfTags = []string{"name", "tag", "tagname", "tagid", "nodeid", "device", "deviceid", "devicename", "sensor", "sensorid", "meter", "meterid", "slaveid", "serial", "obis"}
 	// Outside a list, these often belong to the message.
-	namesOfEntries = slices.Concat([]string{"id", "key", "n", "label", "address", "channel", "phase"}, namesOfTags)
+	namesOfChosen = slices.Concat([]string{"key", "n", "label", "address", "channel", "phase"}, namesOfTags)
+	// In an entry that is chosen by another name, an id often numbers readings.
+	namesOfEntries = slices.Concat([]string{"id"}, namesOfChosen)
 )
 
 func (f *field) recall(subject string) string { return f.config.Memory.Recall(f.place, subject) }
@@ -56,10 +58,12 @@ func (f *field) checkNames(path string, to trail) error {
 			}
 		}
 	}
-	for i := len(to) - 2; i >= 0 && !to[i].chosen; i-- {
+	for i := len(to) - 2; i >= 0; i-- {
 		names := namesOfTags
 		if to[i].placed {
 			names = namesOfEntries
+		} else if to[i].chosen {
+			names = namesOfChosen
 		}
 		compare(i, "", to[i].document, names)
 		if tags := to[i].usual("tags"); tags != nil { // Telegraf's
@@ -67,7 +71,7 @@ func (f *field) checkNames(path string, to trail) error {
 		}
 	}
 	if member := f.recall(varying); member != "" {
-		return fmt.Errorf("values with different %q fields have come in its place; choose one, as in json=LIST[%[1]s=NAME].FIELD or json=[%[1]s=NAME].FIELD", member)
+		return fmt.Errorf("values with different %q fields have come in its place; choose one, as in json=LIST[%[1]s=NAME].FIELD or json=[%[1]s=NAME].FIELD, or add names=ignore if they are all one tag", member)
 	}
 	return nil
 }

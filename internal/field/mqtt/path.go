@@ -10,7 +10,7 @@ type step struct {
 	*document
 	// placed says that it was reached only by a number, as the third of a list is.
 	placed bool
-	// chosen says that it was reached by one of its members, so no other can take its place.
+	// chosen says that it was picked from a list by one of its members.
 	chosen bool
 }
 
@@ -57,11 +57,11 @@ func (t trail) choose(path string) (found []trail) {
 		return nil
 	}
 	for _, entry := range t.end().entriesBy(member)[name] {
-		before := t
-		if entry == t.end() {
-			before = t[:len(t)-1]
+		to := t
+		if entry != t.end() {
+			to = append(slices.Clip(t), step{document: entry, chosen: true})
 		}
-		found = append(found, append(slices.Clip(before), step{document: entry, chosen: true}).follow(rest)...)
+		found = append(found, to.follow(rest)...)
 	}
 	return found
 }

@@ -21,7 +21,7 @@ func (f *field) checkQuality(value, stated trail) error {
 		return nil
 	case f.QualityField == "":
 		return f.checkUsualQualities(value)
-	case stated == nil, f.Good != "" && stated.end().word() != f.Good, f.Good == "" && f.saysBad("quality", 0, stated.end()):
+	case stated == nil, f.Good != "" && stated.end().word() != f.Good, f.Good == "" && f.saysBad("quality", len(stated)-2, stated.end()):
 		return errNotGood
 	}
 	return nil
@@ -32,8 +32,8 @@ func (f *field) checkUsualQualities(value trail) error {
 	own := plainName(f.Field[strings.LastIndex(f.Field, ".")+1:])
 	for i, holder := range value[:len(value)-1] {
 		for _, name := range qualityNames {
-			for rank, q := range slices.Concat(holder.allUsual(own+name), holder.allUsual(name)) {
-				if q != value[i+1].document && f.saysBad(name, rank, q) {
+			for _, q := range slices.Concat(holder.allUsual(own+name), holder.allUsual(name)) {
+				if q != value[i+1].document && f.saysBad(name, i, q) {
 					return fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
 				}
 			}
@@ -43,7 +43,8 @@ func (f *field) checkUsualQualities(value trail) error {
 }
 
 // saysBad allows for a q that is reactive power, and for a status that is the state of a switch.
-func (f *field) saysBad(name string, rank int, q *document) bool {
+func (f *field) saysBad(name string, depth int, q *document) bool {
+	spelt := q.name
 	if parts := slices.Concat(q.allUsual("code"), q.allUsual("symbol"), q.allUsual("validity"), q.allUsual("value")); len(parts) > 0 {
 		if q = parts[0]; slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }) {
 			return true
@@ -58,7 +59,7 @@ func (f *field) saysBad(name string, rank int, q *document) bool {
 	case code >= 1<<30 || code <= -1<<30: // OPC UA's codes for uncertain and bad.
 		return true
 	case strings.Contains(name, "qual"):
-		return f.isBadCode(rank, code)
+		return f.isBadCode(fmt.Sprint(spelt, " at ", depth), code)
 	case name == "validity":
 		return code != 0
 	default:
@@ -66,12 +67,25 @@ func (f *field) saysBad(name string, rank int, q *document) bool {
 	}
 }
 
-// isBadCode reads those of classic OPC. Zero is bad there, but good in OPC UA, so it goes by whether this field has been good in another way.
-// Marks that stand side by side may use different codes, so each is learnt by its rank among them.
-func (f *field) isBadCode(rank int, code float64) bool {
-	goodCode := "the code for good" + strings.Repeat(" beside that", rank)
-	if code == 1 || 192 <= code && code < 220 {
-		f.learn(goodCode, "not 0")
+// A code of classic OPC has two limit bits below its status, and a vendor's byte above.
+const classicStatusBits = 0xfc
+
+var (
+	classicGood = []int{192, 196, 200, 204, 208, 212, 216}
+	classicBad  = []int{4, 8, 12, 16, 20, 24, 28, 32, 64, 68, 80, 84, 88}
+)
+
+// isBadCode goes by how this mark has said good before, since 0 and 1 are bad in classic OPC, and either may be good elsewhere.
+func (f *field) isBadCode(mark string, code float64) bool {
+	goodCode, status := "the code for good in "+mark, int(code)&classicStatusBits
+	switch {
+	case slices.Contains(classicGood, status):
+		f.learn(goodCode, "192")
+		return false
+	case f.recall(goodCode) == "192":
+		return true
+	case code == 1:
+		f.learn(goodCode, "1")
 	}
-	return code == 0 && f.recall(goodCode) != "" || slices.Contains([]float64{4, 8, 12, 16, 20, 24, 28, 32, 64, 68, 80, 84, 88}, code)
+	return code == 0 && f.recall(goodCode) != "" || slices.Contains(classicBad, status)
 }
