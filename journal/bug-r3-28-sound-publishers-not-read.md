@@ -19,6 +19,15 @@ The tests are in `mqtt/node_test.go` and `mqtt/broker_test.go`. `TestSoundNodesA
 
 A forbidden topic costs a connection every 10 s.
 
+## Two faults that came with these fixes
+
+A tester found that two stations asked a silent node for its birth once a second, for ever. Each took the other's request for a new need, and began its back-off again.
+Every host's request now lengthens the same wait, unless this station needed no birth. `TestStationsThatShareANodeAskItLessAndLessOften` counted 128 requests in 150 s before the fix, and allows 6.
+It also covers a node that answers with births which cannot be used.
+
+A reader saw that the rule about unknown aliases blinds a node whose encoder leaves out alias 0. A value with neither name nor alias now belongs to the birth's only metric without an alias.
+It is ignored if no sensor reads any such metric. It is still a gap if it could be either of two, or if the birth spelt out a 0. The test is `TestNodeMayLeaveOutAliasZero`.
+
 ## What remains
 
 - A metric stays unknown if every birth is followed by a different value that is stamped before it, and by no later one. Nothing shows which is the newer. The first draft of the search had such a node by accident.

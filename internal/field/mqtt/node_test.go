@@ -115,3 +115,45 @@ func TestFrozenTimestampsAreNamed(t *testing.T) {
 		t.Errorf("the cause is %v", cause)
 	}
 }
+
+func TestStationsThatShareANodeAskItLessAndLessOften(t *testing.T) {
+	for name, reply := range map[string][]byte{"gives no birth": nil, "gives births from the future": said("NBIRTH", 0, 10, -60, -60)} {
+		yards, asked := []*yard{newYard(metricSource + "m"), newYard(metricSource + "m")}, 0
+		for step := range 6000 {
+			y := yards[step%2]
+			y.rebirths = 0
+			if y.pass(100 * time.Millisecond); y.rebirths == 0 {
+				continue
+			} else if step >= 3000 {
+				asked++
+			}
+			yards[1-step%2].tell(Received, append(publication("spBv1.0/g/NCMD/n", sparkplug.Rebirth(1)), reply...))
+			y.tell(Received, reply)
+		}
+		if asked < 4 || asked > 6 {
+			t.Errorf("a node that %s was asked %d times in the second 150 s", name, asked)
+		}
+	}
+}
+
+func TestNodeMayLeaveOutAliasZero(t *testing.T) {
+	bare := func(name string, value uint64) []byte {
+		return sized(2<<3|2, sized(1<<3|2, []byte(name)), whole(4, 2), whole(10, value))
+	}
+	for name, c := range map[string]struct {
+		birth [][]byte
+		want  string
+	}{
+		"it is the metric's": {[][]byte{bare("bdSeq", 1), bare("Node Control/Rebirth", 0), bare("m", 10), int16Metric("other", 1, 1)}, "20 of"},
+		"it is another's":    {[][]byte{bare("a", 1), bare("b", 1), int16Metric("m", 1, 10)}, "10 of"},
+		"it may be either's": {[][]byte{bare("a", 1), bare("m", 10), int16Metric("other", 1, 1)}, "did not declare"},
+		"it is nobody's":     {[][]byte{bare("bdSeq", 1), int16Metric("m", 1, 10)}, "did not declare"},
+		"the birth gives it": {[][]byte{bare("m", 10), int16Metric("other", 0, 1)}, "did not declare"},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, append(fromNode("NBIRTH", 0, c.birth...), fromNode("NDATA", 1, bare("", 20))...))
+		if got := y.shown(metricSource + "m"); !strings.Contains(got, c.want) {
+			t.Errorf("if %s, it gave %s, want %s", name, got, c.want)
+		}
+	}
+}

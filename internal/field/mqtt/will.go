@@ -43,7 +43,7 @@ func (w *will) takeMessage(r *report) {
 
 func lifeOf(p sparkplug.Payload) float64 {
 	for m := range p.Metrics {
-		if string(m.Name) == "bdSeq" {
+		if string(m.Name) == sparkplug.LifeName {
 			if number, err := m.Number(0); err == nil {
 				return number
 			}
