@@ -25,3 +25,26 @@ A value from a cache passed for one measured after `sampled_after`. The other wa
 | Count pauses among the uneven steps | The search unlearnt a polled, dithering value at its second seed, after a few short outages. One seed in thousands needed even shorter ones left out. |
 
 **Left.** A value that froze before it was first read sends the same bytes as a steady one. So does very fast dither that settles, and a polled one that dies: that is refused.
+
+## One hiccup undid the lesson
+
+A tester's gateway polled unevenly, and its value moved by a digit every 10 s. After one gap of 2.5 s the meter died, and its last value was answered.
+The rule for dither was the cause. Any return to a former value counted as flicker, and one pause then outweighed all that had been seen.
+While fixing it, we saw that a restart could do the same, since a node that followed polls was stored with a short run and a large allowance for dither.
+
+A value now flickers only if it goes back within two moves. The tally of pauses against renewals can go below zero, so sound polling counts for something, and the first two pauses ask for nothing.
+A node that follows polls is stored with no allowance.
+
+`TestHiccupsOfAnUnevenPollerDoNotHideItsDeath` failed 271 of its 300 runs before the fix. The cost is that 30 settled nodes of 4,000 stay unknown in the search for dither, where 3 did.
+A first attempt ignored dither once the run was long. That left 17 of 100 unknown, since dither soon makes a run of 8 by chance.
+
+A noisy value whose uneven polls pause as often as dither does is still unlearnt. A server can make those very replies from a flickering value, by stamping each change.
+If both then stop, one is dead and the other has settled. The same holds the other way round for flicker that never pauses, and there we refuse. Quicker reads would only move the boundary.
+
+## A clock of whole seconds
+
+A tester found that half of the queries were refused at a period of 250 ms, if the server's clock counted whole seconds. `ageing` took each stamp that stood for two periods to be frozen.
+A stamp is now left alone while it equals the reply's time, is a whole second, and has stood for under a second. The time for which it has stood still counts for `sampled_after`.
+`TestClockOfWholeSecondsMayStandForASecond` failed before the fix, and also shows that a stopped clock is noticed.
+
+So on such a server a freeze shows only at the next second, as in the last release. Until then a frozen node and a sound one send the same bytes. `stamps=source` keeps the strict rule.

@@ -25,3 +25,8 @@ func (a *ageing) of(stamp time.Time, age time.Duration, c serverClock) time.Dura
 	*a = ageing{stamp, min(age, forever), c.asked.Add(c.roundTrip)}
 	return age
 }
+
+// isOfThisTick reports whether a clock of whole seconds can have had no later stamp to give.
+func (a *ageing) isOfThisTick(c serverClock) bool {
+	return a.stamp.Equal(c.repliedAt) && a.stamp.Nanosecond() == 0 && a.age < time.Second
+}

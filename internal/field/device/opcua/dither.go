@@ -7,6 +7,8 @@ import (
 
 const (
 	movesKept = 16
+	// Flicker that often hides between two reads seldom lasts for more than so many.
+	flickerMoves = 2
 	// pacedLengths is the most lengths of step that a poller shows: two from the beat of its polls with the reads, and one for a hiccup.
 	pacedLengths = 3
 )
@@ -16,24 +18,24 @@ type moves struct {
 	// steps are in periods. They leave out pauses, which any poller has when its device is away.
 	steps [movesKept]float32
 	count int
-	// former is the value before the present one, and returnedAt is the count at which the value last went back to its former.
-	former     any
-	returnedAt int
+	// former is the value before the present one, and held counts the moves since. returnedAt is the count at which it last went straight back.
+	former           any
+	held, returnedAt int
 }
 
 func (m *moves) add(step, period time.Duration, afterPause bool, from, to any) {
 	if !afterPause {
 		m.steps[m.count%movesKept], m.count = float32(step)/float32(period), m.count+1
 	}
-	if from != to {
-		if to == m.former {
+	if m.held++; from != to {
+		if to == m.former && m.held <= flickerMoves {
 			m.returnedAt = m.count
 		}
-		m.former = from
+		m.former, m.held = from, 0
 	}
 }
 
-// dither reports whether the value has lately gone back and forth, under stamps that keep no pace.
+// dither reports whether the value has lately flickered, under stamps that keep no pace.
 func (m *moves) dither() bool {
 	if m.returnedAt == 0 || m.count-m.returnedAt > 2*movesKept {
 		return false

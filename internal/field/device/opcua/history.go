@@ -40,7 +40,10 @@ func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, per
 	if node.Stamps != source.StampsReads {
 		sincePoll, cached = 0, 0
 	}
-	switch age = kept.of(stamp, age, c); {
+	if age = kept.of(stamp, age, c); kept.isOfThisTick(c) && node.Stamps != source.StampsSource {
+		age, cached = 0, max(cached, age)
+	}
+	switch {
 	case max(age, sincePoll) >= forever:
 		return line.Unknown(ErrStale)
 	case age > period+c.roundTrip:

@@ -20,13 +20,15 @@ const (
 	slowRun = 3
 	// Each brief pause of a dithering value asks for this many more, and each renewal for a quarter fewer.
 	runPerDither, runPerRenewal = 15, 0.25
+	// Any poller has hiccups, so the first two such pauses ask for nothing. Renewals can pay for ten more in advance.
+	hiccups, mostCredit = 2 * runPerDither, 10 * runPerDither
 	// skewSlack is the error of a stored skew.
 	skewSlack = 250 * time.Millisecond
 )
 
 // lesson is what a frozen node cannot show again.
 type lesson struct {
-	// Run is the longest run of renewals, and Dither is how much of one a dithering value explains.
+	// Run is the longest run of renewals, and Dither, less hiccups, is how much of one a dithering value explains.
 	Run    int     `json:",omitempty"`
 	Dither float64 `json:",omitempty"`
 	// Skew is how far the source's clock seems to be behind the server's.
@@ -62,7 +64,7 @@ type polling struct {
 // followsPolls is the one rule: some run of renewals has been longer than chance explains.
 // Pauses that end with a change speak only against a short run, since a device that flaps makes them too.
 func (p *polling) followsPolls() bool {
-	return p.Run >= min(shortRun+p.pauses/2, sureRun)+int(p.Dither) || p.Run == longRun
+	return p.Run >= min(shortRun+p.pauses/2, sureRun)+max(0, int(p.Dither)-hiccups) || p.Run == longRun
 }
 
 // date takes each read of the node in turn. The last poll was at least age before the reply, and at most cached before the request.
@@ -91,7 +93,9 @@ func (p *polling) date(data *ua.DataValue, c serverClock, period time.Duration) 
 			p.Run = 0
 		}
 	}
-	age = p.stamp.of(stamp, age, c)
+	if age = p.stamp.of(stamp, age, c); p.stamp.isOfThisTick(c) {
+		age = 0
+	}
 	if p.value, p.last, p.stood, p.paused = value, c, !moved, !moved && age > period; !p.followsPolls() {
 		age = 0
 	}
@@ -109,7 +113,7 @@ func (p *polling) date(data *ua.DataValue, c serverClock, period time.Duration) 
 func (p *polling) move(value any, sameStatus bool, step, elapsed, period time.Duration) {
 	p.movedAfter, p.unstamped = p.last.asked, 0
 	if p.moves.add(step, period, p.stood, p.value, value); p.paused && step < 4*period && p.moves.dither() {
-		if p.Dither = min(p.Dither+runPerDither, longRun-shortRun); !p.followsPolls() {
+		if p.Dither = min(p.Dither+runPerDither, hiccups+longRun-shortRun); !p.followsPolls() {
 			p.Run = 0
 		}
 	}
@@ -129,20 +133,23 @@ func (p *polling) move(value any, sameStatus bool, step, elapsed, period time.Du
 	if p.even++; (step - p.step).Abs() > step/5 {
 		p.even = 1
 	}
-	p.step, p.pauses, p.Dither = step, 0, max(0, p.Dither-runPerRenewal)
+	p.step, p.pauses, p.Dither = step, 0, max(-mostCredit, p.Dither-runPerRenewal)
 	p.Run = min(max(p.Run, p.prompt, p.even-slowRun), longRun)
 }
 
 // toStore is the lesson, rounded so that it seldom differs from the one that is stored.
 func (p *polling) toStore(stored lesson) (l lesson) {
-	if p.Dither > 0 {
-		l.Dither = 2 * runPerDither
-	}
 	if !p.followsPolls() {
+		if p.Dither > hiccups {
+			l.Dither = hiccups + 2*runPerDither
+		}
 		return l
 	}
 	if l = (lesson{Run: shortRun, Skew: stored.Skew}); (p.Skew - l.Skew).Abs() > skewSlack {
 		l.Skew = p.Skew
+	}
+	if p.Dither <= -mostCredit/2 {
+		l.Dither = -mostCredit
 	}
 	for _, run := range []int{sureRun, longRun} {
 		if p.Run >= run {

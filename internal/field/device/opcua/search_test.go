@@ -138,3 +138,65 @@ func TestClockThatIsSetBackThawsNoDeclaredStamp(t *testing.T) {
 		}
 	})
 }
+
+func TestHiccupsOfAnUnevenPollerDoNotHideItsDeath(t *testing.T) {
+	for name, c := range map[string]struct {
+		noisy            bool
+		seconds, hiccups int
+	}{
+		"a value that moves now and then":  {false, 26, 20},
+		"a noisy value":                    {true, 90, 2},
+		"a noisy value that is well known": {true, 1800, 6},
+	} {
+		var wrong []uint64
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			s, due := newCachingServer(t.TempDir(), seed), time.Duration(0)
+			poll := func() {
+				if s.now < due {
+					return
+				} else if due = s.now + tick*time.Duration(6+s.IntN(13)); c.noisy {
+					s.put(float64(61 + s.IntN(4)/3))
+				} else {
+					s.put(float64(61 + s.now/(10*time.Second)%2))
+				}
+			}
+			var last line.Reading
+			keep := func(r line.Reading) { last = r }
+			s.run(c.seconds, poll, keep)
+			for range 1 + s.IntN(c.hiccups) {
+				s.run(1+s.IntN(2), func() {}, keep)
+				if s.run(2+s.IntN(20), poll, keep); s.IntN(4) == 0 {
+					s.restartStation()
+				}
+			}
+			if s.run(10, func() {}, keep); last.Err == nil {
+				wrong = append(wrong, seed)
+			}
+		}
+		if wrong != nil {
+			t.Errorf("%s was answered after its death for %d seeds: %v", name, len(wrong), wrong)
+		}
+	}
+}
+
+func TestClockOfWholeSecondsMayStandForASecond(t *testing.T) {
+	// A letter is a read, four to a second. The server's clock stops at the ninth.
+	for options, want := range map[string]string{"": "............SSSS", "&stamps=server": "............SSSS", "&stamps=source": "..SS..SS..SSSSSS"} {
+		q, got := requestOn(newNetwork(line.Options{}), "plc?node=i=1"+options), ""
+		q.period = 250 * time.Millisecond
+		for i := -80; i < len(want); i++ {
+			now := time.Unix(1e9+int64(min(i, 8)+80)/4, 0)
+			data := &ua.DataValue{Value: ua.MustVariant(1.0), SourceTimestamp: now, ServerTimestamp: now}
+			r := q.readingOf(0, "i=1", data, serverClock{repliedAt: now, asked: clock.Time(0).Add(time.Duration(i+80) * q.period)})
+			if stood := time.Duration((i+80)%4) * q.period; r.Err == nil && max(r.Age, r.Cached) < stood {
+				t.Errorf("with %q, a stamp that had stood for %v passed for new: %+v", options, stood, r)
+			}
+			if i >= 0 {
+				got += map[bool]string{false: ".", true: "S"}[r.Err != nil]
+			}
+		}
+		if got != want {
+			t.Errorf("with %q, the reads gave %s, want %s", options, got, want)
+		}
+	}
+}
