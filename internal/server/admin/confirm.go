@@ -92,14 +92,23 @@ func (p *Peers) uses(ctx context.Context, inventoryVersion uint64) bool {
 // CatchUp waits until the registry here has every change that was committed when it was called.
 // A server whose clock has stood still has no other way to tell that its copy is old.
 func (p *Peers) CatchUp(ctx context.Context) error {
-	if !p.catchingUp.join(ctx, p.reachesMajority) {
+	if !p.catchingUp.join(ctx, func() bool { return p.reachesMajority(settledFirst) }) {
+		return errBehind
+	}
+	return nil
+}
+
+// KeepUp waits only for the changes that a majority has applied, which include every confirmed one.
+// So a change that full disks leave undecided does not hold it up.
+func (p *Peers) KeepUp(ctx context.Context) error {
+	if !p.keepingUp.join(ctx, func() bool { return p.reachesMajority("") }) {
 		return errBehind
 	}
 	return nil
 }
 
 // reachesMajority gives up once the server is not ready, so that a caller can try another in time.
-func (p *Peers) reachesMajority() bool {
+func (p *Peers) reachesMajority(parameters string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), ReadTimeout)
 	defer cancel()
 	ctx = while(ctx, p.host.Ready)
@@ -108,7 +117,7 @@ func (p *Peers) reachesMajority() bool {
 	for _, voter := range voters {
 		go func() {
 			var theirs applied
-			if p.Read(ctx, voter.Server, &rpc.Call{Operation: revisionOperation, Name: "0", Parameters: settledFirst}, ReadTimeout, &theirs) == nil {
+			if p.Read(ctx, voter.Server, &rpc.Call{Operation: revisionOperation, Name: "0", Parameters: parameters}, ReadTimeout, &theirs) == nil {
 				revisions <- theirs.Revision
 			}
 		}()

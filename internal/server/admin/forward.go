@@ -48,6 +48,7 @@ type Peers struct {
 	host       Host
 	operations map[string]Operation
 	catchingUp rounds
+	keepingUp  rounds
 	turns      turns
 }
 

@@ -18,6 +18,7 @@ import (
 func TestQuestionsAreListedOnlyIfAMajorityHasNothingNewer(t *testing.T) {
 	for _, c := range []struct{ second, want string }{
 		{"level", `"questions"`},
+		{"unsettled", `"questions"`}, // It has stored a change that no other disk can take.
 		{"ahead", `"added"`},
 		{"ahead for good", `"unavailable"`},
 		{"away", `"unavailable"`},
@@ -27,11 +28,11 @@ func TestQuestionsAreListedOnlyIfAMajorityHasNothingNewer(t *testing.T) {
 		theirs := applied{h.Registry.State().Revision}
 		added := api.Standing{Name: "added", EveryMs: 1000, Request: api.Request{Query: "sum(load) > 5", DeadlineMs: 1000}}
 		change := registry.Change{Base: theirs.Revision, PutQuestions: []api.Standing{added}}
-		if c.second != "level" {
+		if strings.HasPrefix(c.second, "ahead") {
 			theirs.Revision++
 		}
-		h.CallPeer = func(ctx context.Context, server int, _ *rpc.Call) (*rpc.Outcome, error) {
-			if server == 2 && c.second != "away" {
+		h.CallPeer = func(ctx context.Context, server int, call *rpc.Call) (*rpc.Outcome, error) {
+			if server == 2 && c.second != "away" && (c.second != "unsettled" || call.Parameters == "") {
 				return rpc.OutcomeOf(theirs, nil), nil
 			}
 			<-ctx.Done()

@@ -50,7 +50,7 @@ func (h *Handler) scheduler() *standing.Scheduler {
 func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
 	unready := h.unready()
 	if unready == nil { // Its readiness may be from before a pause.
-		unready = h.Admin.Peers.CatchUp(r.Context())
+		unready = h.Admin.Peers.KeepUp(r.Context())
 	}
 	if _, err := h.stateUnless(r, unready); err != nil {
 		return err
@@ -62,7 +62,7 @@ func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *regis
 func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
 	unready := h.unready()
 	if _, found := h.Registry.State().Question(r.PathValue("name")); !found && unready == nil {
-		unready = h.Admin.Peers.CatchUp(r.Context())
+		unready = h.Admin.Peers.KeepUp(r.Context())
 	}
 	if _, err := h.stateUnless(r, unready); err != nil {
 		return err
