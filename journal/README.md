@@ -456,11 +456,13 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The scope of an expired token blocked an edit](bug-r3-new-expired-scope-blocks-an-edit.md)
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
 - [A good quality hid a bad one beside it](bug-r3-new-good-quality-hides-a-bad-one.md)
+- [An RTU's groups were timed and rested as one](bug-r3-new-groups-shared-one-part.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
+- [A gateway's slow refusal counted as its device's answer](bug-r3-new-slow-refusals-starve-a-line.md)
 - [One sensor's short heartbeat blinded its topic](bug-r3-new-slow-topics-and-bridges-copies.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
 - [A stretched limit capped an on-demand meter for a minute](bug-r3-new-stretched-limit-caps-a-meter.md)

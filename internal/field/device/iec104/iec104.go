@@ -79,20 +79,13 @@ type outstation struct {
 	answeredAt time.Time
 }
 
-// part is what rests when it keeps failing: an RTU's interrogations, or the reads of one of its points.
+// part is what rests when it keeps failing: one RTU's interrogations of one group, or its reads of one point.
 type part struct {
-	common  asdu.CommonAddr
-	address uint32
+	common asdu.CommonAddr
+	subject
 }
 
-func partOf(common asdu.CommonAddr, s subject) part {
-	if s.byRead {
-		return part{common, s.what}
-	}
-	return part{common: common}
-}
-
-func partFor(o source.Object) part { return partOf(asdu.CommonAddr(o.Common), subjectFor(o)) }
+func partFor(o source.Object) part { return part{asdu.CommonAddr(o.Common), subjectFor(o)} }
 
 // Speak is the line.Speaker of this protocol.
 func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
@@ -207,7 +200,7 @@ func (o *outstation) hearHeld() {
 // hear reports whether an ASDU is data to keep for the reading in hand.
 func (o *outstation) hear(a arrival) (keep bool) {
 	f, _ := frameOf(a.ASDU)
-	p := o.parts.ByID[partOf(a.CommonAddr, f.subject)]
+	p := o.parts.ByID[part{a.CommonAddr, f.subject}]
 	if p == nil && f.byRead {
 		return false
 	}
@@ -274,8 +267,14 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 		return got, err
 	}
 	o.guard.used()
+	_, refused := errors.AsType[*iec104.NegativeError](err)
 	switch _, lost := errors.AsType[line.Broken](err); {
 	case lost:
+	case refused: // A gateway may hold the line for its whole timeout before it refuses for a dead RTU.
+		o.answeredAt = time.Now()
+		o.parts.Failed(p, err, began)
+		o.wholes.Answered(whole, began)
+		p.RepliedLate() // A shorter wait would miss the next refusal, and leave a debt.
 	case errors.Is(err, line.ErrMayBeOld): // The time that it took was ours.
 		o.answeredAt = time.Now()
 	case !errors.Is(err, line.ErrLate):

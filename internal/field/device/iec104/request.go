@@ -28,6 +28,7 @@ type exchange struct {
 	*outstation
 	rtu         *rtu
 	part, whole *line.Part
+	period      time.Duration
 	// sentAt is when the latest request left, and confirmed says that a frame about its subject has come since.
 	began, sentAt time.Time
 	confirmed     bool
@@ -48,9 +49,9 @@ func (o *outstation) request(ctx context.Context, object source.Object, declared
 	if o.client.State() != iec104.StateStarted {
 		return reply{}, line.Broken{Cause: errClosedByRTU}
 	}
-	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), began: time.Now()}
+	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), period: period, began: time.Now()}
 	r, s, options := x.rtu, subjectFor(object), o.network.Options
-	r.checksEach = !s.byRead && o.rtus.withChecks(o.parts.Round()) <= r.roomForChecks(period)
+	r.checksEach = !s.byRead && o.rtus.loadWithChecks() <= r.roomForChecks()
 	if r.begin(s, declared, x.began); !r.owesForGood(s) || options.Visitor {
 		return x.run(ctx)
 	}
@@ -178,9 +179,8 @@ func (x *exchange) hear(a arrival) {
 func (x *exchange) outcome() (reply, error) {
 	switch r := &x.rtu.reading; r.state {
 	case taken:
-		if x.rtu.took(r.subject, time.Since(x.sentAt)); !r.byRead {
-			x.rtu.leadIn, x.rtu.lastTook = x.sentAt.Sub(x.began), time.Since(x.sentAt)
-		}
+		x.rtu.took(r.subject, time.Since(x.sentAt))
+		x.rtu.used(r.subject, time.Since(x.sentAt), x.period)
 		x.warnOfDebts()
 		return reply{x.data, time.Since(x.sentAt) * time.Duration(1+min(x.rtu.owed(r.subject), mostRequests))}, nil
 	case refused:

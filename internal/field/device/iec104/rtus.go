@@ -21,8 +21,7 @@ type rtu struct {
 	slowest [2]time.Duration
 	// markerTook is how long its quickest marker of a group took.
 	markerTook time.Duration
-	// leadIn is how long the latest reading by interrogation took before its last request, and lastTook how long that one took.
-	leadIn, lastTook time.Duration
+	uses       map[subject]use
 	// unsureSince is the last time at which a request that no ledger lists may have been made.
 	unsureSince time.Time
 	// asked says that this process reads it, so that it has a record.
@@ -102,7 +101,7 @@ func (s *rtus) path(r *rtu) string { return s.record.Path(r.key()) }
 func (s *rtus) get(common asdu.CommonAddr) *rtu {
 	r := s.byCommon[common]
 	if r == nil {
-		r = &rtu{account: newAccount(s.firstNumber), common: common, unsureSince: s.listeningSince}
+		r = &rtu{account: newAccount(s.firstNumber), common: common, uses: map[subject]use{}, unsureSince: s.listeningSince}
 		s.byCommon[common] = r
 	}
 	if r.asked && !s.inUse[r] {
@@ -160,26 +159,4 @@ func (s *rtus) anyOwes() bool {
 		}
 	}
 	return false
-}
-
-// withChecks is how long the latest round would have taken with no faults, and with one check of each RTU that needs it.
-func (s *rtus) withChecks(round time.Duration) time.Duration {
-	for _, r := range s.byCommon {
-		switch round -= r.leadIn; {
-		case !r.mayHideAReply():
-		case r.Markers[groupMarker].Answered:
-			round += r.markerTook
-		default:
-			round += r.lastTook
-		}
-	}
-	return round
-}
-
-// roomForChecks is how much of a period such a round may fill. Second interrogations are dear, so they get less until another master is seen.
-func (r *rtu) roomForChecks(period time.Duration) time.Duration {
-	if r.Masters || r.Markers[groupMarker].Answered {
-		return period * 9 / 10
-	}
-	return period / 2
 }

@@ -48,14 +48,6 @@ func (s *Parts[K]) Shared() { s.sharedAt = time.Now() }
 
 func (s *Parts[K]) IsShared() bool { return time.Since(s.sharedAt) < LongestRest }
 
-// Round adds up the latest answer of each part.
-func (s *Parts[K]) Round() (took time.Duration) {
-	for _, p := range s.ByID {
-		took += p.Took
-	}
-	return took
-}
-
 // WaitFor is short on a fast line, where waiting in full for a dead part would silence its neighbours.
 func (s *Parts[K]) WaitFor(p *Part) time.Duration {
 	if p.slow || (len(s.ByID) == 1 || s.answeredAt.IsZero()) && (!s.IsShared() || p.Failure == nil) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/field/device/line"
 )
 
 func TestAddressThatIsRefusedWithException4CostsNoOtherItsValue(t *testing.T) {
@@ -191,6 +192,56 @@ func TestTimeThatARequestTakesIncludesItsPause(t *testing.T) {
 		g.serve = (&pausing{gateway: g, needs: 100 * time.Millisecond}).serve
 		if got := devicetest.Eventually(t, g.open(t, "10?unit=1"))[0]; got.Takes < 360*time.Millisecond {
 			t.Errorf("three requests of 20 ms, each with a pause of 100 ms, are said to take %v", got.Takes)
+		}
+	})
+}
+
+func TestDeadUnitBehindException4TakesLittleOfTheLine(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		dies := time.Now().Add(time.Minute)
+		mended := dies.Add(10 * time.Minute)
+		g.serve = func(q query) []byte {
+			if q.unit == 1 || time.Now().Before(dies) || time.Now().After(mended) {
+				return q.give(0)
+			}
+			time.Sleep(900 * time.Millisecond)
+			return q.refuse(deviceFailure)
+		}
+		registers := []string{"7?unit=1"}
+		for i := range 8 {
+			registers = append(registers, fmt.Sprint(i, "?unit=2"))
+		}
+		s, samples := g.open(t, registers...), 0
+		for ; time.Now().Before(mended); time.Sleep(time.Second) {
+			began := time.Now()
+			if devicetest.Expect(t, s.Read()[:1], 7.0); time.Since(began) > 3*time.Second {
+				t.Fatalf("a round took %v", time.Since(began))
+			}
+			samples++
+		}
+		if samples < 560 {
+			t.Errorf("the sound unit gave %d samples in 660 s", samples)
+		}
+		time.Sleep(line.LongestRest)
+		devicetest.Expect(t, s.Read()[7:], 6.0, 7.0)
+	})
+}
+
+func TestAddressThatIsSlowlyRefusedCostsItsNeighboursLittle(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.serve = func(q query) []byte {
+			if q.unit == 2 && q.first <= 2 && q.first+q.count > 1 {
+				time.Sleep(250 * time.Millisecond)
+				return q.refuse(deviceFailure)
+			}
+			return q.give(0)
+		}
+		s, whole := g.open(t, "7?unit=1", "0?unit=2", "1?unit=2", "2?unit=2", "3?unit=2", "4?unit=2"), 0
+		for range 600 {
+			whole += readAround(t, s, 7, 0, 1, 2, 3, 4) / 4
+		}
+		if t.Log(whole); whole < 590 {
+			t.Errorf("%d rounds of 600 gave all the sound values", whole)
 		}
 	})
 }

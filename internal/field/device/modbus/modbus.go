@@ -103,7 +103,7 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 	replies, err := m.readNow(ctx, u, want, path, d)
 	silentBesideAnother := errors.Is(err, line.ErrLate) && m.rests.IsShared()
 	switch {
-	case err == nil || concernsSpan(err):
+	case err == nil || concernsSpan(err) && !u.mayBeDead(err):
 		m.rests.Answered(ofUnit, m.sentAt)
 		u.rests.Answered(ofBlock, m.sentAt)
 	case errors.Is(err, errNoMarker):

@@ -221,7 +221,10 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []li
 			}
 			return nil
 		}
-		q.refusals[span] = q.refusals[span].Repeated()
+		_, before := q.refusals[span]
+		if q.refusals[span] = q.refusals[span].Repeated(); !before && q.units[id].mayBeDead(err) {
+			return err // The halves wait for the next turn, since each may hold the line for another timeout.
+		}
 	}
 	half := len(registers) / 2
 	if err := q.readOrHalve(ctx, from, readings[:half]); err != nil {

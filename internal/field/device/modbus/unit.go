@@ -1,5 +1,7 @@
 package modbus
 
+import "errors"
+
 const (
 	// After this many requests with no reply, each is another kind of marker, in case the unit was replaced.
 	varyMarkersAfter = 16
@@ -73,6 +75,9 @@ func (u *unit) mayHaveRefused() bool {
 	u.slowRefusals++
 	return u.unheard == 0 && (u.slowRefusals <= mostSlowRefusals || u.MarkerAnswered && u.slowRefusals <= 2*mostSlowRefusals)
 }
+
+// mayBeDead reports whether a read ended in an exception 4 that may be a gateway's timeout, and the request before it had no reply either.
+func (u *unit) mayBeDead(cause error) bool { return u.unheard > 1 && errors.Is(cause, deviceFailure) }
 
 // notHeard follows any other request, unless it is simply to be repeated.
 func (u *unit) notHeard(asked block, marker bool) {

@@ -1,0 +1,52 @@
+package iec104
+
+import (
+	"cmp"
+	"time"
+
+	"halden.example/bracket/internal/field/device/line"
+)
+
+// use is what the requests for one subject take of their line.
+type use struct {
+	// usual is the quicker of the last two, so that a stall does not turn off the check which it calls for.
+	usual, latest, period time.Duration
+	at                    time.Time
+}
+
+func (r *rtu) used(s subject, took, period time.Duration) {
+	r.uses[s] = use{min(took, cmp.Or(r.uses[s].latest, took)), took, period, time.Now()}
+}
+
+// withCheck is how long a reading takes if it has no fault, and is checked for another master's reply where that is needed.
+func (r *rtu) withCheck(s subject) time.Duration {
+	switch took := r.uses[s].usual; {
+	case s.byRead || !r.mayHideAReply():
+		return took
+	case r.Markers[groupMarker].Answered:
+		return took + r.markerTook
+	default:
+		return 2 * took
+	}
+}
+
+// loadWithChecks is the share of the line's time that all such readings would take.
+func (s *rtus) loadWithChecks() (load float64) {
+	now := time.Now()
+	for _, r := range s.byCommon {
+		for of, u := range r.uses {
+			if now.Sub(u.at) < u.period+line.LongestRest {
+				load += r.withCheck(of).Seconds() / u.period.Seconds()
+			}
+		}
+	}
+	return load
+}
+
+// roomForChecks is how high that load may be. Second interrogations are dear, so they get less until another master is seen.
+func (r *rtu) roomForChecks() float64 {
+	if r.Masters || r.Markers[groupMarker].Answered {
+		return 0.9
+	}
+	return 0.5
+}

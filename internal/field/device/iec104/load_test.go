@@ -1,0 +1,86 @@
+package iec104
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/otfabric/go-iec104/asdu"
+
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/field/device/line"
+)
+
+func TestEveryReadingHasAMarkerIfAllOfThemFit(t *testing.T) {
+	for _, c := range []struct{ groups, millis, markers int }{{1, 400, 20}, {4, 100, 80}, {4, 160, 0}} {
+		withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+			g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+				time.Sleep(time.Duration(c.millis) * time.Millisecond)
+				return replyTo(request, 0, float(1, 7), float(2, 7), float(3, 7), float(4, 7))
+			}
+			var points []string
+			for i := range c.groups {
+				points = append(points, fmt.Sprintf("/1/%d?group=%[1]d", i+1))
+			}
+			s := g.open(t, line.Options{}, points...)
+			s.Read()
+			requests := &s.Readers[0].Network.Requests
+			requests.Store(0)
+			for range 20 {
+				devicetest.Expect(t, s.Read()[:1], 7.0)
+			}
+			if markers := int(requests.Load()) - 20*c.groups; markers != c.markers {
+				t.Errorf("%+v: %d markers were sent", c, markers)
+			}
+		})
+	}
+}
+
+func TestIgnoredGroupTakesLittleOfTheLine(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		removed := time.Now().Add(time.Minute)
+		restored := removed.Add(outage)
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, 7), float(2, 7))
+			if f, _ := frameOf(frames[0]); f.subject == groupOf(2) && !time.Now().Before(removed) && time.Now().Before(restored) {
+				return nil
+			}
+			return frames
+		}
+		expectOthersAreRead(t, g.open(t, line.Options{}, "/1/1?group=1", "/2/1", "/1/2?group=2"), removed)
+	})
+}
+
+func TestRTUThatItsGatewaySlowlyRefusesTakesLittleOfTheLine(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		dies := time.Now().Add(time.Minute)
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, 7))
+			if dead := time.Since(dies); request.CommonAddr == 2 && dead >= 0 && dead < outage {
+				time.Sleep(3 * time.Second)
+				frames[0].Negative = true
+				return frames[:1]
+			}
+			return frames
+		}
+		expectOthersAreRead(t, g.open(t, line.Options{}, "/1/1", "/2/1"), dies)
+	})
+}
+
+const outage = 10 * time.Minute
+
+// expectOthersAreRead takes a site whose values are all 7, and whose last sensor has an outage.
+func expectOthersAreRead(t *testing.T, s *devicetest.Site, from time.Time) {
+	t.Helper()
+	sevens, samples := slices.Repeat([]any{7.0}, len(s.Read())), 0
+	for time.Sleep(time.Until(from)); time.Since(from) < outage; time.Sleep(time.Second) {
+		devicetest.Expect(t, s.Read()[:len(sevens)-1], sevens[1:]...)
+		samples++
+	}
+	if samples < 450 {
+		t.Errorf("the sound sensors gave %d samples in %v", samples, outage)
+	}
+	time.Sleep(line.LongestRest)
+	devicetest.Expect(t, s.Read(), sevens...)
+}

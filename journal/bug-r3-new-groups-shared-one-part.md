@@ -1,0 +1,13 @@
+# An RTU's groups were timed and rested as one
+
+**Found by** the tester of the field's edge.
+
+**How it showed.** An RTU with no originator address, read in four groups of 160 ms, got a marker before each although they did not fit in its second. Most sums were refused.
+And a group that an RTU had stopped answering held the line for 15 s at every try, so a sound RTU beside it had 13% of its queries answered.
+
+**Cause.** All of an RTU's interrogations were one part of the line. Only the last group's time was counted, and each group's answer wiped another's failure.
+
+**Fix.** Each group is a part. The room for checks is the sum of each subject's share of its own period (`iec104/load.go`). It goes by the quicker of two replies, so one stall does not turn the checks off.
+The same tester's `marker-counted-twice-lets-an-old-reply-pass` was the [check that counted its own time](bug-r3-12-held-up-scada-reply.md).
+
+**Tests.** `TestEveryReadingHasAMarkerIfAllOfThemFit` had 80 markers too many. `TestIgnoredGroupTakesLittleOfTheLine` had 38 samples in 600 s.
