@@ -157,3 +157,20 @@ func TestNodeMayLeaveOutAliasZero(t *testing.T) {
 		}
 	}
 }
+
+func TestDataThatEndsASilenceSinceARequestMayFollowALostBirth(t *testing.T) {
+	const text = metricSource + "m"
+	for _, silence := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		y := newYard(text)
+		y.tell(Received, slices.Concat(said("NBIRTH", 0, 10, 8, 8), uptime("NDATA", 1, 7), publication("spBv1.0/g/NCMD/n", sparkplug.Rebirth(1))))
+		y.pass(silence)
+		if y.tell(Received, uptime("NDATA", 2, 1)); y.shown(text) != "10 of 7s" {
+			t.Errorf("after a silence of %v, it gave %s", silence, y.shown(text))
+		}
+		y.rebirths = 0
+		y.pass(4 * time.Second)
+		if y.tell(Received, uptime("NDATA", 3, 0)); y.rebirths == 0 || y.shown(text) != "10 of 0s" {
+			t.Errorf("a node that then ignored %d more requests gave %s", y.rebirths, y.shown(text))
+		}
+	}
+}
