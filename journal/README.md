@@ -407,6 +407,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A reading that only one disk had kept came back late, or not at all](bug-r3-19-recalled-readings.md)
 - [Rounding gave a wrong list, bound or verdict](bug-r3-20-rounding.md)
 - [Polled values that show no sign of their age](bug-r3-21-polled-values-with-no-sign-of-age.md)
+- [Six wrong answers that no affordable reply avoids](bug-r3-21-same-bytes-from-brokers-and-opcua.md)
 - [One query killed every server](bug-r3-22-a-limit-past-every-float.md)
 - [Requests within the stated limits exhausted a server's memory](bug-r3-23-requests-exhaust-memory.md)
 - [A forked Python worker could hang, lose its server, or read another's answers](bug-r3-24-forks-hang-or-cross-answers.md)
@@ -420,6 +421,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A dead RTU's markers filled its line](bug-r3-27-dead-rtu-fills-the-line.md)
 - [Markers starved two kinds of sound meter](bug-r3-27-markers-starve-a-meter.md)
 - [A noisy spell left meters paced](bug-r3-27-noise-taken-for-a-pause.md)
+- [A repaired OPC UA node waited behind dead ones](bug-r3-27-repaired-node-waits.md)
 - [Stations that share a device folder starved each other](bug-r3-27-shared-folder.md)
 - [Sound publishers were not read](bug-r3-28-sound-publishers-not-read.md)
 - [Sound fed sensors were not read](bug-r3-29-fed-sensors-not-read.md)

@@ -3,7 +3,7 @@
 // Each read includes the server's list of namespaces, since an index may change its meaning at any time.
 //
 // One dead node can hold up or spoil a whole read, so such nodes are read apart from the others, and take turns to be tried.
-// A controller's nodes die together and have like names, so every other turn goes to a name unlike those that failed last.
+// A controller's nodes die together and have like names, so most turns go to a name unlike those that failed last.
 //
 // By default a value is dated by the server's timestamp. The source's is used too once it is seen to follow polls: it must move
 // under an unchanged value more often in a row than chance explains. That lesson is kept in the device folder.

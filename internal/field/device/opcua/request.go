@@ -75,7 +75,7 @@ func (q *opcuaRequest) ask(ctx context.Context, readings []line.Reading) error {
 		switch q.sortSuspects(); {
 		case returned >= 0:
 			q.followKin(returned)
-		case q.misses > freeMisses && q.failures%2 == 0 && q.rest.Resting() == nil:
+		case q.misses > freeMisses && q.rest.Resting() == nil:
 			q.scout()
 		}
 		next := q.suspects[0]

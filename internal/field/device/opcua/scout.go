@@ -6,10 +6,24 @@ import (
 )
 
 // A read with one dead node hangs, so among many dead ones each try tests a single node. But a controller's nodes die and
-// return together, and their names tend to begin alike. So every other such try goes to a name unlike those that failed last.
+// return together, and their names tend to begin alike, or else to end alike. So most such tries go to a name unlike those that failed last.
 
-// scout moves that node to the front of the suspects, by itself.
+type turn int
+
+const (
+	unlikeStart turn = iota
+	unlikeEnd
+	nextInLine
+)
+
+var turns = [...]turn{unlikeStart, unlikeEnd, unlikeStart, nextInLine}
+
+// scout moves the node whose turn it is to the front of the suspects, by itself.
 func (q *opcuaRequest) scout() {
+	by := turns[q.failures%len(turns)]
+	if by == nextInLine {
+		return
+	}
 	var points []int
 	for _, group := range q.suspects {
 		if group.untried || len(group.points) == 1 { // Any other group is slow, and one read tests all of it.
@@ -19,7 +33,7 @@ func (q *opcuaRequest) scout() {
 	if len(points) == 0 {
 		return
 	}
-	point := q.leastLikeTheFailed(points)
+	point := q.leastLikeTheFailed(points, by)
 	i := slices.IndexFunc(q.suspects, func(s suspects) bool { return slices.Contains(s.points, point) })
 	alone := suspects{points: []int{point}, cause: q.suspects[i].cause}
 	if q.suspects[i].points = slices.DeleteFunc(q.suspects[i].points, func(p int) bool { return p == point }); len(q.suspects[i].points) == 0 {
@@ -29,11 +43,17 @@ func (q *opcuaRequest) scout() {
 }
 
 // leastLikeTheFailed goes down the tree of names, and at each fork takes the branch whose last failure is the oldest.
-func (q *opcuaRequest) leastLikeTheFailed(points []int) int {
+func (q *opcuaRequest) leastLikeTheFailed(points []int, by turn) int {
 	for depth := 0; ; depth++ {
 		letter := func(point int) string {
 			name := q.nodes[point].ID
-			return name[min(depth, len(name)):min(depth+1, len(name))]
+			switch {
+			case depth >= len(name):
+				return ""
+			case by == unlikeEnd:
+				return name[len(name)-1-depth:][:1]
+			}
+			return name[depth:][:1]
 		}
 		failedAt := map[string]int{}
 		for _, point := range points {
