@@ -17,4 +17,12 @@ Sizing labels as the longest times the number listed would let one long cell tur
 
 **Cost.** A patch for 100,000 sensors may have about 60 MiB, where it could have 200. A caller with a few hundred different large questions waiting has the next ones shed.
 
-**Left.** An administrator can still send a whole file or a backup of 1,792 MiB to a small server.
+## Whole files and backups
+
+An administrator could still send 1,792 MiB to a small server. A limit on bytes alone would not do. A leader's peak was 14 times a file of long cells, but 450 times one of 290,000 stations with short rows.
+
+The peak was measured for six shapes of file, and fitted by sensors, stations, cells, different values and bytes. A body is now refused unread by its size, reading stops once its rows outgrow the smallest server, and the resulting site is checked for every kind of change.
+Whole files in hand on one server share one limit. A server also collects garbage sooner near its limit.
+A change that adds under 64 MiB to the estimate always passes, so that a site which is already too large can still be edited. Many such changes can therefore still outgrow a server.
+
+The tests are `TestInventoryMustFitTheSmallestServersMemory`, `TestReadingStopsOnceAFileHasOutgrownTheMemory` and `TestWholeFileIsRefusedUnreadIfTheMemoryCouldNotHoldIt`.

@@ -18,9 +18,10 @@ const (
 	// MaxSensors is the most that a site may have, and MaxPartitionSensors the most that one partition has been run with.
 	MaxSensors          = 10_000_000
 	MaxPartitionSensors = 1_000_000
-	maxLabels           = 64
-	maxNameBytes        = 200
-	maxNoteBytes        = 1000
+	// MaxLabels counts the columns of numbers too.
+	MaxLabels    = 64
+	maxNameBytes = 200
+	maxNoteBytes = 1000
 	// maxMagnitude is about where a float64 stops holding every whole number. No sum of such limits can overflow.
 	maxMagnitude = 1e15
 	maxCost      = 1e9
@@ -57,8 +58,8 @@ func (s *Sensor) check() error {
 
 // CheckLabelNames refuses names that are too many, repeated or not text.
 func CheckLabelNames(names []string) error {
-	if len(names) > maxLabels {
-		return fmt.Errorf("there are %d labels; the most is %d", len(names), maxLabels)
+	if len(names) > MaxLabels {
+		return fmt.Errorf("there are %d labels; the most is %d", len(names), MaxLabels)
 	}
 	for i, name := range names {
 		if err := checkName("a label's name", name); err != nil {

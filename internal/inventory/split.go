@@ -36,15 +36,14 @@ func (s *Site) Split(size int) *Site {
 	return split.Split(size) // Large stations can leave a piece that is still too large.
 }
 
+// LargestWhole is how many sensors one core can plan for, which costs the field less than dividing them.
+const LargestWhole = 300_000
+
 // UsualPartitionSize applies unless an operator has chosen one. It is zero for a site that should stay whole.
 func (s *Site) UsualPartitionSize() int {
-	const (
-		// One core can plan for largestWhole sensors, which costs the field less than dividing them.
-		largestWhole = 300_000
-		// Partitions have usualSize, or more if there would be over usualMost. Every wide round passes messages to each.
-		usualSize, usualMost = 100_000, 50
-	)
-	if !s.IsSplit() && s.Size() <= largestWhole {
+	// Partitions have usualSize, or more if there would be over usualMost. Every wide round passes messages to each.
+	const usualSize, usualMost = 100_000, 50
+	if !s.IsSplit() && s.Size() <= LargestWhole {
 		return 0
 	}
 	return max(usualSize, s.Size()/usualMost)

@@ -7,15 +7,11 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
 const pieceBytes, hugePageBytes, leastReserved = 16 << 20, 2 << 20, 1 << 30
-
-// containerLimit fails where there is none.
-var containerLimit = memlimit.FromCgroup
 
 // heapPieces is the addresses that UseHugePages marked, ascending. Go fills the lowest first.
 var heapPieces []uintptr
@@ -51,14 +47,7 @@ func withGaps(pieces []uintptr) (all []uintptr) {
 }
 
 func mark(bytes uint64) (addresses []uintptr) {
-	var machine unix.Sysinfo_t
-	if unix.Sysinfo(&machine) != nil {
-		return nil
-	}
-	size := min(bytes, uint64(machine.Totalram)*uint64(machine.Unit)/4) //nolint:unconvert // The types differ between architectures.
-	if limit, err := containerLimit(); err == nil {
-		size = min(size, limit/4)
-	}
+	size := min(bytes, Limit()/4)
 	// Go clears all of an allocation that begins in used memory, which for the whole gigabyte takes seconds.
 	pieces := make([][]byte, size/pieceBytes)
 	for i := range pieces {

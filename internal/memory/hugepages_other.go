@@ -10,3 +10,5 @@ func PopulateHeap() {}
 
 // Reserve needs Linux too.
 func Reserve(uint64) uint64 { return 0 }
+
+func systemLimit() uint64 { return 0 }

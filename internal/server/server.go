@@ -23,6 +23,7 @@ import (
 	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/host"
+	"halden.example/bracket/internal/memory"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/placement"
@@ -224,7 +225,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	calls := newCalls(ctx)
 	web := httpapi.Config{
-		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize)},
+		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), Memory: memory.Limit()},
 		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
 	}

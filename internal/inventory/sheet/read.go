@@ -13,12 +13,20 @@ import (
 )
 
 // Read takes CSV as people and spreadsheets save it. An error names its cause and its line.
-func Read(r io.Reader) (*inventory.Inventory, error) { return read(r, nil) }
+func Read(r io.Reader) (*inventory.Inventory, error) { return ReadNext(nil, r) }
 
 // ReadNext is Read for a file that is to replace v, whose cells help to tell what the file means.
-func ReadNext(v *inventory.Site, r io.Reader) (*inventory.Inventory, error) { return read(r, v) }
+func ReadNext(v *inventory.Site, r io.Reader) (*inventory.Inventory, error) {
+	return Room(anyRoom).ReadNext(v, r)
+}
 
-func read(r io.Reader, stored *inventory.Site) (_ *inventory.Inventory, err error) {
+// Room returns an error if an inventory would be too large. Reading stops there, before it has taken the memory.
+type Room func(inventory.Extent) error
+
+func anyRoom(inventory.Extent) error { return nil }
+
+// ReadNext is the function of that name, within this room.
+func (room Room) ReadNext(stored *inventory.Site, r io.Reader) (_ *inventory.Inventory, err error) {
 	defer contain.Panic("reading the inventory", &err)
 	t, err := openTable(r, requiredFields()...)
 	if err != nil {
@@ -29,7 +37,7 @@ func read(r io.Reader, stored *inventory.Site) (_ *inventory.Inventory, err erro
 	}
 	t.stored = stored
 	t.keepExportedLabels()
-	v, err := build(t, newReview(t.labels()).row)
+	v, err := room.build(t, newReview(t.labels()).row)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +75,7 @@ func (t *table) unedited(wordsGuarded bool) *inventory.Inventory {
 	if verbatim.keepSavedLabels(); !t.reinterpreted && wordsGuarded == t.unguarded && slices.Equal(t.columns, verbatim.columns) {
 		return nil
 	}
-	if v, err := build(verbatim, noReview); err == nil && v.HasDigest(t.exportedFrom.Digest) {
+	if v, err := Room(anyRoom).build(verbatim, noReview); err == nil && v.HasDigest(t.exportedFrom.Digest) {
 		return v
 	}
 	return nil
@@ -77,7 +85,10 @@ func noReview(*inventory.Builder, *inventory.Sensor, []string) error { return ni
 
 // ReadSaved takes what Write gave, in this release or an earlier one. It was once in force, so it opens unchanged
 // even if a new file like it would be refused.
-func ReadSaved(r io.Reader) (_ *inventory.Inventory, err error) {
+func ReadSaved(r io.Reader) (*inventory.Inventory, error) { return Room(anyRoom).ReadSaved(r) }
+
+// ReadSaved is the function of that name, within this room.
+func (room Room) ReadSaved(r io.Reader) (_ *inventory.Inventory, err error) {
 	defer contain.Panic("reading the saved inventory", &err)
 	t, err := openTable(r, requiredFields()...)
 	if err != nil {
@@ -85,14 +96,14 @@ func ReadSaved(r io.Reader) (_ *inventory.Inventory, err error) {
 	}
 	t.saved = true
 	t.keepSavedLabels()
-	return build(t, noReview)
+	return room.build(t, noReview)
 }
 
 func requiredFields() []*inventory.Field {
 	return slices.DeleteFunc(slices.Clone(inventory.Fields), func(f *inventory.Field) bool { return !f.Required })
 }
 
-func build(t *table, review func(*inventory.Builder, *inventory.Sensor, []string) error) (*inventory.Inventory, error) {
+func (room Room) build(t *table, review func(*inventory.Builder, *inventory.Sensor, []string) error) (*inventory.Inventory, error) {
 	b, err := inventory.NewBuilder(t.labelNames())
 	if err != nil {
 		return nil, atLine(t.line, err)
@@ -100,12 +111,15 @@ func build(t *table, review func(*inventory.Builder, *inventory.Sensor, []string
 	if err := t.checkLength(); err != nil {
 		return nil, err
 	}
+	if err := room(inventory.Extent{Sensors: t.length, Labels: len(t.labelNames())}); err != nil {
+		return nil, err
+	}
 	b.Expect(t.length)
 	err = t.scan(func(line int, s *inventory.Sensor, labels []string) error {
 		if err := review(b, s, labels); err != nil {
 			return err
 		}
-		return b.Add(line, *s, labels)
+		return cmp.Or(b.Add(line, *s, labels), room(b.Extent()))
 	})
 	if err != nil {
 		return nil, err

@@ -41,6 +41,8 @@ type Parts struct {
 	BeforeRemoval func(ctx context.Context, server int)
 	// PartitionSize, unless zero, is the number of sensors in a partition that this server was told. It goes into the log when the server leads.
 	PartitionSize int
+	// Memory is the bytes that this server can have, or zero if that is not known.
+	Memory uint64
 }
 
 // Host is the side of the server that answers queries.
@@ -118,6 +120,7 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(RaiseLevel, a.raiseLevel)
 	a.whenLeading(ShowLevels, func(ctx context.Context, _ *rpc.Call) (any, error) { return a.siteLevels(ctx), nil })
 	peers.Handle(levelsOperation, func(ctx context.Context, _ *rpc.Call) (any, error) { return a.OwnLevels(ctx) })
+	peers.Handle(memoryOperation, a.tellMemory)
 	peers.Handle(revokeOperation, a.recordRevocations)
 	return a
 }

@@ -9,7 +9,6 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -71,7 +70,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	if err != nil {
 		return nil, rpc.Mistake("bad_backup", "%v", err)
 	}
-	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: sheet.ReadSaved}
+	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: a.room(ctx, a.Registry.State().Site).ReadSaved}
 	if given, _ := url.ParseQuery(call.Parameters); given.Has("trust_tokens") { // read reports a query that cannot be parsed.
 		return nil, rpc.Mistake("unknown_parameter", "trust_tokens %s", NoTrustInTokens)
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -37,7 +36,8 @@ func (a *Admin) SeedInventory(ctx context.Context, csv []byte) error {
 func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error) {
 	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body)}
 	r.read = func(file io.Reader) (*inventory.Inventory, error) {
-		return sheet.ReadNext(a.Registry.State().Site, file)
+		site := a.Registry.State().Site
+		return a.room(ctx, site).ReadNext(site, file)
 	}
 	retire, accepted := unconfirmed, r.parameters()
 	accepted["retire"] = &retire

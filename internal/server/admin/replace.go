@@ -127,10 +127,13 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 			return nil, nil
 		}
 		change, err := plan(state)
-		if err == nil && !r.Changes.Empty() {
-			err = a.checkNumbersKept(ctx, state, r.next)
+		if err != nil || r.Changes.Empty() {
+			return change, err
 		}
-		return change, err
+		if err := a.room(ctx, state.Site)(r.next.Extent()); err != nil {
+			return nil, rpc.Mistake("bad_inventory", "%v", err)
+		}
+		return change, a.checkNumbersKept(ctx, state, r.next)
 	}
 	if r.DryRun {
 		select {

@@ -19,6 +19,9 @@ const (
 	minOwnEveryMs   = 1000
 )
 
+// maxScopedLabels keeps the last of the columns, which all sensors share, for those who may change the whole site.
+const maxScopedLabels = inventory.MaxLabels - 16
+
 func forbid(format string, args ...any) error {
 	return rpc.Fail(http.StatusForbidden, "forbidden", format+"; nothing was changed", args...)
 }
@@ -39,6 +42,9 @@ func checkMayChange(c *rpc.Call, state *registry.State, next *inventory.Site, ch
 	}
 	if edit, beyond := changes.BeyondLabels(); beyond {
 		return forbid("%s may change only labels and marks of service, not %v", c.Caller, edit)
+	}
+	if labels := len(next.LabelNames()); operator.Scope != "" && labels > max(maxScopedLabels, len(state.Site.LabelNames())) {
+		return forbid("%s has a scope, so it may not take the site past %d labels and numbers", c.Caller, maxScopedLabels)
 	}
 	var ids []string
 	for _, cell := range changes.Cells() {

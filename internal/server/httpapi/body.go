@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -18,8 +19,8 @@ const (
 	maxBodyBytes = api.MaxRequestBytes
 	// maxExportBytes holds any export, since the registry takes no inventory that could have a larger one.
 	maxExportBytes = registry.MaxBackup
-	// bySite stands for the limit that patchLimit gives.
-	bySite = math.MaxInt64
+	// These stand for the limits that patchLimit and fileLimit give.
+	bySite, byMemory = math.MaxInt64, math.MaxInt64 - 1
 	// A body that is too large is read to its end if it has up to mostDiscarded. Most clients look for no response until then.
 	mostDiscarded = 256 << 20
 )
@@ -30,16 +31,41 @@ func patchLimit(site *inventory.Site) int64 {
 	return int64(min(least+2*site.Bulk().File+perSensor*site.Size(), maxExportBytes))
 }
 
+// fileLimit is for a whole inventory or a backup. The site's own always fits.
+func (h *Handler) fileLimit(ctx context.Context) int64 {
+	return min(max(h.Admin.LargestFile(ctx), patchLimit(h.Registry.State().Site)), maxExportBytes)
+}
+
 // bodyPatience is 10 s, and 1 s more for each MiB that a body may have.
 func bodyPatience(limit int64) time.Duration { return time.Duration(10+limit>>20) * time.Second }
+
+// expectedBytes is the most of a body that readBody will keep.
+func expectedBytes(r *http.Request, limit int64) int64 {
+	switch {
+	case r.ContentLength < 0:
+		return limit
+	case r.ContentLength > limit:
+		return 0
+	}
+	return r.ContentLength
+}
+
+// refuseUnread returns the refusal once the caller is likely to look for it.
+func refuseUnread(w http.ResponseWriter, r *http.Request, refusal error) error {
+	if r.ContentLength <= mostDiscarded && r.Header.Get("Expect") == "" {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyPatience(max(r.ContentLength, 0)))) // It fails only on a closed connection.
+		_, _ = io.CopyN(io.Discard, r.Body, mostDiscarded)                                                       // It is refused either way.
+	}
+	return refusal
+}
 
 func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
 	tooLarge := func() error { return rpc.Mistake("body_too_large", "the request body is larger than %d bytes", limit) }
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(bodyPatience(limit))) // It fails only on a closed connection.
 	if r.ContentLength > limit {
-		if limit > maxBodyBytes && r.ContentLength <= mostDiscarded && r.Header.Get("Expect") == "" {
-			_, _ = io.Copy(io.Discard, r.Body) // It is refused either way.
+		if limit > maxBodyBytes {
+			return nil, refuseUnread(w, r, tooLarge())
 		}
 		return nil, tooLarge()
 	}

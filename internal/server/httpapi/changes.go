@@ -21,8 +21,13 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 				return err
 			}
 			defer release()
-			if limit = bodyLimit; limit == bySite {
-				limit = patchLimit(h.Registry.State().Site)
+			if limit = patchLimit(h.Registry.State().Site); bodyLimit == byMemory {
+				limit = h.fileLimit(r.Context())
+				size := expectedBytes(r, limit)
+				defer h.fileBytes.Add(-size)
+				if h.fileBytes.Add(size) > limit {
+					return refuseUnread(w, r, rpc.Conflict("another inventory is being applied; nothing was changed, so look at the result and try again"))
+				}
 			}
 		}
 		body, err := readBody(w, r, limit)

@@ -69,9 +69,11 @@ type Handler struct {
 	Queries *Queries
 	Admin   *admin.Admin
 
-	mux         *http.ServeMux
-	metrics     *metrics
-	bulk        *share.Limiter
+	mux     *http.ServeMux
+	metrics *metrics
+	bulk    *share.Limiter
+	// fileBytes is what the whole inventories and backups in hand may have.
+	fileBytes   atomic.Int64
 	turnstile   *share.Turnstile
 	connections *connections
 
@@ -118,10 +120,10 @@ func New(c Config) *Handler {
 	h.route("GET /debug/pprof/profile", registry.Admin, plain(http.HandlerFunc(pprof.Profile)))
 	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))
 
-	h.routeToLeader(admin.ApplyInventory, registry.Admin, maxExportBytes)
+	h.routeToLeader(admin.ApplyInventory, registry.Admin, byMemory)
 	h.routeToLeader(admin.PatchInventory, registry.Operator, bySite)
 	h.routeToLeader(admin.SetCells, registry.Operator, maxBodyBytes)
-	h.routeToLeader(admin.Restore, registry.Admin, registry.MaxBackup)
+	h.routeToLeader(admin.Restore, registry.Admin, byMemory)
 	h.routeToLeader(admin.TakeOut, registry.Operator, maxBodyBytes)
 	h.routeToLeader(admin.PutBack, registry.Operator, 0)
 	h.routeToLeader(admin.PutQuestion, registry.Operator, maxBodyBytes)

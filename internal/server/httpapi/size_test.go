@@ -61,3 +61,17 @@ func TestPatchMayBeAsLargeAsItsSiteCallsFor(t *testing.T) {
 		t.Error("an export may be too large to apply")
 	}
 }
+
+func TestWholeFileIsRefusedUnreadIfTheMemoryCouldNotHoldIt(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	h.Admin.Memory = 2 << 30
+	for _, path := range []string{"inventory", "backup"} {
+		for size, want := range map[int64]string{100 << 20: "bad_body", 200 << 20: "body_too_large"} {
+			request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "http://localhost/v1/"+path, strings.NewReader("id")), patientRecorder{httptest.NewRecorder()}
+			request.ContentLength = size
+			if h.ServeHTTP(response, request); !strings.Contains(response.Body.String(), want) {
+				t.Errorf("%s of %d bytes got %s, want %s", path, size, response.Body, want)
+			}
+		}
+	}
+}

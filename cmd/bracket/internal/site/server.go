@@ -31,6 +31,7 @@ type serverCommand struct {
 
 func (c *serverCommand) Run(ctx context.Context) error {
 	memory.UseHugePages()
+	memory.CollectNearLimit()
 	interrupted, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
 	defer stop()
 	c.Hurry = interrupted.Done()
