@@ -12,3 +12,6 @@ A standing question still gets the error, since its size must be vetted, and its
 **Test.** `TestSelectorThatIsNotLookedUpGetsARefusal` got 503 before the fix.
 
 **Cost.** A new selector that names no sensor can now be refused by a busy server. Its mistake shows at the next try.
+
+**What that fix missed.** A review found that this refusal had an empty `unit`, and passed a bad `show`. The names and the unit are now found in one place, before any sensor is read, for both kinds of question.
+The test is `TestUnresolvedQuestionHasTheUnitAndTheMistakesOfAResolvedOne`.

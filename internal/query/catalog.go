@@ -151,16 +151,12 @@ func (q *Question) bytes() int {
 
 // question also returns the entry of its selection.
 func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q *Question, base *entry, err error) {
-	if err := c.refuseArithmetic(st); err != nil {
+	selectors, unit, err := c.bindAll(st, skipOutOfService)
+	if err != nil {
 		return nil, nil, err
 	}
 	var sums []*selection
-	var units []string
-	for i := range st.operands {
-		s, err := bind(c.site, &st.operands[i], st.by, skipOutOfService)
-		if err != nil {
-			return nil, nil, err
-		}
+	for _, s := range selectors {
 		if base = c.selected(s.key(s.skip), pause, func(m *meter) (*selection, error) { return c.selection(s, m) }); base.err != nil {
 			return nil, nil, base.err
 		}
@@ -168,9 +164,8 @@ func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q
 		if len(base.selection.sets) == 0 && (c.isWhole() || !st.isCombination()) {
 			return nil, nil, s.noMatch(base.selection)
 		}
-		sums, units = append(sums, base.selection), append(units, c.site.UnitOf(s.quantity))
+		sums = append(sums, base.selection)
 	}
-	unit := units[0]
 	if st.isCombination() {
 		operands := slices.Clone(st.operands)
 		for i := 0; i < len(operands) && st.isScaled(); i++ {
@@ -183,12 +178,33 @@ func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q
 		if len(base.selection.sets) == 0 {
 			return nil, nil, mistake(CodeNoMatch, "the sums cancel out, so no sensor is left")
 		}
-		if unit, err = combinedUnit(st.operands, units); err != nil {
-			return nil, nil, err
-		}
 	}
 	q, err = c.questionOf(base.selection, sums, st, unit, &meter{pause: pause})
 	return q, base, err
+}
+
+// bindAll looks up the names in each operand, and the unit of the result. It reads no sensor.
+func (c *Catalog) bindAll(st *statement, skipOutOfService bool) (selectors []*selector, unit string, err error) {
+	if err := c.refuseArithmetic(st); err != nil {
+		return nil, "", err
+	}
+	var units []string
+	for i := range st.operands {
+		s, err := bind(c.site, &st.operands[i], st.by, skipOutOfService)
+		if err != nil {
+			return nil, "", err
+		}
+		selectors, units = append(selectors, s), append(units, c.site.UnitOf(s.quantity))
+	}
+	if unit = units[0]; st.isCombination() {
+		unit, err = combinedUnit(st.operands, units)
+	}
+	if st.operands[0].aggregate == Count {
+		unit = CountUnit
+	} else if st.isScaled() {
+		unit = ""
+	}
+	return selectors, unit, err
 }
 
 // questionOf also takes each operand's own selection, in sums.

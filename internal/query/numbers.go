@@ -175,7 +175,7 @@ func (c *Catalog) applyNumbers(q *Question, st *statement, sums []*selection, m 
 	return err
 }
 
-// describeNumbers gives a question the key, the form and the unit that its numbers call for.
+// describeNumbers gives a question the key and the form that its numbers call for.
 func (q *Question) describeNumbers(st *statement) {
 	if first := &st.operands[0]; first.hasOwnTest() {
 		for _, test := range first.tests() {
@@ -189,9 +189,7 @@ func (q *Question) describeNumbers(st *statement) {
 	for _, o := range st.operands {
 		q.Scaling += " " + formatNumber(o.factor) + map[bool]string{false: " * ", true: " / "}[o.scaling.divides] + o.scaling.number
 	}
-	if q.Key += q.Scaling; q.Aggregate != Count {
-		q.Unit = ""
-	}
+	q.Key += q.Scaling
 	if d := st.decision; d != nil && q.Aggregate.picks() { // Its terms are rounded to their own side of that limit.
 		q.Key += " " + d.String() + " " + d.number
 	}

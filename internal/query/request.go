@@ -6,6 +6,7 @@ import (
 	"regexp"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/contain"
 )
 
 var sampledAfter = regexp.MustCompile(`^(now|[0-9a-z]{1,13}-[0-9a-z]{1,13}-[0-9a-z]{1,20})$`)
@@ -26,13 +27,18 @@ func (c *Catalog) CheckPausing(r *api.Request, pause Pause) (*Question, error) {
 }
 
 // Unresolved is Check for a request whose sensors there is no time to find. Its question has none, and can only be refused.
-func (c *Catalog) Unresolved(r *api.Request) (*Question, error) {
+func (c *Catalog) Unresolved(r *api.Request) (_ *Question, err error) {
+	defer contain.Panic("resolving the query", &err)
 	st, err := parse(r.Query)
 	if err != nil {
 		return nil, err
 	}
-	q := &Question{Aggregate: st.operands[0].aggregate, Decision: st.decision.constant(), InventoryVersion: c.Version}
-	return q, checkFields(r, q)
+	_, unit, err := c.bindAll(st, r.SkipOutOfService)
+	if err != nil {
+		return nil, err
+	}
+	q := &Question{Aggregate: st.operands[0].aggregate, Decision: st.decision.constant(), Unit: unit, InventoryVersion: c.Version}
+	return q, cmp.Or(checkFields(r, q), c.checkShow(r, q))
 }
 
 // Resolved reports whether its sensors have been found.

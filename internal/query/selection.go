@@ -179,7 +179,6 @@ func (sel *selection) question(st *operand, decision *Comparison, unit string) *
 	}
 	if st.aggregate == Count {
 		q.Key += " " + st.test.String()
-		q.Unit = CountUnit
 	}
 	if st.under != nil {
 		q.Key += " or " + st.under.String()

@@ -133,7 +133,7 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 	if q.stage == declined || q.stage == awaitsBarrier {
 		next = d.awaitBarrier(now, q)
 	} else if q.wantsInterim(now, d.host.Lag()) {
-		q.Interim(d.refusalSoFar(now, q))
+		q.Interim(d.interim(now, q))
 		q.Interim = nil
 	}
 	if now >= next {
@@ -193,9 +193,8 @@ func (d *Desk) Reply(ticket uint64, reply *api.Reply) {
 	switch q := d.unsettled[ticket]; {
 	case q == nil:
 	case reply != nil && !WasShed(reply):
-		if q.reply = reply; reply.Reason == api.TooSlow && d.host.Status().Vague {
-			reply.Reason = api.NoQuorum // Its caller would take it as final, while another server could answer.
-		}
+		q.reply = reply
+		tally.Defer(reply, reply.Reason == api.TooSlow && d.host.Status().Vague)
 		d.settleAndUnlock(q)
 		return
 	case q.stage == awaitsEngine:
@@ -239,10 +238,23 @@ func (d *Desk) refusalSoFar(now clock.Time, q *Query) *api.Reply {
 	}
 	refusal := *q.fallback
 	tally.Age(&refusal, now.Sub(q.fallbackAt))
-	if !grounds.Ready {
-		refusal.Reason = api.NoQuorum
-	}
+	tally.Defer(&refusal, !grounds.Ready)
 	return &refusal
+}
+
+// interim is the refusal so far, without any list that would hold up the replies to other queries.
+func (d *Desk) interim(now clock.Time, q *Query) *api.Reply {
+	switch {
+	case q.times.Work <= timetable.LongestInterim:
+		return d.refusalSoFar(now, q)
+	case q.question.Lists(&q.Request): // Beside bounds from the evidence, an empty list would say that no sensor can be on it.
+		return d.Grounds(now, q.Received).Refusal(q.question)
+	}
+	refusal := d.refusalSoFar(now, q)
+	if refusal.Explain = nil; refusal.Reason != api.NoQuorum {
+		refusal.Reason = api.Overloaded // A refusal that blames the field owes its explanation.
+	}
+	return refusal
 }
 
 // WasShed reports whether a server had no room or time to begin on the query.

@@ -194,19 +194,18 @@ func TestInterimRefusalLeavesSoonerWhenCoresAreShort(t *testing.T) {
 	}
 }
 
-func TestExplainedQueryHasAnInterimRefusalUnlessItIsHuge(t *testing.T) {
-	const never = 0
+func TestExplainedQueryHasAnInterimRefusal(t *testing.T) {
 	for _, c := range []struct {
 		sensors   int
 		lag, want time.Duration
-	}{{200, 0, 134 * ms}, {300, 0, 134 * ms}, {300, 5 * ms, 134 * ms}, {1200, 0, 130 * ms}, {3000, 0, never}} {
+	}{{200, 0, 134 * ms}, {300, 0, 134 * ms}, {300, 5 * ms, 134 * ms}, {1200, 0, 130 * ms}, {3000, 0, 123 * ms}} {
 		host, _ := soundHost()
 		csv := []byte("id,station,quantity,min,max\n")
 		for i := range c.sensors {
 			csv = fmt.Appendf(csv, "s%d,st%d,load,0,10\n", i, i/50)
 		}
 		catalog := query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(string(csv)))))
-		d, now, sentAfter, explained := New(host, share.NewLimiter(1, 1<<16)), clock.Time(1), time.Duration(never), 0
+		d, now, sentAfter, explained := New(host, share.NewLimiter(1, 1<<16)), clock.Time(1), time.Duration(0), 0
 		q := &Query{Request: api.Request{DeadlineMs: 200, Explain: true}, Sent: 1, Received: 1, Settled: func() {}}
 		q.Interim = func(r *api.Reply) { sentAfter, explained = now.Sub(1).Round(ms), len(r.Explain) }
 		d.Admit(1, q, LineCost, 1)
@@ -215,8 +214,46 @@ func TestExplainedQueryHasAnInterimRefusalUnlessItIsHuge(t *testing.T) {
 		for host.lag = c.lag; d.Unsettled() > 0; d.Look(now) {
 			now = host.wakeAt
 		}
-		if sentAfter != c.want || c.want != never && explained != c.sensors {
+		if sentAfter != c.want || (explained == c.sensors) != (c.sensors < 3000) {
 			t.Errorf("with %d sensors and a lag of %v, it left after %v and explained %d", c.sensors, c.lag, sentAfter, explained)
 		}
+	}
+}
+
+func TestNoQuorumRefusalBlamesNoSensor(t *testing.T) {
+	for _, final := range []bool{true, false} {
+		host, question := soundHost()
+		d := New(host, share.NewLimiter(1, 64))
+		q := &Query{Request: api.Request{DeadlineMs: 1000}, Sent: 1, Received: 1, Settled: func() {}}
+		d.Admit(1, q, LineCost, 1)
+		d.Begin(1, q, question)
+		host.status.Vague, host.status.Answering = true, false
+		refusal := &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1, Blockers: []string{"a"}, Reachable: new(api.Reachable)}
+		if d.Fallback(1, q.Ticket(), refusal); final {
+			d.Reply(q.Ticket(), refusal)
+		}
+		if got := d.Outcome(1, q); got.Reason != api.NoQuorum || got.Blockers != nil || got.Reachable != nil {
+			t.Errorf("got %+v", got)
+		}
+	}
+}
+
+func TestInterimRefusalOfALongListIsThatOfAQueryThatWasNotBegun(t *testing.T) {
+	host, _ := soundHost()
+	csv := []byte("id,station,quantity,min,max\n")
+	for i := range 20_000 {
+		csv = fmt.Appendf(csv, "s%d,st%d,load,0,10\n", i, i/50)
+	}
+	host.status.Catalog = query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(string(csv)))))
+	d, got := New(host, share.NewLimiter(1, 1<<16)), new(api.Reply)
+	q := &Query{Request: api.Request{DeadlineMs: 200, List: true}, Settled: func() {}, Interim: func(r *api.Reply) { got = r }}
+	d.Admit(1, q, LineCost, 1)
+	d.Begin(1, q, testtool.MustGet(host.status.Catalog.Resolve("count(load > 5)", false)))
+	d.Fallback(1, q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.Overloaded, Version: 1, Possible: make([]string, 20_000)})
+	for ; d.Unsettled() > 0; d.Look(host.wakeAt) {
+		host.status.At = host.wakeAt
+	}
+	if !WasShed(got) || got.High != 20_000 || got.Possible != nil {
+		t.Errorf("got %s %s of version %d, up to %g", got.Status, got.Reason, got.Version, got.High)
 	}
 }

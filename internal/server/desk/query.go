@@ -119,7 +119,7 @@ func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 }
 
 func (q *Query) wantsInterim(now clock.Time, lag time.Duration) bool {
-	return q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag)) && q.times.Work <= timetable.LongestInterim
+	return q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag)) && len(q.question.Sets) <= timetable.MostInterimGroups
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that or its interim refusal forward.

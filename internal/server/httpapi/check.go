@@ -28,7 +28,7 @@ func (qs *Queries) check(q *activeQuery, giveUp, confirmBy clock.Time) (*query.Q
 			if q.vet != nil { // Only its sensors can tell whether it is allowed.
 				return nil, rpc.Unavailable(err.Error())
 			}
-			return catalog.Unresolved(&q.Request)
+			question, err = catalog.Unresolved(&q.Request)
 		}
 		if !query.RestsOnInventory(err) {
 			return question, err

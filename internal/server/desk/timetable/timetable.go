@@ -24,8 +24,11 @@ const (
 // LongestBriefReply is the most Work of a reply that is not lengthy.
 const LongestBriefReply = time.Millisecond
 
-// LongestInterim is the most Work of a reply that has an interim refusal before it. A longer one would hold up those of other queries.
+// LongestInterim is the most Work of an interim refusal. A longer one would hold up those of other queries.
 const LongestInterim = 5 * time.Millisecond
+
+// MostInterimGroups is how many fit in that. A refusal with bounds cannot leave any out.
+const MostInterimGroups = int(LongestInterim / perGroup)
 
 // Timetable counts from a query's arrival at a server.
 type Timetable struct {
