@@ -437,6 +437,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A shed query had no bounds between distant centres](bug-r3-34-no-bounds-between-centres.md)
 - [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
 - [A busy server gave 503 for a large new selector](bug-r3-35-no-refusal-for-a-new-selector.md)
+- [Two of the desk's refusals were poor](bug-r3-35-refusals-of-the-desk.md)
 - [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
 - [A station's verdict broke sound rates](bug-r3-36-verdicts-on-jumps.md)
 - [Small ways in which the console misled](bug-r3-37-console-misleads.md)
@@ -463,6 +464,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)
+- [An operator with a scope could use up the site's columns](bug-r3-new-scoped-operator-takes-every-column.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A gateway's slow refusal counted as its device's answer](bug-r3-new-slow-refusals-starve-a-line.md)
 - [One sensor's short heartbeat blinded its topic](bug-r3-new-slow-topics-and-bridges-copies.md)

@@ -21,3 +21,19 @@ My first rule also compared a new source with other rows' sources, and refused a
 
 **Left.** A first inventory with just the first release's columns still reads `1.255` as a decimal.
 With no stamp, a first file or a patch that is cut between rows, or inside a value like no other, has the very bytes of a sound one. So has a new row of an export with two slips and no space after the separator.
+
+## Why no reader can mend the rest
+
+In each pair, the server has the same state and gets the same bytes, so it must do the same to both.
+
+| the bytes | a sound file | a damaged one |
+| --- | --- | --- |
+| A header, and `a,load,0,500` with its line break | The site has one sensor. | A second row was lost. |
+| A header, and `a,load,0,50` with none | `max` is 50, from an editor that writes no final line break. | `max` was 500. |
+| The first release's columns, with `1.255` | It is that release's unedited export. | Someone typed in 1255, the German way. |
+
+A patch that is cut between rows is like the first pair. The cut may come before the request is made, so its length shows nothing, and reading the file again gives the same bytes.
+Applying is wrong for the damaged file. Refusing is wrong for the sound one, and would not be brief: it would turn away for good every hand-written first inventory and patch, every file from such an editor, and an old export, all of which are promised to apply.
+Asking for a count or a closing row would refuse those same files until they were changed. Taking the wider reading of `1.255` is no cure, since the export must come back as it was.
+
+`TestKnownBugFileWithNoStampCanBeMisread` and `TestKnownBugPatchThatIsCutBetweenRowsApplies` show each form.
