@@ -44,6 +44,7 @@ type Config struct {
 	// Nonce must be random, and drawn again at every start.
 	Nonce uint32
 	// Read gives a point's value, and how long ago that was measured. It gives NaN if there is none. It must not wait.
+	// A value that is older than the point's heartbeat is no sample, but still shows if the limits are wrong.
 	Read func(point string) (value float64, age time.Duration)
 }
 

@@ -10,8 +10,10 @@ import (
 // memory is what a point needs in order to find a breach and tell of it. It outlasts gaps in the samples, and sessions.
 type memory struct {
 	of sensorwire.Point
-	// last is the latest sample that was not bad, or NaN.
-	last float64
+	// least and most are of the latest sample that was not bad, and of any values outside the limits since that were too old to be samples.
+	least, most float64
+	// unsampled says that there were some.
+	unsampled bool
 	// reach is as of the latest sample inside the limits, which was taken at the estimate goodAt.
 	reach  sensorwire.Reach
 	goodAt int64
@@ -49,7 +51,7 @@ func (d *Device) recall(shift int64) {
 // describe drops what was known of another point, or of another rate.
 func (m *memory) describe(as sensorwire.Point) {
 	if m.of.Name != as.Name {
-		*m = memory{last: math.NaN()}
+		*m = memory{least: math.Inf(1), most: math.Inf(-1)}
 	}
 	if m.of.Period != as.Period || m.of.Step != as.Step || m.of.Deadband != as.Deadband {
 		m.reach, m.jump = sensorwire.Anywhere(), 0

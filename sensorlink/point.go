@@ -36,6 +36,8 @@ type point struct {
 	bad            bool
 	// low and high are the limits, stretched to hold the last sample that was urgent or reported.
 	low, high float64
+	// above is the side of the limits that stands in for bad samples. otherOwed says that the station has yet to hear of the other.
+	above, otherOwed bool
 }
 
 // worst is the most that the samples of some time were late and early.
@@ -44,7 +46,7 @@ type worst struct{ late, early int64 }
 func newPoint(described sensorwire.Point, clock int64) point {
 	p := point{
 		Point: described, next: sensorwire.SampleAt(clock, described.Period), recent: [2]worst{{late: -never}, {late: -never}}, rotated: clock,
-		probeFrom: never, probeThrough: never, told: -never, low: described.Min, high: described.Max,
+		probeFrom: never, probeThrough: never, told: -never, low: described.Min, high: described.Max, otherOwed: true,
 	}
 	if described.Skip {
 		p.next++
@@ -71,7 +73,9 @@ func (p *point) sampleIfDue(estimate, offset int64, read func(string) (float64, 
 		ms = (age - 1).Milliseconds() + 1
 	}
 	if ms > p.Heartbeat || !(math.Abs(v) <= math.MaxFloat32) {
-		v, ms = math.NaN(), 0
+		v, ms = p.standIn(v), 0
+	} else {
+		p.least, p.most, p.unsampled, p.above, p.otherOwed = v, v, false, v > p.Max, false
 	}
 	if estimate-p.rotated >= timingMemory {
 		p.recent, p.rotated = [2]worst{{late: -never}, p.recent[0]}, estimate
@@ -84,16 +88,33 @@ func (p *point) sampleIfDue(estimate, offset int64, read func(string) (float64, 
 	return true
 }
 
+// standIn takes what was read for a bad sample, and returns a value outside the limits that may be the latest, or NaN.
+// So every report has that value, however many were lost. If there is one on each side, the second waits for the first to be acknowledged.
+func (p *point) standIn(read float64) float64 {
+	if p.otherOwed && !p.urgent && p.reports > 0 {
+		p.above, p.otherOwed = !p.above, false
+	}
+	if math.Abs(read) <= math.MaxFloat32 && (read < min(p.Min, p.least) || read > max(p.Max, p.most)) {
+		p.least, p.most, p.unsampled = min(p.least, read), max(p.most, read), true
+		p.otherOwed = p.otherOwed || p.above != (read > p.Max)
+	}
+	below, above := p.least < p.Min, p.most > p.Max
+	if !below || !above {
+		p.above, p.otherOwed = above, false
+	}
+	switch {
+	case p.above:
+		return p.most
+	case below:
+		return p.least
+	}
+	return math.NaN()
+}
+
 func (p *point) take(k, estimate int64, v float64) {
 	if k != p.next {
 		p.count = 0
 		p.endBand(p.next)
-	}
-	// A value outside the limits stands in for the bad samples after it. So every report has it, however many were lost.
-	if !math.IsNaN(v) {
-		p.last = v
-	} else if !p.inLimits(p.last) {
-		v = p.last
 	}
 	jumped := p.inLimits(v) && p.jumps(v, estimate, p.late)
 	news := jumped || p.jump > 0 && !p.urgent || p.bad != math.IsNaN(v)
@@ -154,6 +175,9 @@ func (p *point) timing(offset int64) sensorwire.Timing {
 func (p *point) report(index uint8, offset int64) sensorwire.Report {
 	r := sensorwire.Report{Point: index, Timing: p.timing(offset), Number: p.reports + 1, Reply: p.probeThrough < p.next, Urgent: p.urgent, Jump: p.jump}
 	r.JumpLate = p.jumpLate + offset
+	if p.unsampled && !p.bad {
+		r.Early = p.Heartbeat + 1
+	}
 	from := p.next - 1
 	if r.Reply {
 		from = min(from, p.probeFrom)

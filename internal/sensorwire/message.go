@@ -70,6 +70,7 @@ type Timing struct {
 	// Late is of the latest sample, and Earlier the most of the recent ones before it.
 	Late, Earlier int64
 	// Early is the most that a recent sample was measured before its period began.
+	// In a report, more than the heartbeat says that the last values are outside the limits, but may not be the latest.
 	Early int64
 }
 

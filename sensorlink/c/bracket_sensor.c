@@ -81,7 +81,7 @@ static bracket_memory *claim_memory(bracket_device *d, const char *name) {
 }
 
 static void describe(bracket_memory *m, const bracket_point *p) {
-    if (m->period == 0 || strcmp(m->name, p->name) != 0) *m = (bracket_memory){.last = NAN, .used = true};
+    if (m->period == 0 || strcmp(m->name, p->name) != 0) *m = (bracket_memory){.lowest = INFINITY, .highest = -INFINITY, .used = true};
     if (m->period != p->period || m->step != p->step || m->deadband != p->deadband) {
         m->lo = -INFINITY;
         m->hi = INFINITY;
@@ -144,16 +144,31 @@ static void stretch_to(bracket_point *p, double v) {
     p->high = v > p->max ? v : p->max;
 }
 
+static double stand_in(bracket_point *p, double read) {
+    bracket_memory *m = p->memory;
+    if (p->other_owed && !p->urgent && p->reports > 0) {
+        p->above = !p->above;
+        p->other_owed = false;
+    }
+    if (fabs(read) <= FLT_MAX && (read < fmin(p->min, m->lowest) || read > fmax(p->max, m->highest))) {
+        m->lowest = fmin(m->lowest, read);
+        m->highest = fmax(m->highest, read);
+        m->unsampled = true;
+        p->other_owed = p->other_owed || p->above != (read > p->max);
+    }
+    bool below = m->lowest < p->min, above = m->highest > p->max;
+    if (!below || !above) {
+        p->above = above;
+        p->other_owed = false;
+    }
+    return p->above ? m->highest : below ? m->lowest : NAN;
+}
+
 static void take_sample(bracket_point *p, int64_t k, int64_t estimate, double v) {
     bracket_memory *m = p->memory;
     if (k != p->next) {
         p->count = 0;
         end_band(p, p->next);
-    }
-    if (!isnan(v)) {
-        m->last = v;
-    } else if (!in_limits(p, m->last)) {
-        v = m->last;
     }
     bool bad = isnan(v), jumped = in_limits(p, v) && jumps(m, v, estimate, p->late, p->heartbeat);
     bool news = jumped || (m->jump > 0 && !p->urgent) || bad != p->bad;
@@ -177,8 +192,12 @@ static bool sample_if_due(const bracket_device *d, bracket_point *p, int64_t est
     if (k < p->next) return false;
     double v = d->config.read(d->config.context, p->name, &age);
     if (age > p->heartbeat || !(fabs(v) <= FLT_MAX)) {
-        v = NAN;
+        v = stand_in(p, v);
         age = 0;
+    } else {
+        p->memory->lowest = p->memory->highest = v;
+        p->memory->unsampled = p->other_owed = false;
+        p->above = v > p->max;
     }
     if (estimate - p->rotated >= TIMING_MEMORY) {
         p->recent[1] = p->recent[0];
@@ -204,11 +223,11 @@ static void take_band(bracket_point *p, uint32_t number, const bracket_band *ban
     for (int64_t k = band->start; k < p->next && p->holds; k++) compare(p, k);
 }
 
-static void write_timing(writer *w, size_t item, const bracket_point *p, int64_t offset) {
+static void write_timing(writer *w, size_t item, const bracket_point *p, int64_t offset, bool unsampled) {
     write_bits(w, item, 1);
     write_count(w, p->late + offset);
     write_count(w, most(p->recent[0].late, p->recent[1].late) + offset);
-    write_count(w, most(p->recent[0].early, p->recent[1].early));
+    write_count(w, unsampled ? p->heartbeat + 1 : most(p->recent[0].early, p->recent[1].early));
 }
 
 /* Returns false, and changes nothing, if the report does not fit. */
@@ -217,7 +236,7 @@ static bool write_report(writer *w, size_t index, bracket_point *p, int64_t offs
     bool reply = p->probe_through < p->next;
     int64_t from = least(p->next - 1, least(reply ? p->probe_from : NEVER, p->urgent ? p->told + 1 : NEVER));
     from = most(from, p->next - p->count);
-    write_timing(w, REPORT | index, p, offset);
+    write_timing(w, REPORT | index, p, offset, p->memory->unsampled && !p->bad);
     write_count(w, p->reports + 1);
     write_count(w, (reply ? REPLY : 0) | (p->urgent ? URGENT : 0) | (p->memory->jump != 0 ? JUMP : 0));
     if (p->memory->jump != 0) {
@@ -261,6 +280,7 @@ static void read_point(reader *r, bracket_point *p, int64_t clock) {
     p->deadband = deadband;
     p->next = sample_at(clock, period) + skip;
     p->rotated = clock;
+    p->other_owed = true;
     p->recent[0].late = p->recent[1].late = p->told = -NEVER;
     p->probe_from = p->probe_through = NEVER;
 }
@@ -416,7 +436,7 @@ size_t bracket_next(bracket_device *d, int64_t now, uint8_t datagram[BRACKET_MAX
         bool sampled = sample_if_due(d, p, estimate), current = p->count > 0 && p->next - 1 == sample_at(estimate, p->period);
         p->pushes = p->pushes || (p->urgent && retries);
         if ((asked || (sampled && d->free_signals)) && current && !report_due(p)) {
-            write_timing(&w, SIGNAL | i, p, d->offset);
+            write_timing(&w, SIGNAL | i, p, d->offset, false);
             write_count(&w, 2 * (int64_t)p->band_number + p->holds);
         }
     }

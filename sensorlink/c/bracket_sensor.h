@@ -36,8 +36,8 @@ typedef struct {
 
 typedef struct {
     int64_t period, good_at, jump_late;
-    double step, deadband, last, lo, hi, jump;
-    bool used;
+    double step, deadband, lowest, highest, lo, hi, jump;
+    bool used, unsampled;
     char name[BRACKET_MAX_POINT_NAME + 1];
 } bracket_memory;
 
@@ -54,7 +54,7 @@ typedef struct {
     int64_t probe_from, probe_through, told;
     double low, high;
     uint32_t band_number, reports;
-    bool holds, urgent, pushes, bad;
+    bool holds, urgent, pushes, bad, above, other_owed;
     char name[BRACKET_MAX_POINT_NAME + 1];
 } bracket_point;
 

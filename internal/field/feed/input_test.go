@@ -92,3 +92,38 @@ func TestDoubtHidesNoValueOutsideTheLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestInputGivesEachValueOutsideThatMayBeTheNewest(t *testing.T) {
+	const newSession, stop = "a new session", "a stop"
+	for _, c := range []struct {
+		steps []string
+		want  []float64
+	}{
+		{[]string{newSession, `150,"age_ms":3000`}, []float64{150, 150}},
+		{[]string{`150`, newSession}, []float64{150, 150}},
+		{[]string{`-50`, `150,"age_ms":3000`}, []float64{-50, 150}},
+		{[]string{`90`, `150,"age_ms":3000` + exact, stop}, []float64{150, 150}},
+	} {
+		m := new(meter)
+		m.restart()
+		m.SetLimits("k", 0, 100)
+		for _, step := range c.steps {
+			for range 200 {
+				m.write("other", 0)
+			}
+			switch step {
+			case newSession:
+				m.Forget(m.now)
+			case stop:
+				m.Slip(m.now, time.Second)
+			default:
+				m.Take(Event{Kind: Wrote, At: m.now, Data: []byte(`{"key":"k","value":` + step + "}\n")})
+			}
+		}
+		first, age := m.Value(m.now, "k")
+		second, _ := m.Value(m.now, "k")
+		if min(first, second) != c.want[0] || max(first, second) != c.want[1] || age < 1000*time.Hour {
+			t.Errorf("%q gave %v and %v, with an age of %v", c.steps, first, second, age)
+		}
+	}
+}

@@ -86,12 +86,12 @@ func (s *Sampler) report(now clock.Time, c *channel, v *Value) {
 	// Its rate bounds a value of any age, so only a heartbeat that the source states rules one out.
 	if stated := c.source.Terms().Heartbeat; stated > 0 && v.Age > stated {
 		s.note(c, causeOld)
-		s.passOver(now, c, v.numberOrNaN())
+		s.passOver(now, c, v.numbers())
 		return
 	}
 	if c.point.answer.earliest < c.floor {
 		s.note(c, causeEarly)
-		s.passOver(now, c, v.numberOrNaN())
+		s.passOver(now, c, v.numbers())
 		return
 	}
 	// A device may show a value up to a period late.

@@ -23,6 +23,7 @@ type Host interface {
 	Sampled(now clock.Time, station int, sensor uint16, news station.Sampled)
 	Signal(now clock.Time, station int, sensor uint16, signal wire.Signal)
 	Report(now clock.Time, station int, r *wire.Report)
+	Outside(now clock.Time, station int, sensor uint16, after int64, value float64) bool
 	Trip(now clock.Time, station int, sensor uint16, took time.Duration)
 	Expect(now clock.Time, station int, sensor uint16, at clock.Time)
 	Withdraw(now clock.Time, station int, sensor uint16)

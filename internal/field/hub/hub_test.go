@@ -64,6 +64,7 @@ func (b *bench) SpeaksFor(device string) bool                             { retu
 func (b *bench) Stops() int                                               { return b.stopped }
 func (*bench) Signal(clock.Time, int, uint16, wire.Signal)                {}
 func (b *bench) Report(_ clock.Time, _ int, r *wire.Report)               { b.reports = append(b.reports, r) }
+func (*bench) Outside(clock.Time, int, uint16, int64, float64) bool       { return true }
 func (*bench) Trip(clock.Time, int, uint16, time.Duration)                {}
 func (b *bench) Expect(_ clock.Time, _ int, sensor uint16, at clock.Time) { b.due[sensor] = at }
 func (*bench) Withdraw(clock.Time, int, uint16)                           {}

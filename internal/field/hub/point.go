@@ -97,6 +97,14 @@ func (p *point) withhold(values []float64) {
 	}
 }
 
+// takeUnsampled makes bad readings of the values that may only widen the limits, and returns them. As samples, they could narrow a newer excursion.
+func (p *point) takeUnsampled(r *sensorwire.Report) (values []float64) {
+	for i := len(r.Values) - 1; i >= 0 && r.Early > p.source.Heartbeat.Milliseconds() && !p.inLimits(r.Values[i]); i-- {
+		values, r.Values[i] = append(values, r.Values[i]), math.NaN()
+	}
+	return values
+}
+
 func (p *point) inLimits(v float64) bool { return p.spec.Min <= v && v <= p.spec.Max }
 
 func (p *point) described(now clock.Time) sensorwire.Point {
@@ -189,7 +197,7 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 	if r.Number <= p.report || !p.sampled || p.remote.Knows(k+1) {
 		return
 	}
-	settled := h.judgeJump(now, p, sent, r)
+	settled, unsampled := h.judgeJump(now, p, sent, r), p.takeUnsampled(r)
 	if !settled || p.twin || !p.fitsTheLink() {
 		p.withhold(r.Values)
 	}
@@ -228,4 +236,7 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 	}
 	p.device.answerDue = p.device.answerDue || !h.mayForgetJump(p) // With no answer, the device would give up its connection.
 	h.Host.Report(now, p.station, report)
+	for _, v := range unsampled {
+		h.Host.Outside(now, p.station, p.index, k, v)
+	}
 }

@@ -63,13 +63,14 @@ func (s *station) endRecalledExcursion(sensor int, value float64, sampling clock
 	}
 }
 
-// Outside takes a value that may be a sensor's latest, but is no sample. It reports whether that is outside the limits, and then tells the servers.
-func (h *Host) Outside(now clock.Time, station int, sensor uint16, value float64) bool {
+// Outside takes a value that may be a sensor's latest, but is no sample. Only a sample after the given one can replace it.
+// It reports whether that is outside the limits, and then tells the servers.
+func (h *Host) Outside(now clock.Time, station int, sensor uint16, after int64, value float64) bool {
 	s, m, sampling := h.member(now, station, sensor)
 	if m == nil || m.limits.Stretch(value) == m.limits {
 		return false
 	}
-	if m.mayBeOutside(value) {
+	if m.unsampled.after, m.unsampled.dated = after, true; m.mayBeOutside(value) {
 		s.speakBy = min(s.speakBy, sampling)
 		s.noteExcursion(int(sensor))
 	}

@@ -49,7 +49,7 @@ func TestValueOutsideThatIsNoSampleIsToldOnce(t *testing.T) {
 	y.stations[0].members[0].limits.Hi = 100
 	var told []float64
 	for _, v := range []float64{50, 150, 150, 140, 160} {
-		y.Outside(y.now, 0, 0, v)
+		y.Outside(y.now, 0, 0, 0, v)
 		y.Tick(y.now)
 		for _, f := range y.frames() {
 			for _, health := range f.Health {
@@ -72,7 +72,7 @@ func TestValuesOnBothSidesOfTheLimitsAreEachToldOnce(t *testing.T) {
 			var told []float64
 			for range 4 {
 				for _, v := range values {
-					y.Outside(y.now, 0, 0, v)
+					y.Outside(y.now, 0, 0, 0, v)
 				}
 				y.pass(20 * time.Millisecond)
 				for _, f := range y.frames() {
@@ -100,13 +100,31 @@ func TestValuesOnBothSidesOfTheLimitsOutlastARestart(t *testing.T) {
 		return y
 	}
 	y := start()
-	y.Outside(y.now, 0, 0, -50)
-	y.Outside(y.now, 0, 0, 150)
+	y.Outside(y.now, 0, 0, 0, -50)
+	y.Outside(y.now, 0, 0, 0, 150)
 	y.pass(time.Millisecond)
 	m := &start().stations[0].members[0]
 	for _, want := range []float64{-50, 150} {
 		if health, _ := m.health(0, y.now, false); health.OutOfRange == nil || *health.OutOfRange != want {
 			t.Errorf("after saving %v, it did not tell of %v", saved, want)
+		}
+	}
+}
+
+func TestOnlyALaterSampleEndsAnExcursionThatIsNoSample(t *testing.T) {
+	y := newYard()
+	m := &y.stations[0].members[0]
+	m.limits.Hi = 100
+	y.Outside(y.now, 0, 0, 7, 150)
+	for i, c := range []struct {
+		sample int64
+		values []float64
+		ends   bool
+	}{{7, []float64{50}, false}, {8, []float64{50, math.NaN()}, false}, {9, []float64{50}, true}} {
+		y.Report(y.now, 0, &wire.Report{Seq: uint32(2 + i), Sample: c.sample, Values: c.values})
+		sent := y.stations[0].reports
+		if r := sent[len(sent)-1]; (m.outOfRange == nil) != c.ends || slices.Contains(r.Values, 50) != c.ends {
+			t.Errorf("%+v was sent on as %v", c, r.Values)
 		}
 	}
 }

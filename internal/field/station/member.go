@@ -157,6 +157,7 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 		r.Promise = wire.Promise{} // it was overtaken, and vouches will not speak for it
 		return
 	}
+	m.unsampled.withholdEarlier(r)
 	if m.seq = r.Seq; !m.carried() {
 		m.promise, m.offer, m.through, m.told = r.Promise, wire.Promise{}, r.Sample, r.Sample
 		m.follow(m.newest)

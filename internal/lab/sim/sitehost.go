@@ -24,6 +24,10 @@ func (h siteHost) Signal(_ clock.Time, _ int, sensor uint16, signal wire.Signal)
 
 func (h siteHost) Report(_ clock.Time, _ int, r *wire.Report) { h.bare.Report(h.now, h.station, r) }
 
+func (h siteHost) Outside(_ clock.Time, _ int, sensor uint16, after int64, value float64) bool {
+	return h.bare.Outside(h.now, h.station, sensor, after, value)
+}
+
 func (h siteHost) Trip(_ clock.Time, _ int, sensor uint16, took time.Duration) {
 	h.bare.Trip(h.now, h.station, sensor, took)
 }
