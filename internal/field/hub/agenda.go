@@ -2,6 +2,7 @@ package hub
 
 import (
 	"container/heap"
+	"slices"
 
 	"halden.example/bracket/internal/clock"
 )
@@ -16,7 +17,13 @@ func (a *agenda) set(d *device, wake clock.Time) {
 
 func (a *agenda) Len() int           { return len(*a) }
 func (a *agenda) Less(i, j int) bool { return (*a)[i].wake < (*a)[j].wake }
-func (*agenda) Pop() any             { panic("hub: a device never leaves the agenda") }
+
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	d := (*a)[last]
+	*a = slices.Delete(*a, last, last+1)
+	return d
+}
 
 func (a *agenda) Swap(i, j int) {
 	all := *a

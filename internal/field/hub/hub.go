@@ -114,7 +114,6 @@ func (h *Hub) Enrol(now clock.Time, station int, sensorList []wire.Spec, kept []
 	}
 }
 
-// join never forgets a device, since its path is the only way to reach it when its points return.
 func (h *Hub) join(now clock.Time, p *point) {
 	d := h.byName[p.source.Device]
 	if d == nil {
@@ -136,6 +135,16 @@ func (h *Hub) relist(now clock.Time, d *device, listed []*point) {
 	d.listed, d.points = listed, listed[:min(len(listed), sensorwire.MaxPoints)]
 	h.findTwins(d)
 	h.endSession(now, d)
+}
+
+// forgetIfSilent keeps a device that has no points while it says hello, since its path is the only way to reach it when they return.
+func (h *Hub) forgetIfSilent(now clock.Time, d *device) {
+	if until := d.heardAt.Add(2*d.keepAlive + keepAliveGrace); d.path != nil && now < until {
+		h.agenda.set(d, until)
+		return
+	}
+	heap.Remove(&h.agenda, d.place)
+	delete(h.byName, d.name)
 }
 
 // Has reports whether a sensor is linked.
@@ -201,9 +210,12 @@ func (h *Hub) Tick(now clock.Time) (next clock.Time) {
 	}
 	// Answers that waited behind a long run of sends would make their samples seem late.
 	const mostInARow = 128
-	for n := 0; n < mostInARow && h.agenda[0].wake <= now; n++ {
-		d := h.agenda[0]
-		h.agenda.set(d, max(h.attend(now, d), now.Add(time.Millisecond)))
+	for n := 0; n < mostInARow && len(h.agenda) > 0 && h.agenda[0].wake <= now; n++ {
+		if d := h.agenda[0]; len(d.listed) == 0 {
+			h.forgetIfSilent(now, d)
+		} else {
+			h.agenda.set(d, max(h.attend(now, d), now.Add(time.Millisecond)))
+		}
 	}
 	return now // The host may have been told something.
 }

@@ -104,3 +104,16 @@ func TestDeviceSignalsAtThePaceOfItsOwnSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestUnlistedDeviceIsForgottenOnceItFallsSilent(t *testing.T) {
+	p := newPair(time.Second)
+	p.pass(time.Second)
+	p.Enrol(p.now, 0, nil, nil)
+	if p.pass(10 * time.Minute); len(p.byName) != 1 {
+		t.Error("a device that still says hello was forgotten")
+	}
+	p.losses = 1000
+	if p.pass(10 * time.Minute); len(p.byName)+len(p.agenda) > 0 {
+		t.Error("a silent device was kept")
+	}
+}

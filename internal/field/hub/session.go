@@ -85,7 +85,7 @@ func (h *Hub) greet(now clock.Time, from Path, hello *sensorwire.Message) {
 			h.Warn(fmt.Errorf("no sensor of this process's stations has device %q in its source", hello.Device))
 		}
 		if from.Send(reset(0)); d != nil {
-			d.path, d.heardAt = from, now
+			d.path, d.heardAt, d.keepAlive = from, now, time.Duration(hello.KeepAlive)*ms
 		}
 		return
 	case d.number == 0 || d.nonce != hello.Nonce:
