@@ -36,10 +36,15 @@ func newYard(t *testing.T, host string) *yard {
 	return y
 }
 
-// dial always comes from the same port.
-func (y *yard) dial(host string) (plain *net.UDPConn, conn *dtls.Conn) {
-	plain = testtool.MustGet(net.DialUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: y.number + 1}, &net.UDPAddr{IP: net.ParseIP(host), Port: y.number}))
+// open always comes from the same port.
+func (y *yard) open(host string) *net.UDPConn {
+	plain := testtool.MustGet(net.DialUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: y.number + 1}, &net.UDPAddr{IP: net.ParseIP(host), Port: y.number}))
 	y.Cleanup(func() { _ = plain.Close() })
+	return plain
+}
+
+func (y *yard) dial(host string) (plain *net.UDPConn, conn *dtls.Conn) {
+	plain = y.open(host)
 	conn = testtool.MustGet(dtls.ClientWithOptions(dtlsnet.PacketConnFromConn(plain), plain.RemoteAddr(), y.device.AsDevice()...))
 	ctx, stop := context.WithTimeout(y.Context(), patience)
 	defer stop()
@@ -70,6 +75,29 @@ func TestDeviceThatRestartsMayKeepItsPort(t *testing.T) {
 		y.converse(conn)
 		_ = plain.Close()
 	}
+}
+
+// deaf says when it is first answered, and passes nothing on.
+type deaf struct {
+	net.Conn
+	answered func()
+}
+
+func (d deaf) Read(data []byte) (int, error) {
+	_, _ = d.Conn.Read(data)
+	d.answered()
+	return 0, net.ErrClosed
+}
+
+func TestDeviceMayRestartInTheMiddleOfAHandshake(t *testing.T) {
+	y := newYard(t, "127.0.0.1")
+	plain := y.open("127.0.0.1")
+	ctx, stop := context.WithCancel(t.Context())
+	first := testtool.MustGet(dtls.ClientWithOptions(dtlsnet.PacketConnFromConn(deaf{plain, stop}), plain.RemoteAddr(), y.device.AsDevice()...))
+	_ = first.HandshakeContext(ctx)
+	_ = plain.Close()
+	_, conn := y.dial("127.0.0.1")
+	y.converse(conn)
 }
 
 func TestStrayDatagramsEndNoConnection(t *testing.T) {

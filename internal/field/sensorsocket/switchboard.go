@@ -26,7 +26,7 @@ const (
 // switchboard shares a port among DTLS connections.
 //
 // A device that has restarted may come from the address of its old connection. As RFC 6347 asks in section 4.2.8,
-// its hello begins another, and the old one goes on until that handshake has succeeded.
+// its hello begins another, and the old one goes on until that handshake has succeeded. A handshake that it left unfinished ends at once.
 type switchboard struct {
 	port  *port
 	mutex sync.Mutex
@@ -55,8 +55,11 @@ func (b *switchboard) take(from route, data []byte) (begun *line) {
 		return nil
 	case last.Epoch > 0 || last.ContentType != protocol.ContentTypeAlert && !isHello(records[0]):
 		b.settled[from.remote].put(in)
-	case isHello(records[0]) && b.greeting[from.remote] == nil:
-		begun = &line{board: b, origin: from, inbox: make(chan *packet, lineQueue), closed: make(chan struct{}), readBy: deadline.New()}
+	case isHello(records[0]) && !b.greeting[from.remote].mayOwn(records[0]):
+		if old := b.greeting[from.remote]; old != nil {
+			old.hangUp()
+		}
+		begun = &line{board: b, origin: from, random: randomOf(records[0]), inbox: make(chan *packet, lineQueue), closed: make(chan struct{}), readBy: deadline.New()}
 		_, _ = rand.Read(begun.id[:]) // It never fails.
 		b.greeting[from.remote], b.byID[begun.id] = begun, begun
 	}
@@ -69,16 +72,36 @@ func isHello(record []byte) bool {
 	return len(record) > at && protocol.ContentType(record[0]) == protocol.ContentTypeHandshake && handshake.Type(record[at]) == handshake.TypeClientHello
 }
 
+// randomOf is the same in each hello of one handshake. It is empty for a fragment that lacks it.
+func randomOf(hello []byte) string {
+	const versionBytes = 2
+	const at = recordlayer.FixedHeaderSize + handshake.HeaderLength + versionBytes
+	var header handshake.Header
+	if len(hello) < at+handshake.RandomLength || header.Unmarshal(hello[recordlayer.FixedHeaderSize:]) != nil || header.FragmentOffset != 0 {
+		return ""
+	}
+	return string(hello[at : at+handshake.RandomLength])
+}
+
 // line is the net.PacketConn of one connection.
 type line struct {
 	board   *switchboard
 	id      [idBytes]byte
 	origin  route
+	random  string
 	inbox   chan *packet
 	readBy  *deadline.Deadline
 	closed  chan struct{}
 	closing sync.Once
 }
+
+// mayOwn is false for a nil line.
+func (l *line) mayOwn(hello []byte) bool {
+	random := randomOf(hello)
+	return l != nil && (random == "" || random == l.random)
+}
+
+func (l *line) hangUp() { l.closing.Do(func() { close(l.closed) }) }
 
 // put does nothing for a nil line.
 func (l *line) put(in *packet) {
@@ -109,7 +132,7 @@ func (l *line) Close() error {
 	remove(b.byID, l.id, l)
 	remove(b.greeting, l.origin.remote, l)
 	remove(b.settled, l.origin.remote, l)
-	l.closing.Do(func() { close(l.closed) })
+	l.hangUp()
 	return nil
 }
 
