@@ -71,10 +71,17 @@ func (f *fedSensors) askAgain(from source.Fed) {
 }
 
 func (f *fedSensors) takeFromBrokers(first *mqtt.Event) {
-	f.brokers.Take(clock.Now(), first)
+	f.takeFromBroker(first)
 	for range len(f.sockets.Events()) {
-		f.brokers.Take(clock.Now(), <-f.sockets.Events())
+		f.takeFromBroker(<-f.sockets.Events())
 	}
+}
+
+func (f *fedSensors) takeFromBroker(e *mqtt.Event) {
+	if e.Peer.IsValid() {
+		f.Reached(e.To, e.Peer)
+	}
+	f.brokers.Take(clock.Now(), e)
 }
 
 func (f *fedSensors) tick(now clock.Time) (next clock.Time) {

@@ -1,15 +1,47 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
+	"strings"
 
 	"halden.example/bracket/internal/inventory/source"
 )
 
 // twins has the channels that read each value at a broker, whatever options they read it with.
 // Stations may share a key, since a program can mean it for each of them.
-type twins map[string]*place
+type twins struct {
+	places map[string]*place
+	// peers has the address that each broker's name last led to.
+	peers map[string]string
+}
+
+func newTwins() twins { return twins{map[string]*place{}, map[string]string{}} }
+
+// Reached says where a connection to a broker has led. It must come before any value from there.
+func (s *Sampler) Reached(broker source.Broker, peer netip.AddrPort) {
+	if !broker.Plain {
+		return // With TLS, one address can serve a different broker for each name.
+	}
+	if peer.Addr() == netip.IPv6Loopback() {
+		peer = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), peer.Port())
+	}
+	name, address := source.PlainAddress(broker.Address), source.PlainAddress(peer.String())
+	if cmp.Or(s.twins.peers[name], name) == address {
+		return
+	}
+	s.twins.peers[name] = address
+	for _, own := range s.stations {
+		for _, c := range own.channels {
+			if c != nil && c.place != nil && source.PlainAddress(c.source.(source.Published).Via().Address) == name {
+				s.twins.leave(c)
+				s.twins.join(c)
+			}
+		}
+	}
+}
 
 type place struct {
 	name     string
@@ -21,18 +53,19 @@ func (all twins) join(c *channel) {
 	if !ok {
 		return
 	}
-	name := published.Place()
-	if all[name] == nil {
-		all[name] = &place{name: name}
+	broker := source.PlainAddress(published.Via().Address)
+	name := strings.TrimSuffix(published.Place(), broker) + cmp.Or(all.peers[broker], broker)
+	if all.places[name] == nil {
+		all.places[name] = &place{name: name}
 	}
-	c.place = all[name]
+	c.place = all.places[name]
 	c.place.channels = append(c.place.channels, c)
 }
 
 func (all twins) leave(c *channel) {
 	if p := c.place; p != nil {
 		if p.channels = slices.DeleteFunc(p.channels, func(other *channel) bool { return other == c }); len(p.channels) == 0 {
-			delete(all, p.name)
+			delete(all.places, p.name)
 		}
 	}
 }

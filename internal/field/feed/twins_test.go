@@ -2,9 +2,11 @@ package feed
 
 import (
 	"math"
+	"net/netip"
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -30,6 +32,23 @@ func TestValueAtABrokerThatTwoSensorsReadIsUnknown(t *testing.T) {
 		s.Enrol(0, 1, []wire.Spec{{ID: "c", Max: 500, Period: time.Second, Source: topic + "amps"}}, []int{-1})
 		if got := s.reading(s.stations[0].channels[0], 100, ""); got != 100 {
 			t.Errorf("%+v gave %v once the other had gone", c, got)
+		}
+	}
+}
+
+func TestTwoNamesOfABrokerAreOneWhileTheyLeadToOneAddress(t *testing.T) {
+	s := NewSampler(Config{Stations: 2})
+	for i, name := range []string{"a", "b"} {
+		s.Enrol(0, i, []wire.Spec{{ID: name, Max: 500, Period: time.Second, Source: "mqtt://" + name + ":1883/yard"}}, []int{-1})
+	}
+	s.Reached(source.Broker{Address: "a:1883", Plain: true}, netip.MustParseAddrPort("127.0.0.1:1883"))
+	for _, c := range []struct {
+		peer         string
+		plain, known bool
+	}{{"127.0.0.1:1883", false, true}, {"127.0.0.1:1883", true, false}, {"192.0.2.1:1883", true, true}, {"[::1]:1883", true, false}} {
+		s.Reached(source.Broker{Address: "b:1883", Plain: c.plain}, netip.MustParseAddrPort(c.peer))
+		if got := s.reading(s.stations[0].channels[0], 100, ""); math.IsNaN(got) == c.known {
+			t.Errorf("%+v gave %v", c, got)
 		}
 	}
 }
