@@ -450,6 +450,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
 - [An alert outlasted a question that was replaced just after a hold](bug-r3-new-alert-outlasts-a-quick-replacement.md)
+- [A broker under two names counted a meter twice](bug-r3-new-broker-under-two-names.md)
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
 - [A cleared scale register multiplied a dead meter's value](bug-r3-new-cleared-scale-register.md)
 - [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
@@ -460,9 +461,11 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A linked sensor with a fractional period passed an old sample as new](bug-r3-new-fractional-linked-period.md)
 - [A good quality hid a bad one beside it](bug-r3-new-good-quality-hides-a-bad-one.md)
 - [An RTU's groups were timed and rested as one](bug-r3-new-groups-shared-one-part.md)
+- [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
+- [A device that restarted in mid-handshake was locked out](bug-r3-new-restart-in-mid-handshake.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)
 - [An operator with a scope could use up the site's columns](bug-r3-new-scoped-operator-takes-every-column.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)

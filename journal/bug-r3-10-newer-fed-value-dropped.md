@@ -33,3 +33,15 @@ We did not doubt every pair of dates that overlap. A program that writes five va
 So one wrong answer remains: a program pads some ages and not others, gives no `margin_ms`, and writes an older value after a padded one. Its bytes are those of a program that writes in order.
 
 The new `resend` lines changed the runs of two default seeds, which now meet the known issue in which a restart just after a stop breaks a sound rate. They are listed as expected failures.
+
+## A second look at what remains
+
+Nothing was changed for these three. Each has two runs with the same bytes, when no `margin_ms` is given.
+
+**`older-value-replaces-a-padded-one`.** A program writes 90 with an age of 3 s, and at once 10 with an age of 1 s. If the ages are exact, 10 is the newer. If the first is padding, 90 is.
+A doubt is the only safe reply, and an answer to `resend` from a cache does not end it. Doubting only where an age falls would blind every program whose lag varies, and would still miss two equal ages of which one is padding.
+
+**`second-program-blinds-a-fed-sensor`.** One program writes 2, and another then writes 1 with an age of 650 ms. That is a late copy, or a return to 1 with a padded age.
+We thought of dropping a line whose number and date match a value that has been replaced. A switch has only two numbers, so a padded change would often match, and a refusal would become a wrong answer.
+
+**Ages in whole seconds.** These can date a newer value before the last, which is just what a program that writes out of order sends. The manual wrongly said that a lone program which writes in order is never doubted.
