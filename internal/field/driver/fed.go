@@ -78,7 +78,7 @@ func (f *fedSensors) takeFromBrokers(first *mqtt.Event) {
 }
 
 func (f *fedSensors) takeFromBroker(e *mqtt.Event) {
-	if e.Peer.IsValid() {
+	if e.Peer != "" {
 		f.Reached(e.To, e.Peer)
 	}
 	f.brokers.Take(clock.Now(), e)

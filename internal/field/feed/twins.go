@@ -3,7 +3,6 @@ package feed
 import (
 	"cmp"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -21,14 +20,11 @@ type twins struct {
 func newTwins() twins { return twins{map[string]*place{}, map[string]string{}} }
 
 // Reached says where a connection to a broker has led. It must come before any value from there.
-func (s *Sampler) Reached(broker source.Broker, peer netip.AddrPort) {
+func (s *Sampler) Reached(broker source.Broker, peer string) {
 	if !broker.Plain {
 		return // With TLS, one address can serve a different broker for each name.
 	}
-	if peer.Addr() == netip.IPv6Loopback() {
-		peer = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), peer.Port())
-	}
-	name, address := source.PlainAddress(broker.Address), source.PlainAddress(peer.String())
+	name, address := source.PlainAddress(broker.Address), source.PlainAddress(strings.Replace(peer, "[::1]", "127.0.0.1", 1))
 	if cmp.Or(s.twins.peers[name], name) == address {
 		return
 	}

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"math"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -41,12 +40,12 @@ func TestTwoNamesOfABrokerAreOneWhileTheyLeadToOneAddress(t *testing.T) {
 	for i, name := range []string{"a", "b"} {
 		s.Enrol(0, i, []wire.Spec{{ID: name, Max: 500, Period: time.Second, Source: "mqtt://" + name + ":1883/yard"}}, []int{-1})
 	}
-	s.Reached(source.Broker{Address: "a:1883", Plain: true}, netip.MustParseAddrPort("127.0.0.1:1883"))
+	s.Reached(source.Broker{Address: "a:1883", Plain: true}, "127.0.0.1:1883")
 	for _, c := range []struct {
 		peer         string
 		plain, known bool
 	}{{"127.0.0.1:1883", false, true}, {"127.0.0.1:1883", true, false}, {"192.0.2.1:1883", true, true}, {"[::1]:1883", true, false}} {
-		s.Reached(source.Broker{Address: "b:1883", Plain: c.plain}, netip.MustParseAddrPort(c.peer))
+		s.Reached(source.Broker{Address: "b:1883", Plain: c.plain}, c.peer)
 		if got := s.reading(s.stations[0].channels[0], 100, ""); math.IsNaN(got) == c.known {
 			t.Errorf("%+v gave %v", c, got)
 		}
