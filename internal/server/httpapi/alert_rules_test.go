@@ -34,17 +34,17 @@ type alarmSite struct {
 	*rand.Rand
 	// rough, unless it is nil, adds slow scrapes and replacements that keep the query.
 	rough *rand.Rand
-	// The question was last put at putAt, and last missing at removedAt.
-	putAt, removedAt           clock.Time
-	now                        clock.Time
-	scrapeEvery, evaluateEvery time.Duration
-	targetLabels               string
-	servers                    []*alarmServer
-	questions                  []api.Standing
-	form                       int
-	verdicts                   map[string]api.Verdict
-	relabelled                 map[string]bool
-	groups                     map[string]*alarmGroup
+	// The question was last put at putAt, with another query at rewrittenAt, and was last missing at removedAt.
+	putAt, rewrittenAt, removedAt clock.Time
+	now                           clock.Time
+	scrapeEvery, evaluateEvery    time.Duration
+	targetLabels                  string
+	servers                       []*alarmServer
+	questions                     []api.Standing
+	form                          int
+	verdicts                      map[string]api.Verdict
+	relabelled                    map[string]bool
+	groups                        map[string]*alarmGroup
 	// samples has each series' values, by the second.
 	samples map[string][]string
 }
@@ -58,8 +58,8 @@ type alarmServer struct {
 	hangs        bool
 	series       []string
 	heldAt, noAt map[string]clock.Time
-	// had is the last question in which it showed each group.
-	had map[string]api.Standing
+	// had is the last query in which it showed each group.
+	had map[string]string
 }
 
 // alarmGroup is the truth about one group.
@@ -90,7 +90,7 @@ func newAlarmSite(seed uint64) *alarmSite {
 	for i := range oneOf(s, 1, 3, 3) {
 		s.servers = append(s.servers, &alarmServer{
 			id: i + 1, phase: time.Duration(s.Int64N(int64(s.scrapeEvery))).Truncate(time.Second),
-			heldAt: map[string]clock.Time{}, noAt: map[string]clock.Time{}, had: map[string]api.Standing{},
+			heldAt: map[string]clock.Time{}, noAt: map[string]clock.Time{}, had: map[string]string{},
 		})
 		s.restart(s.servers[i])
 	}
@@ -112,6 +112,9 @@ func (s *alarmSite) restart(m *alarmServer) {
 
 // put removes the question, given a form that it cannot have.
 func (s *alarmSite) put(form int) {
+	if form != s.form {
+		s.rewrittenAt = s.now
+	}
 	if s.form, s.questions = form, nil; form < len(alarmForms) {
 		s.questions = []api.Standing{{Name: "over", Request: api.Request{Query: fmt.Sprint("form ", form), DeadlineMs: 200}, EveryMs: 300, ForMs: 500}}
 		s.questions[0].Accuracy.Given = form == len(alarmForms)-1
@@ -146,7 +149,7 @@ func (s *alarmSite) reply() *api.Reply {
 		g := s.groups[name]
 		switch g.spells[s.now] = g.excusedAt; {
 		case s.relabelled[name]:
-			if s.putAt > g.shownAt { // The replacement decides nothing about it.
+			if s.rewrittenAt > g.shownAt { // The new query decides nothing about it.
 				g.excusedAt = s.now
 			}
 			continue
@@ -197,11 +200,11 @@ func (s *alarmSite) look(m *alarmServer) bool {
 			m.noAt[part.Group] = asked
 		}
 		if !status.Accuracy.Given {
-			m.had[part.Group] = status.Standing
+			m.had[part.Group] = status.Query
 		}
 	}
 	for name, had := range m.had {
-		if m.heldAt[name] > m.noAt[name] && !had.Equal(status.Standing) {
+		if m.heldAt[name] > m.noAt[name] && had != status.Query {
 			m.noAt[name] = m.heldAt[name] + 1
 		}
 	}

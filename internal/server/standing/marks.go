@@ -9,13 +9,15 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// An alarm is on from a hold until it is cleared: by a no, by the question's removal, or by a replacement that lacks its group.
+// An alarm is on from a hold until it is cleared: by a no, by the question's removal, or by another query that lacks its group.
 // Marks tell monitoring when each last happened. They belong to the question's name, so they outlast its edits.
 
 const (
 	// markLasts is how long monitoring has to learn of a hold that is over. packaging/alerts.yml looks back as far.
 	markLasts = 10 * time.Minute
-	unmarked  = -clock.Never
+	// endLasts is how long it has to learn of an alarm's end. The rules remember the alarm through a day's outage.
+	endLasts = 24*time.Hour + markLasts
+	unmarked = -clock.Never
 )
 
 // Mark is how long ago a group of a decision last held, or was last cleared.
@@ -28,8 +30,8 @@ type Mark struct {
 // alarm is what this server has shown of one group. Each time is the earliest that it can have been.
 type alarm struct {
 	heldAt, clearedAt clock.Time
-	// question is the digest of the last that had this group.
-	question uint64
+	// query is the hash of the last that had this group.
+	query uint64
 	// inferred says that clearedAt is not the time of a no that this start has shown. It then yields to any result in which the alarm is on.
 	inferred bool
 }
@@ -40,6 +42,11 @@ type alarms map[string]*alarm
 func (a *alarm) isOn() bool { return a.heldAt > a.clearedAt }
 
 func isRecent(now, mark clock.Time) bool { return mark >= now.Add(-markLasts) }
+
+// isClearingNews reports whether monitoring may yet need the last clearing.
+func (a *alarm) isClearingNews(now clock.Time) bool {
+	return isRecent(now, a.clearedAt) || a.heldAt != unmarked && a.clearedAt >= now.Add(-endLasts) && !a.isOn()
+}
 
 // raise and clear keep a group's two marks in the order in which they were shown, whatever the doubt about their times.
 // Neither goes back, since a result may be shown again with more doubt.
@@ -65,10 +72,10 @@ func (b *Scheduler) mark(e *entry, r *result) {
 			a = &alarm{heldAt: unmarked, clearedAt: unmarked}
 			e.alarms[group] = a
 		}
-		if a.isOn() && a.question != e.digest {
+		if a.isOn() && a.query != e.hash {
 			b.noteUnsaved()
 		}
-		a.question = e.digest
+		a.query = e.hash
 		return a
 	}
 	for _, group := range r.Uncleared {
@@ -96,7 +103,7 @@ func (b *Scheduler) mark(e *entry, r *result) {
 			delete(absent, group.Value)
 		}
 		for group, a := range absent {
-			if b.markAbsent(r.asked, a, a.question != e.digest) {
+			if b.markAbsent(r.asked, a, a.query != e.hash || !e.isDecision(), len(e.alarms) > len(groups)+MaxGroups) {
 				delete(e.alarms, group)
 			}
 		}
@@ -104,11 +111,11 @@ func (b *Scheduler) mark(e *entry, r *result) {
 }
 
 // markAbsent is for a group that has lost its sensors or its question. It reports whether that may be forgotten.
-func (b *Scheduler) markAbsent(now clock.Time, a *alarm, lostQuestion bool) bool {
+func (b *Scheduler) markAbsent(now clock.Time, a *alarm, lostQuestion, crowded bool) bool {
 	if lostQuestion && (a.isOn() || !a.inferred) {
 		b.clear(a, now, true)
 	}
-	return !a.isOn() && !isRecent(now, a.clearedAt)
+	return !a.isOn() && (!a.isClearingNews(now) || crowded && !isRecent(now, a.clearedAt))
 }
 
 // markRemoved needs the registry's latest list. The marks are kept, since the question may be back before a scrape.
@@ -117,9 +124,12 @@ func (b *Scheduler) markRemoved(now clock.Time) {
 		return
 	}
 	b.sweepAt = now.Add(time.Minute)
-	kept := 0
+	all, kept := 0, 0
+	for _, groups := range b.unlisted {
+		all += len(groups)
+	}
 	for name, groups := range b.unlisted {
-		maps.DeleteFunc(groups, func(_ string, a *alarm) bool { return b.markAbsent(now, a, true) })
+		maps.DeleteFunc(groups, func(_ string, a *alarm) bool { return b.markAbsent(now, a, true, all > maxKept) })
 		if kept += len(groups); len(groups) == 0 || kept > maxKept {
 			delete(b.unlisted, name)
 		}
@@ -152,7 +162,7 @@ func (b *Scheduler) Marks(now clock.Time) (holds, clearings []Mark) {
 			if _, isOn := slices.BinarySearch(on, group); isOn && a.isOn() || isRecent(now, a.heldAt) {
 				holds = append(holds, Mark{e.question.Name, group, now.Sub(a.heldAt)})
 			}
-			if current && isRecent(now, a.clearedAt) {
+			if current && a.isClearingNews(now) {
 				clearings = append(clearings, Mark{e.question.Name, group, now.Sub(a.clearedAt)})
 			}
 		}

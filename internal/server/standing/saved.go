@@ -32,9 +32,9 @@ func (b *Scheduler) Save(now clock.Time, wall time.Time) (saved []SavedAlarm) {
 	add := func(name string, groups alarms) {
 		for group, a := range groups {
 			if a.isOn() {
-				saved = append(saved, SavedAlarm{name, group, a.question, wall.Add(a.heldAt.Sub(now)), time.Time{}})
-			} else if a.heldAt != unmarked && isRecent(now, a.clearedAt) {
-				saved = append(saved, SavedAlarm{name, group, a.question, wall.Add(a.heldAt.Sub(now)), wall.Add(a.clearedAt.Sub(now))})
+				saved = append(saved, SavedAlarm{name, group, a.query, wall.Add(a.heldAt.Sub(now)), time.Time{}})
+			} else if a.heldAt != unmarked && a.isClearingNews(now) {
+				saved = append(saved, SavedAlarm{name, group, a.query, wall.Add(a.heldAt.Sub(now)), wall.Add(a.clearedAt.Sub(now))})
 			}
 		}
 	}
@@ -58,7 +58,7 @@ func (b *Scheduler) Load(now clock.Time, wall time.Time, saved []SavedAlarm) {
 		return now.Add(-min(wall.Sub(t), clock.AnyLoss))
 	}
 	for _, s := range saved {
-		a := &alarm{heldAt: date(s.Held), clearedAt: unmarked, question: s.Digest}
+		a := &alarm{heldAt: date(s.Held), clearedAt: unmarked, query: s.Digest}
 		if !s.Cleared.IsZero() {
 			a.clearedAt, a.inferred = max(date(s.Cleared), a.heldAt.Add(time.Millisecond)), true
 		}

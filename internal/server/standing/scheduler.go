@@ -141,7 +141,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 			e = newEntry(q)
 			e.own = first(e.hash, b.asking) == b.self
 			if old := before[q.Name]; old != nil {
-				e.alarms = old.alarms
+				e.succeed(old)
 			} else if kept := b.unlisted[q.Name]; kept != nil {
 				e.alarms = kept
 				delete(b.unlisted, q.Name)

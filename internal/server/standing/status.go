@@ -76,7 +76,7 @@ func (e *entry) holds(r *result, group string) bool {
 // alarmsOn gives a new, sorted list of the groups that have held, in this round or before, and not said no since.
 func (e *entry) alarmsOn(r *result) []string {
 	if r == nil {
-		return nil
+		return slices.Clone(e.inherited)
 	}
 	return union(r.Uncleared, slices.DeleteFunc(slices.Collect(maps.Keys(r.Runs)), func(group string) bool { return !e.holds(r, group) }))
 }

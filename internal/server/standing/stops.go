@@ -121,7 +121,8 @@ func (b *Scheduler) startAfresh() {
 	b.readySince, b.readyAt, b.sharedAt = clock.Never, -clock.Never, -clock.Never
 	b.forgetPeers()
 	for _, e := range b.entries {
-		e.latest, e.shown, e.passedOver, e.newestAt, e.alarms = nil, nil, nil, -clock.Never, alarms{}
+		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
+		e.alarms, e.inherited = alarms{}, nil
 	}
 	clear(b.unlisted)
 	b.endGap(b.tickedAt)
