@@ -604,8 +604,8 @@ func (z *Explanation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Total")
@@ -664,6 +664,11 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
 	for za0007 := range z.Reachable {
 		o = msgp.AppendString(o, z.Reachable[za0007])
+	}
+	o, err = z.UnheardSensors.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnheardSensors")
+		return
 	}
 	return
 }
@@ -880,6 +885,14 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UnheardSensors.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnheardSensors")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -922,6 +935,7 @@ func (z *Group) Msgsize() (s int) {
 	for za0007 := range z.Reachable {
 		s += msgp.StringPrefixSize + len(z.Reachable[za0007])
 	}
+	s += z.UnheardSensors.Msgsize()
 	return
 }
 
@@ -1437,8 +1451,8 @@ func (z Offers) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendString(o, z.Query)
 	o = msgp.AppendBool(o, z.SkipOutOfService)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1467,6 +1481,7 @@ func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.VerdictByLimits {
 		o = msgp.AppendBool(o, z.VerdictByLimits[za0001])
 	}
+	o = msgp.AppendBool(o, z.Decides)
 	return
 }
 
@@ -1628,6 +1643,14 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Decides, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Decides")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1642,7 +1665,7 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Open) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize))
+	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize)) + msgp.BoolSize
 	return
 }
 

@@ -83,6 +83,8 @@ type Open struct {
 	// VerdictByLimits, unless it is empty, says for each group whether that answer would be a verdict.
 	SettledByLimits bool
 	VerdictByLimits []bool
+	// Decides says that some query asks for a verdict, so that each group must tell of its unheard sensors.
+	Decides bool
 }
 
 // Dating is a past reading of the coordinator's clock, with what a replica needs to find that moment on its own.
@@ -137,7 +139,7 @@ type Group struct {
 	Total tally.Total
 	// Batch is how long to allow for a batch of probes.
 	Batch time.Duration
-	// Unheard says that a station has yet to connect, so that no verdict may rest on limits alone.
+	// Unheard says that there are UnheardSensors, which is all that an older replica tells.
 	Unheard bool
 	// Offers were made for the batch OffersFor. That is AnyBatch if they are so few that they are kept up to date.
 	Offers    Offers
@@ -156,7 +158,8 @@ type Group struct {
 	// Spent takes the place of Blockers that are Unprobed, if other partitions' sensors block. It has only those that have told all they can.
 	Spent []tally.Blocker
 	// Reachable is Decimals without the sensors that held the group up, if any block.
-	Reachable []string
+	Reachable      []string
+	UnheardSensors tally.Unheard
 }
 
 // AnyBatch is later than every batch of probes.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -65,8 +66,6 @@ type waiter struct {
 	nextFallback clock.Time
 
 	earlier earlier
-	// withheld, unless it is nil, says for each group whether it must have no verdict.
-	withheld []bool
 
 	// readFirst is the reads on demand that were sent for it before it had a round.
 	readFirst []int32
@@ -116,13 +115,10 @@ func (w *waiter) deadline() time.Duration {
 	return time.Duration(w.Request.DeadlineMs) * time.Millisecond
 }
 
-// bounds is the group's interval as this query would be told it, and whether that meets the query.
-func (w *waiter) bounds(a tally.Arithmetic, g *group) (interval.Interval, bool) {
-	proven := w.goal().Bounds(a, g.index, &g.total, g.decimals)
-	return proven, w.meets(g.index, proven) && !w.withholds(g) && !w.goal().ListIsLoose(&g.total, false)
+// bounds is the group's interval as this query would be told it.
+func (w *waiter) bounds(a tally.Arithmetic, g *group) interval.Interval {
+	return w.goal().Bounds(a, g.index, &g.total, g.decimals)
 }
-
-func (w *waiter) withholds(g *group) bool { return w.withheld != nil && w.withheld[g.index] }
 
 func (w *waiter) needsDecimals(proven interval.Interval, g *group) bool {
 	if w.dealt != nil {
@@ -173,17 +169,16 @@ func (w *waiter) settledByLimits() bool {
 	return w.question.SettledByLimits(w.Request.Accuracy)
 }
 
-// verdictByLimits reports whether limits alone would give a group its verdict.
-func (w *waiter) verdictByLimits(group int) bool {
+func (w *waiter) decides() bool {
 	if w.dealt != nil {
-		return group < len(w.dealt.open.VerdictByLimits) && w.dealt.open.VerdictByLimits[group]
+		return w.dealt.open.Decides || slices.Contains(w.dealt.open.VerdictByLimits, true)
 	}
-	return w.goal().VerdictByLimits(group)
+	return w.question.Decision != nil
 }
 
 func (w *waiter) met(r *round) bool {
 	for i := range r.groups {
-		if _, met := w.bounds(r.lane.Arithmetic, &r.groups[i]); !met {
+		if g := &r.groups[i]; !w.meets(i, w.bounds(r.lane.Arithmetic, g)) || w.withholds(r, g) || w.goal().ListIsLoose(&g.total, false) {
 			return false
 		}
 	}

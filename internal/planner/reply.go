@@ -102,8 +102,8 @@ func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 	reply := w.goal().NewReply()
 	for i := range p.round.groups {
 		g := &p.round.groups[i]
-		bounds, _ := w.bounds(p.round.lane.Arithmetic, g)
-		w.goal().AddGroup(reply, i, bounds, over, w.withholds(g) || w.goal().ListIsLoose(&g.total, over))
+		bounds := w.bounds(p.round.lane.Arithmetic, g)
+		w.goal().AddGroup(reply, i, bounds, over, w.withholds(p.round, g) || w.goal().ListIsLoose(&g.total, over))
 		w.goal().AddList(reply, &g.total)
 		reply.SampleAgeMs = max(reply.SampleAgeMs, max(p.now, p.tickedAt).Sub(g.total.SampledAt).Milliseconds())
 	}

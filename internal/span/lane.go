@@ -74,6 +74,8 @@ type lanePart struct {
 	outOfService []map[string]bool
 	query.Part
 	limits *limits
+	// allHeard says that its last report for a verdict had no unheard sensor.
+	allHeard bool
 }
 
 // place is one of a part's own groups.

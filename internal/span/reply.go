@@ -12,7 +12,19 @@ import (
 
 // withholds reports whether a group must be refused, because its verdict might rest on the limits of sensors that have yet to be tried.
 func (r *round) withholds(q *Query, group int) bool {
-	return r.unsampled || r.groups[group].unheard && q.goal().VerdictByLimits(group)
+	g, goal := &r.groups[group], q.goal()
+	return r.unsampled || g.unreported && goal.VerdictByLimits(group) ||
+		g.unheard.Sensors > 0 && goal.RestsOn(r.Arithmetic, group, &g.total, goal.Bounds(r.Arithmetic, group, &g.total, g.decimals), g.unheard)
+}
+
+// awaitsUnheard reports whether some waiter's verdict needs only those sensors.
+func (r *round) awaitsUnheard() bool {
+	for i := range r.groups {
+		if r.groups[i].unheard.Sensors > 0 && slices.ContainsFunc(r.waiters, func(q *Query) bool { return r.withholds(q, i) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *round) meetsGroup(q *Query, i int) bool {

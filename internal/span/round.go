@@ -70,8 +70,9 @@ type group struct {
 	decimals *query.DecimalSum
 	// reachable is the same for the sensors that do not block.
 	reachable *query.DecimalSum
-	// unheard is as in a report.
-	unheard bool
+	// unheard is as in a report. unreported says that some partition has neither reported nor been given up.
+	unheard    tally.Unheard
+	unreported bool
 	// plans counts its batches of probes. The next waits until holdUntil for what the last will read.
 	plans     int
 	holdUntil clock.Time
@@ -100,6 +101,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 	for _, q := range r.waiters {
 		r.replyBy, r.endsAt, r.barrierFrom = min(r.replyBy, q.ReplyBy), max(r.endsAt, q.ReplyBy.Add(q.Overtime)), max(r.barrierFrom, q.Arrived)
 		r.open.Hurry, r.open.Resent = r.open.Hurry || q.Request.Hurry, r.open.Resent || q.Request.SpentMs > 0
+		r.open.Decides = r.open.Decides || q.Question.Decision != nil && !r.unsampled
 		if q.Caller != first.Caller {
 			r.open.Caller = deal.Caller{} // One caller's flood must not put the others behind.
 		}
@@ -172,7 +174,7 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 	}
 	for i := range r.groups {
 		g := &r.groups[i]
-		g.total, g.decimals, g.unheard = tally.Total{Tally: r.Empty()}, nil, false
+		g.total, g.decimals, g.unheard, g.unreported = tally.Total{Tally: r.Empty()}, nil, tally.Unheard{}, false
 	}
 	for i := range r.shares {
 		s := &r.shares[i]
@@ -180,6 +182,9 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 			s.standIn = s.limitsOf(server)
 		}
 		r.overdrawn = r.overdrawn || s.report != nil && s.report.Overdrawn
+		if s.report != nil && r.open.Decides {
+			s.allHeard = !slices.ContainsFunc(s.report.Groups, func(g deal.Group) bool { return g.Unheard })
+		}
 		for own, group := range s.Groups {
 			g, t := &r.groups[group], &s.group(own).Total
 			if s.absent && s.standIn == nil {
@@ -188,7 +193,8 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 				stuck.SampledAt, stuck.Order, t = t.SampledAt, t.Order.Stuck(), &stuck
 			}
 			g.total.Join(r.Arithmetic, t)
-			g.unheard = g.unheard || s.group(own).Unheard || s.report == nil && !s.lost
+			g.unheard.Join(r.Arithmetic, s.unheardIn(r, own))
+			g.unreported = g.unreported || s.report == nil && !s.lost
 		}
 	}
 	for i := range r.groups {
@@ -208,6 +214,15 @@ func (s *share) group(own int) *deal.Group {
 		return &s.standIn.groups[own]
 	}
 	return &s.report.Groups[own]
+}
+
+// unheardIn counts all of a group's sensors, if the partition has not told which they are.
+func (s *share) unheardIn(r *round, own int) tally.Unheard {
+	g := s.group(own)
+	if s.report == nil && !s.lost && !s.allHeard || g.Unheard && g.UnheardSensors.Sensors == 0 {
+		return g.Total.AllUnheard(r.Arithmetic)
+	}
+	return g.UnheardSensors
 }
 
 // joinDecimals asks for a group's sum without rounding, if some waiter needs that, and joins it once all have told it.
@@ -263,7 +278,7 @@ func (r *round) gathered() bool {
 
 // exhausted reports whether waiting would gain nothing. An absent partition may be back at any time until it counts as lost.
 func (r *round) exhausted() bool {
-	return r.unsampled || r.gathered() && !r.any(func(s *share) bool { return s.absent && !s.lost })
+	return r.unsampled || r.gathered() && !r.any(func(s *share) bool { return s.absent && !s.lost }) && !r.awaitsUnheard()
 }
 
 func (r *round) disowned() bool { return r.any(func(s *share) bool { return s.disowned }) }

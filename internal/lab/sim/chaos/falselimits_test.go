@@ -260,7 +260,7 @@ func (f *falseTrial) judge() error {
 			fits = f.holdsAt(at, &r, f.reached[i], shownAt)
 		}
 		if !fits {
-			return fmt.Errorf("%s, sent at %v and again at %v, is true of no instant until %v under version %d:%s", r.Request.Query, r.Sent, f.reached[i], r.Received, r.Reply.InventoryVersion, f.compare(&r))
+			return fmt.Errorf("%s, sent at %v and again at %v, is true of no instant until %v under version %d:%s", r.Request.Query, r.Sent, f.reached[i], r.Received, r.Reply.InventoryVersion, f.compare(&r, shownAt))
 		}
 	}
 	return nil
@@ -291,11 +291,17 @@ func (f *falseTrial) holdsAt(at time.Duration, r *check.Record, reached time.Dur
 	return true
 }
 
-func (f *falseTrial) compare(r *check.Record) string {
+func (f *falseTrial) compare(r *check.Record, shownAt map[shownValue]time.Duration) string {
 	var text strings.Builder
 	for _, x := range r.Reply.Explain {
 		if fmt.Fprintf(&text, "\n%s is given as %g to %g", x.Sensor, x.Low, x.High); x.Sensor != ticker {
-			fmt.Fprint(&text, ", and was ", f.truths[x.Sensor][r.Sent/time.Second:r.Received/time.Second+1])
+			truth := f.truths[x.Sensor][r.Sent/time.Second : r.Received/time.Second+1]
+			fmt.Fprint(&text, ", and was ", truth)
+			for _, v := range slices.Compact(slices.Clone(truth)) {
+				if at, shown := shownAt[shownValue{x.Sensor, v}]; shown {
+					fmt.Fprintf(&text, "; %g was shown at %v", v, at)
+				}
+			}
 		}
 	}
 	return text.String()

@@ -1,0 +1,105 @@
+package planner
+
+import (
+	"slices"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/tally"
+	"halden.example/bracket/internal/wire"
+)
+
+// A sensor that has been heard once reports by itself if it leaves its limits. Until then, or until it is given up, no verdict may rest on them.
+
+// hearing is a lane's last look for such sensors.
+type hearing struct {
+	// These have one for each set, from the first look on.
+	sensors [][]int32
+	unheard []tally.Unheard
+	// awaited says that some are not left to readEnough, which sees to a connected station's on-demand sensors.
+	awaited bool
+	next    clock.Time
+}
+
+// heardEnough holds back a query that limits alone would settle, for at most half its deadline.
+func (pr *Prober) heardEnough(now clock.Time, l *lane, w *waiter) bool {
+	if !w.settledByLimits() {
+		return true
+	}
+	if pr.tryUnheard(now, l); !l.hearing.awaited || w.replyBy.Sub(now) < w.deadline()/2 {
+		return true
+	}
+	w.notBefore = now
+	return false
+}
+
+// countUnheard brings a deciding round's groups up to date, and reports whether any has changed.
+// It must come before their evidence is read, which may be what has just shown a limit to be false.
+func (pr *Prober) countUnheard(now clock.Time, r *round) (changed bool) {
+	if !r.decides {
+		return false
+	}
+	pr.tryUnheard(now, r.lane)
+	changed = !slices.Equal(r.unheard, r.lane.hearing.unheard)
+	r.unheard = append(r.unheard[:0], r.lane.hearing.unheard...)
+	return changed
+}
+
+func (r *round) unheardIn(g *group) tally.Unheard {
+	if r.unheard == nil {
+		return tally.Unheard{}
+	}
+	return r.unheard[g.index]
+}
+
+// awaitsUnheard reports whether some waiter's verdict needs only those sensors.
+func (r *round) awaitsUnheard() bool {
+	for i, u := range r.unheard {
+		if u.Sensors > 0 && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.withholds(r, &r.groups[i]) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *waiter) withholds(r *round, g *group) bool {
+	a, unheard := r.lane.Arithmetic, r.unheardIn(g)
+	return unheard.Sensors > 0 && w.dealt == nil && w.goal().RestsOn(a, g.index, &g.total, w.bounds(a, g), unheard)
+}
+
+// tryUnheard renews a lane's hearing, and probes the periodic sensors that nobody has tried.
+func (pr *Prober) tryUnheard(now clock.Time, l *lane) {
+	h := &l.hearing
+	if h.sensors == nil {
+		h.unheard = make([]tally.Unheard, len(l.layouts))
+		for _, set := range l.layouts {
+			h.sensors = append(h.sensors, set.members)
+		}
+	} else if now < h.next {
+		return
+	}
+	h.awaited, h.next = false, now
+	for i, sensors := range h.sensors {
+		h.sensors[i], h.unheard[i] = nil, tally.Unheard{}
+		for _, sensor := range sensors {
+			if !pr.isUnheard(now, sensor) {
+				continue
+			}
+			state := &pr.store.Sensors[sensor]
+			h.sensors[i], h.next = append(h.sensors[i], sensor), h.next.Add(workWeight*sensorTime)
+			h.unheard[i].Join(l.Arithmetic, tally.Unheard{Sensors: 1, Terms: l.Term(sensor, state.Limits)})
+			periodic, synced := pr.store.SampleGroups[state.SampleGroup].Kind == wire.Periodic, pr.store.Stations[pr.store.StationOf(sensor)].Synced
+			if h.awaited = h.awaited || periodic || !synced; periodic && synced && !pr.store.Probes[sensor].Sent {
+				pr.probe(now, now, sensor)
+			}
+		}
+	}
+}
+
+func (pr *Prober) isUnheard(now clock.Time, sensor int32) bool {
+	if state := &pr.store.Sensors[sensor]; state.Heard || state.OutOfService || now.Sub(state.SilentSince) >= evidence.Overdue {
+		return false
+	}
+	last := &pr.store.Probes[sensor]
+	return !pr.store.Lost(now, pr.store.StationOf(sensor)) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue)
+}
