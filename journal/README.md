@@ -371,6 +371,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [What a slow or returning server costs a large site](a-server-that-stutters.md)
 - [A restore, a backup, a recovery or a clock lost confirmed changes](bug-r3-01-confirmed-changes-lost.md)
 - [A rate or a limit that was known to be false was still relied on](bug-r3-02-false-rates-and-limits.md)
+- [An unheard sensor's limits completed a decision](bug-r3-03-unheard-limits-complete-a-decision.md)
 - [A decision was settled by limits before its sensor had been heard](bug-r3-03-verdict-before-a-reading.md)
 - [A plain topic gave a dead meter's value, another tag's, or an old one](bug-r3-04-plain-topics.md)
 - [A meter's lag and its rounding add up](bug-r3-05-lag-and-rounding.md)
@@ -464,12 +465,14 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An RTU's groups were timed and rested as one](bug-r3-new-groups-shared-one-part.md)
 - [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
+- [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A device that restarted in mid-handshake was locked out](bug-r3-new-restart-in-mid-handshake.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)
 - [An operator with a scope could use up the site's columns](bug-r3-new-scoped-operator-takes-every-column.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
+- [A sensor stayed silent for good after its station began afresh](bug-r3-new-silent-for-good-after-a-rival.md)
 - [A gateway's slow refusal counted as its device's answer](bug-r3-new-slow-refusals-starve-a-line.md)
 - [One sensor's short heartbeat blinded its topic](bug-r3-new-slow-topics-and-bridges-copies.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)

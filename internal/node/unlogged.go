@@ -124,7 +124,12 @@ func (n *Node) dropLogged() {
 	u := &n.unlogged
 	// A server whose disk is full learns that an excursion is over only by its leaving the ledger.
 	left := slices.DeleteFunc(n.lacking(u.breaches.Breaches), func(b breach.Breach) bool {
-		return b.Rate == nil && u.ledger != nil && u.ledger.Find(b.Key).Stretch.Outlasts(b.Stretch) && n.ledger.Find(b.Key).Stretch == nil
+		if b.Rate != nil || u.ledger == nil || n.ledger.Find(b.Key).Stretch != nil {
+			return false
+		}
+		// The value that ended it may have been judged by older limits than this one.
+		ended := u.ledger.Find(b.Key).Stretch
+		return ended.Outlasts(b.Stretch) && ended.At.Inventory >= b.Stretch.At.Inventory
 	})
 	if !slices.Equal(left, u.breaches.Breaches) {
 		u.breaches, u.next = &breach.Ledger{Breaches: left}, 0

@@ -59,3 +59,19 @@ func TestBreachesThatComeWithAnInventoryAreInForceWithIt(t *testing.T) {
 	}
 	g.expectStretched(1)
 }
+
+// A sensor that moves back to a station is left out before any of that station's frames, and so before its old excursion there.
+func TestEndOfAnOldExcursionDoesNotEndWhatALaterEditLeftOut(t *testing.T) {
+	g := rigReading(t, 1, math.NaN())
+	s, old, leftOut := g.servers[0], ledgerOf(150), ledgerOf(150)
+	old.Breaches[0].Stretch.At = breach.Place{Station: "s000", Inventory: 1, Incarnation: 7}
+	leftOut.Breaches[0].Stretch.At = breach.Place{Station: "s000", Inventory: 2, Frame: 2}
+	s.Recalled = []*breach.Ledger{old}
+	g.pass(100 * rigTick)
+	end := breach.End{Key: old.Breaches[0].Key, At: breach.Place{Station: "s000", Inventory: 1, Incarnation: 8}}
+	g.ledger, g.full = g.ledger.Amended(&breach.Amendment{Ends: []breach.End{end}}), true
+	g.pass(6 * time.Second)
+	s.Learn(g.now, &Findings{Amendment: breach.Amendment{Breaches: leftOut.Breaches}})
+	g.pass(2 * rigTick)
+	g.expectStretched(1, 2, 3)
+}

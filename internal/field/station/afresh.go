@@ -52,8 +52,8 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 	h.Driver.Enrol(index, nil, nil)
 	for i := range old {
 		s.members[i].unansweredSince = old[i].unansweredSince
-		// One that has missed a period behind a read that hangs has had no reply either.
-		if m := &old[i]; !s.idle && m.kind == wire.Periodic && !m.awaitsRead(sampling) && m.silentFor(sampling) > 0 {
+		// One that has missed a period behind a read that hangs has had no reply either. Only a read would end that.
+		if m := &old[i]; (m.reads > 0 || s.sensorList[i].Source != "") && !s.idle && m.kind == wire.Periodic && !m.awaitsRead(sampling) && m.silentFor(sampling) > 0 {
 			s.members[i].unansweredSince = sampling.Add(-m.silentFor(sampling))
 		}
 	}

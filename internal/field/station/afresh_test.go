@@ -153,3 +153,15 @@ func TestExcursionOutlastsAnInventoryThatLacksItsStation(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentSensorThatTakesItsOwnSamplesIsHeardAgainAfterARival(t *testing.T) {
+	y := newYard()
+	y.Driver, y.stations[0].local = &rereads{yard: y}, true
+	y.healthAfter(6, func(uint16, int64) {})
+	y.order(wire.Order{Displaced: true})
+	y.order(wire.Order{Incarnation: firstIncarnation + 2})
+	told := y.healthAfter(3, func(sensor uint16, k int64) { y.Signal(y.now, 0, sensor, wire.Signal{Sample: k}) })
+	if told[len(told)-1].SilentFor > 0 {
+		t.Errorf("it told %+v", told)
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
 )
 
 // In these trials the truth itself leaves the limits and breaks the rates, and edits narrow the limits past it.
@@ -38,6 +39,7 @@ func TestWhatIsKnownToBeFalseIsNeverReliedOn(t *testing.T) {
 func TestSeedsThatOnceDeniedAReading(t *testing.T) {
 	for name, seed := range map[string]uint64{
 		"a move to a lost partition": 2783, "a stale trace": 1003, "three quick edits": 2463, "two excursions in one report": 2261,
+		"a move back to a station": 5101007, "a value that no station heard": 5100398, "a silent sensor beside a fed one": 5101178,
 	} {
 		if err := newFalseTrial(seed, nil).run(); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -61,6 +63,8 @@ type falseTrial struct {
 	// reached is when each query came to its server, and alarms when each rate was first said to be broken.
 	reached []time.Duration
 	alarms  *breachTrial
+	// told has each value that some station has sent.
+	told map[float64]bool
 }
 
 func newFalseTrial(seed uint64, trace io.Writer) *falseTrial {
@@ -105,13 +109,34 @@ func newFalseTrial(seed uint64, trace io.Writer) *falseTrial {
 		site.Split = d.regrouped(inventory.SiteOf(v))
 	}
 	f.World = NewWorld(site)
-	f.alarms.World = f.World
+	f.alarms.World, f.told, f.Seams.Up = f.World, map[float64]bool{}, f.noteTold
 	f.scheduleFaults()
 	for at := falseBegins; at < falseEnds; at += d.between(300*ms, 6*time.Second) {
 		f.at(at, func() { f.edit(!linked) })
 	}
 	f.at(falseEnds, func() { f.declare(v.List()) })
 	return f
+}
+
+func (f *falseTrial) noteTold(up *wire.Up, _ func(*wire.Down)) (delay time.Duration) {
+	for _, frame := range up.Frames {
+		for _, report := range frame.Reports {
+			for _, v := range report.Values {
+				f.told[v] = true
+			}
+		}
+		for _, row := range frame.Rows {
+			for _, reading := range row.Readings {
+				f.told[reading.Value] = true
+			}
+		}
+		for _, health := range frame.Health {
+			if health.OutOfRange != nil {
+				f.told[*health.OutOfRange] = true
+			}
+		}
+	}
+	return 0
 }
 
 func (f *falseTrial) series(row inventory.Sensor) (readings workload.Series) {
@@ -238,8 +263,8 @@ func (f *falseTrial) judge() error {
 	for _, r := range f.Records {
 		for i := 0; r.Reply != nil && i < len(r.Reply.Explain); i++ {
 			x := &r.Reply.Explain[i]
-			// An open bound shows that the limit is false, and every server soon knows that.
-			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 {
+			// An open bound shows that the limit is false, and every server soon knows that. If no station has told of this value, it is for an earlier one.
+			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 && f.told[truth[r.Received/time.Second]] {
 				show(shownValue{x.Sensor, truth[r.Received/time.Second]}, r.Received+100*time.Millisecond)
 			}
 			// A bound may happen to equal a value that is yet to come.
