@@ -12,3 +12,16 @@ Making every stop a gap would have called each restarted server's record damaged
 **Cost.** Copying a current folder to another disk, or changing its owner, also makes a gap of that one stop.
 
 **Left.** A snapshot of a whole disk keeps the time of change. So does a copy that was made within a second of the stop, and is later renamed into place.
+
+## Two more ways to put a folder back
+
+**Found by** a tester of the operator's tools.
+
+| case | cause | fix |
+| --- | --- | --- |
+| `live-copy-put-back-hides-a-hole` | A crash's gap began at a file's time of modification, which `cp -r` makes the present. | It begins at the last record, or where the record began. |
+| `original-folder-put-back-hides-a-hole` | Renaming a folder changes none of its files. | A folder whose own time of change differs from its time of modification, and is after the stop, counts as put back. |
+
+**Tests.** `TestCopyOfARunningFolderHasAGapWhateverItsFilesTimes` and `TestFolderThatWasSetAsideHasAGapSinceItsStop`, both seen to fail.
+
+**Left.** A folder shows nothing if the server ran meanwhile with another `--data`, or if a folder above it was renamed. Making a file in it before the start wipes the trace of a renaming.

@@ -186,6 +186,7 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 }
 
 func (s *server) assemble(ctx context.Context, c *Config, guards security, fail func(error)) (err error) {
+	movedAt := record.MovedAt(c.Data) // before anything is written there
 	e := s.engine
 	e.servers = len(c.Peers)
 	if s.registry, err = registry.New(e.adopt, fail); err != nil {
@@ -223,6 +224,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	if s.record, err = record.Open(filepath.Join(c.Data, "replies"), int64(c.RecordMiB)<<20); err != nil {
 		return err
 	}
+	s.record.AdmitMove(movedAt)
 	calls := newCalls(ctx)
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), Memory: memory.Limit()},

@@ -32,8 +32,25 @@ func (l *Log) admitCopy() error {
 	if err != nil {
 		stopMs = time.Unix(info.Mtim.Unix()).UnixMilli()
 	}
+	l.stoppedMs = stopMs
 	if changedMs := time.Unix(info.Ctim.Unix()).UnixMilli(); changedMs > stopMs+longestRenameMs {
 		return l.noteGap(between(stopMs, max(changedMs, l.start.wallMs)))
 	}
 	return nil
+}
+
+// MovedAt is when a folder may have been renamed, or zero. The next file that is made in it wipes that trace.
+func MovedAt(dir string) time.Time {
+	var info unix.Stat_t
+	if unix.Stat(dir, &info) != nil || info.Ctim == info.Mtim {
+		return time.Time{}
+	}
+	return time.Unix(info.Ctim.Unix())
+}
+
+// AdmitMove makes a gap of a stop during which the folder was moved, since the server may have run on a copy meanwhile. Call it before Run.
+func (l *Log) AdmitMove(at time.Time) {
+	if l.stoppedMs != 0 && at.UnixMilli() > l.stoppedMs {
+		warnOf(l.noteGap(between(l.stoppedMs, max(at.UnixMilli(), l.start.wallMs))))
+	}
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -26,6 +27,44 @@ func TestOnlyAFolderThatWasPutBackHasAGapSinceItsStop(t *testing.T) {
 		})
 		if got != want {
 			t.Errorf("put back: %t, has a gap: %t", want, got)
+		}
+	}
+}
+
+func TestCopyOfARunningFolderHasAGapWhateverItsFilesTimes(t *testing.T) {
+	t.Parallel()
+	for count := range 2 {
+		dir, putBack := t.TempDir(), t.TempDir()
+		l := testtool.MustGet(Open(dir, 1<<20))
+		records := night(1)
+		records[0].AtMs = time.Now().UnixMilli() - 1
+		testtool.Must(t, errors.Join(l.noteUnfinished(), put(l, records[:count])))
+		lost := Record{AtMs: time.Now().UnixMilli()}
+		time.Sleep(50 * time.Millisecond)
+		testtool.Must(t, os.CopyFS(putBack, os.DirFS(dir)))
+		if !accounted(t, testtool.MustGet(Open(putBack, 1<<20)), lost) {
+			t.Errorf("with %d records, it vouches for a time after them", count)
+		}
+	}
+}
+
+func TestFolderThatWasSetAsideHasAGapSinceItsStop(t *testing.T) {
+	t.Parallel()
+	for _, moved := range []string{"", "data", "data/replies"} {
+		root := t.TempDir()
+		open := func() *Log {
+			movedAt := MovedAt(root + "/data")
+			l := testtool.MustGet(Open(root+"/data/replies", 1<<20))
+			l.AdmitMove(movedAt)
+			return l
+		}
+		stop(t, open())
+		lost := Record{AtMs: time.Now().UnixMilli()}
+		if time.Sleep(50 * time.Millisecond); moved != "" {
+			testtool.Must(t, errors.Join(os.Rename(root+"/"+moved, root+"/old"), os.Rename(root+"/old", root+"/"+moved)))
+		}
+		if got := accounted(t, open(), lost); got != (moved != "") {
+			t.Errorf("after a move of %q, it has a gap: %t", moved, got)
 		}
 	}
 }

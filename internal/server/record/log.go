@@ -53,6 +53,8 @@ type Log struct {
 	// spare is the last block's memory, for the next but one.
 	spare []Record
 	start start
+	// stoppedMs is when the start before this one ended in order, or zero.
+	stoppedMs int64
 
 	// searching lets one lengthy search run at a time.
 	searching chan struct{}
@@ -65,6 +67,7 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	movedAt := MovedAt(dir)
 	segments, next, err := loadSegments(dir)
 	if err != nil {
 		return nil, err
@@ -76,6 +79,7 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 	l.start = start{at: clock.Now(), wallMs: time.Now().UnixMilli()}
 	warnOf(l.noteBeginning())
 	warnOf(l.admitCopy())
+	l.AdmitMove(movedAt)
 	warnOf(l.admitUnfinished())
 	return l, nil
 }

@@ -28,7 +28,7 @@ func (l *Log) followClock() error {
 			return l.raiseBeginning(isMs)
 		}
 	case isMs < wasMs-leastStepMs:
-		// A crash's gap begins at the later of these two times, so neither may stay ahead of the clock.
+		// A crash's gap reaches to the later of these two times, so neither may stay ahead of the clock.
 		l.start.wallMs = isMs
 		warnOf(l.closeSegment())
 		if !l.hasUnsavedGap() {

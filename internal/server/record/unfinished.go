@@ -39,7 +39,7 @@ func (l *Log) noteFinished() error {
 	return os.Rename(l.unfinishedPath(), filepath.Join(l.dir, finishedFile))
 }
 
-// admitUnfinished makes a gap of the time since such a start began, or since its last record.
+// admitUnfinished makes a gap of the time since the last record. The file's own time does not bound that, since a copy may not keep it.
 func (l *Log) admitUnfinished() error {
 	info, err := os.Stat(l.unfinishedPath())
 	if errors.Is(err, fs.ErrNotExist) || l.maxBytes == 0 {
@@ -48,12 +48,13 @@ func (l *Log) admitUnfinished() error {
 		return err
 	}
 	lastMs, nowMs := info.ModTime().UnixMilli(), time.Now().UnixMilli()
-	if len(l.segments) > 0 && l.last().span != anySpan {
-		lastMs = max(lastMs, l.last().span.UntilMs)
+	fromMs := min(lastMs, l.beganMs.Load())
+	if len(l.segments) > 0 && l.last().span != anySpan && l.last().span != noSpan {
+		fromMs, lastMs = min(lastMs, l.last().span.UntilMs+1), max(lastMs, l.last().span.UntilMs)
 	}
 	if nowMs < lastMs { // One of the two clocks was wrong, so the present does not bound the crash.
 		lastMs += mostLostMs
 	}
 	l.start.endsGap = true
-	return errors.Join(l.noteGap(between(lastMs, nowMs)), l.noteFinished())
+	return errors.Join(l.noteGap(between(min(fromMs, nowMs), max(lastMs, nowMs))), l.noteFinished())
 }
