@@ -17,5 +17,18 @@ The test is `TestExactSumOfScaledTermsPausesByItsWork`.
 
 **A patch with 200,000 empty columns held the lock for a minute.** Each row walked them all. They are now dropped once, with the header (`TestRowsDoNotWalkEmptyColumns`).
 
-**Not fixed: overload that outlasts a restart of the field.** Its finder blamed probes that are repeated however far behind their process is.
-It did not show in one run of the released program or two of this one, each with about three probes for each sensor where the finder saw ten. So no cure could be judged, and none was made.
+**Not fixed: overload that outlasts a restart of the field.** Its finder blamed probes that are repeated however far behind their process is, and [those were withheld](bug-r3-34-needless-refusals.md) above 512 owed replies.
+The real case needs a core that is just nearly full, and has since either held or failed its control, with the released program too. So a simulation now gives the field one queue of fixed speed. It showed two more ways in which the overload feeds itself.
+
+- Twenty processes that share a queue each owe under 512 replies, so their probes are repeated.
+- A longer round trip makes each probe look risky. It then leaves with two copies, which join the same queue.
+
+`TestKnownBugOverloadOutlastsARestartOfTheField` shows the bug, and `TestFieldWithRoomToSpareRecoversFromARestart` is its control. Three cures were tried, and none was kept.
+
+| tried | result |
+| --- | --- |
+| Never repeating a probe while its process owes any reply | A third of a sound site's queries stayed refused. |
+| Counting a process as behind while its frames come late | No gain, on six seeds. |
+| That, and judging copies only by the leg between station and sensor | An outage of about 20 s ended about 5 s sooner. Five replays with a faulty field cost 5% more on average. |
+
+Every sensor's first probe leaves within a second, before there is any sign of a queue. So a cure probably needs a window of probes for the whole field, which was not tried.

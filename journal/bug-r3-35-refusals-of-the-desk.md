@@ -7,3 +7,6 @@ It now leaves out a long `explain`. An empty list would be a false claim, so a q
 `TestExplainedQueryHasAnInterimRefusal` used to expect none for 3,000 sensors. The other test is `TestInterimRefusalOfALongListIsThatOfAQueryThatWasNotBegun`.
 
 **A `no_quorum` refusal blamed sensors.** The desk had two copies of the rule that makes such a refusal, and both kept its blockers and its reachable part. Both now call `tally.Defer`. The test is `TestNoQuorumRefusalBlamesNoSensor`.
+
+**Left open.** A decision on a quantile between two scaled terms has no verdict at its very limit (`TestKnownBugQuantileBetweenScaledTermsHasNoVerdictAtItsLimit`).
+A ranking holds only rounded terms, without their sensors, and so do the partitions' reports. An exact verdict needs those in both, which was not tried.

@@ -29,7 +29,7 @@ func TestKnownBugFileWithNoStampCanBeMisread(t *testing.T) {
 func TestKnownBugPatchThatIsCutBetweenRowsApplies(t *testing.T) {
 	site := inventory.SiteOf(mustRead(t, "id,quantity,min,max\na,load,0,500\nb,load,0,500\n"))
 	const patch = "id,max\na,900\nb,900\n"
-	if _, next, err := ReadPatch(site, strings.NewReader(patch[:strings.Index(patch, "b,")])); err != nil || next.Sensor("b").Limits.Hi == 900 {
+	if _, next, err := ReadPatch(site, strings.NewReader(strings.TrimSuffix(patch, "b,900\n"))); err != nil || next.Sensor("b").Limits.Hi == 900 {
 		t.Errorf("it no longer shows the bug: %v", err)
 	}
 }

@@ -1,0 +1,72 @@
+package chaos
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
+)
+
+// answersAroundARestart gives the share that is answered in each 5 s. Twenty field processes share one queue,
+// which takes so long over each report. They restart after the first 5 s.
+func answersAroundARestart(t *testing.T, seed uint64, perReport time.Duration) (shares []float64) {
+	const stations, each = 80, 25
+	var meters []meter
+	for i := range stations * each {
+		meters = append(meters, meter{
+			id: fmt.Sprint("m", i), station: fmt.Sprint("s", i/each), phase: time.Duration(i/each) * time.Second / stations,
+			reads: func(second int) float64 { return 50 + math.Sin(float64(i+second)/9) },
+		})
+	}
+	s := sceneWith(t, seed, 3, 20, meters, func(site *Site) { site.Quick, site.Drifting = true, false })
+	ask := func() (share float64) {
+		var tickets []uint64
+		for i := range 8 * stations {
+			tickets = append(tickets, s.Send(1+i%3, api.Request{Query: fmt.Sprintf(`sum(load{station="s%d"})`, i%stations), Accuracy: api.Within(4 * each), DeadlineMs: 500}))
+			s.wait(0.007)
+		}
+		s.wait(0.52)
+		for _, ticket := range tickets {
+			if reply := s.Record(ticket).Reply; reply != nil && reply.Status == api.Answer {
+				share += 1 / float64(len(tickets))
+			}
+		}
+		return share
+	}
+	ask()
+	var freeAt time.Duration
+	s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
+		freeAt = max(freeAt, s.Now())
+		for _, frame := range up.Frames {
+			freeAt += time.Duration(len(frame.Reports)) * perReport
+		}
+		return freeAt - s.Now()
+	}
+	shares = append(shares, ask())
+	for _, m := range s.machines {
+		s.after(100*time.Millisecond, m.strike(workload.Fault{Kind: KillField}))
+	}
+	for range 5 {
+		shares = append(shares, ask())
+	}
+	return shares
+}
+
+func TestFieldWithRoomToSpareRecoversFromARestart(t *testing.T) {
+	t.Parallel()
+	if shares := answersAroundARestart(t, *firstSeed, time.Millisecond/2); shares[0] < 0.9 || shares[2] < 0.9 {
+		t.Errorf("it answered %.2f", shares)
+	}
+}
+
+// This shows an open bug, and is expected to fail. One report of each sensor takes 6 s, but nothing is answered for over 20.
+func TestKnownBugOverloadOutlastsARestartOfTheField(t *testing.T) {
+	t.Parallel()
+	if shares := answersAroundARestart(t, 1, 3*time.Millisecond); shares[0] < 0.8 || shares[4] > 0.25 {
+		t.Errorf("it no longer shows the bug: %.2f", shares)
+	}
+}
