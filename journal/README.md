@@ -437,6 +437,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
 - [A shed query had no bounds between distant centres](bug-r3-34-no-bounds-between-centres.md)
 - [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
+- [Two Modbus lines that stay full](bug-r3-35-modbus-lines-that-stay-full.md)
 - [A busy server gave 503 for a large new selector](bug-r3-35-no-refusal-for-a-new-selector.md)
 - [Two of the desk's refusals were poor](bug-r3-35-refusals-of-the-desk.md)
 - [A gateway that missed some polls broke a sound rate](bug-r3-36-gateway-hiccup.md)
@@ -465,6 +466,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An RTU's groups were timed and rested as one](bug-r3-new-groups-shared-one-part.md)
 - [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
+- [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)

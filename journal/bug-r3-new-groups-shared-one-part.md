@@ -11,3 +11,5 @@ And a group that an RTU had stopped answering held the line for 15 s at every tr
 The same tester's `marker-counted-twice-lets-an-old-reply-pass` was the [check that counted its own time](bug-r3-12-held-up-scada-reply.md).
 
 **Tests.** `TestEveryReadingHasAMarkerIfAllOfThemFit` had 80 markers too many. `TestIgnoredGroupTakesLittleOfTheLine` had 38 samples in 600 s.
+
+Points that are read on demand also counted as if they were read in each period. Asking for 25 of them once turned the markers off, and an old reply passed (`idle-points-switch-markers-off`). They now count for nothing, as `TestPointsOnDemandLeaveRoomForMarkers` checks.

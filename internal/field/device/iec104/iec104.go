@@ -228,7 +228,7 @@ func (o *outstation) Prepare(request *source.Request) line.Asker {
 		declared = declared.Or(object.Habits)
 	}
 	return func(ctx context.Context, readings []line.Reading) error {
-		got, err := o.requestUnlessResting(ctx, objects[0], declared, request.Period)
+		got, err := o.requestUnlessResting(ctx, objects[0], declared, periodOf(request))
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/wire"
 )
 
 // use is what the requests for one subject take of their line.
@@ -14,8 +16,18 @@ type use struct {
 	at                    time.Time
 }
 
+// periodOf is 0 for a request that is made on demand, which has no steady share of the line.
+func periodOf(request *source.Request) time.Duration {
+	if request.Kind == wire.Live {
+		return 0
+	}
+	return request.Period
+}
+
 func (r *rtu) used(s subject, took, period time.Duration) {
-	r.uses[s] = use{min(took, cmp.Or(r.uses[s].latest, took)), took, period, time.Now()}
+	if period > 0 {
+		r.uses[s] = use{min(took, cmp.Or(r.uses[s].latest, took)), took, period, time.Now()}
+	}
 }
 
 // withCheck is how long a reading takes if it has no fault, and is checked for another master's reply where that is needed.

@@ -10,6 +10,7 @@ import (
 
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestEveryReadingHasAMarkerIfAllOfThemFit(t *testing.T) {
@@ -83,4 +84,23 @@ func expectOthersAreRead(t *testing.T, s *devicetest.Site, from time.Time) {
 	}
 	time.Sleep(line.LongestRest)
 	devicetest.Expect(t, s.Read(), sevens...)
+}
+
+func TestPointsOnDemandLeaveRoomForMarkers(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			if request.Type == asdu.C_RD_NA_1 {
+				time.Sleep(950 * time.Millisecond)
+			}
+			return replyTo(request, 0, float(max(1, request.First().Address()), 7))
+		}
+		s := g.open(t, line.Options{}, "/1/1")
+		s.Read()
+		network, onDemand := s.Readers[0].Network, wire.Spec{Kind: wire.Live, Period: time.Second, MaxRate: 1}
+		devicetest.Expect(t, devicetest.OpenLike(t, network, onDemand, "iec104://rtu/1/2?ask=read").Read(), 7.0)
+		network.Requests.Store(0)
+		if s.Read(); network.Requests.Load() != 2 {
+			t.Error("an idle line had no room for a marker")
+		}
+	})
 }

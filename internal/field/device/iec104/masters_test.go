@@ -427,7 +427,11 @@ func TestNumberThatComesTwiceWhileTheStationListensEndsNoDebt(t *testing.T) {
 }
 
 func TestGatewayThatStampsTheLatestNumberGivesNoOldValue(t *testing.T) {
+	seeds := []uint64{930257, 930329, 930497, 930559, 930737, 931455, 931611} // These once failed.
 	for seed := range uint64(60) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 2))
 		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
 		r := sharedRTU{habit: "queues", stampsLatest: true, numbers: 1 + int(seed%2), delay: upTo(3 * time.Second), jitter: upTo(1500 * time.Millisecond)}

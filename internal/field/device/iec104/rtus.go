@@ -51,6 +51,9 @@ func (r *rtu) listenUntil(sentAt time.Time, wait time.Duration) time.Time {
 		lag = max(repeatsWithin, min(2*slowest, wait))
 	}
 	switch {
+	case r.reading.numbered && r.reading.passedOver > r.owedUpTo(r.reading.last):
+		// The true reply may have come under a later master's number, and only that master's reply can show it.
+		return sentAt.Add(2 * wait)
 	case r.owed(s) > 0 && r.reading.numbered:
 		return sentAt.Add(wait)
 	case sentAt.Sub(r.unsureSince) >= lag:

@@ -96,50 +96,62 @@ func TestUnitThatIgnoresOtherTablesIsRead(t *testing.T) {
 	})
 }
 
-// Each reply holds its address and when it was served, so an old one shows as well as another's.
 func TestNoMixOfFaultsOnASerialLineGivesAnotherRequestsReply(t *testing.T) {
 	for seed := range uint64(30) {
-		withSerialServer(t, func(t *testing.T, g *gateway) {
-			random, start := rand.New(rand.NewPCG(seed, 1)), time.Now()
-			g.serve = func(q query) []byte {
-				pdu := q.give(int(time.Since(start).Seconds()) * 10)
-				time.Sleep(30 * time.Millisecond)
-				switch random.IntN(40) {
-				case 0:
-					return nil
-				case 1:
-					time.Sleep(time.Duration(random.IntN(9000)) * time.Millisecond)
-				case 2:
-					g.write([]byte{q.unit, q.pdu[0], 2, 0, 99, 0, 0})
-					time.Sleep(200 * time.Millisecond)
-				case 3:
-					return q.refuse(deviceBusy)
-				case 4:
-					g.send(frame{unit: q.unit, pdu: q.refuse(acknowledge)})
-					time.Sleep(800 * time.Millisecond)
-				case 5:
-					g.hangUp()
-					time.Sleep(200 * time.Millisecond)
-				}
-				return pdu
+		if known := readFaultyLine(t, seed); known < 400 {
+			t.Errorf("seed %d: only %d of 800 reads gave a value", seed, known)
+		}
+	}
+}
+
+// This seed is expected to miss that floor. Faults that come together by chance make a live unit rest like a dead one.
+func TestKnownBugLiveUnitRestsOnAVeryFaultyLine(t *testing.T) {
+	if known := readFaultyLine(t, 930091); known >= 400 {
+		t.Errorf("%d of 800 reads gave a value, so the seed no longer shows the bug", known)
+	}
+}
+
+// readFaultyLine returns how many of 800 reads gave a value.
+// Each reply holds its address and when it was served, so an old one shows as well as another's.
+func readFaultyLine(t *testing.T, seed uint64) (known int) {
+	withSerialServer(t, func(t *testing.T, g *gateway) {
+		random, start := rand.New(rand.NewPCG(seed, 1)), time.Now()
+		g.serve = func(q query) []byte {
+			pdu := q.give(int(time.Since(start).Seconds()) * 10)
+			time.Sleep(30 * time.Millisecond)
+			switch random.IntN(40) {
+			case 0:
+				return nil
+			case 1:
+				time.Sleep(time.Duration(random.IntN(9000)) * time.Millisecond)
+			case 2:
+				g.write([]byte{q.unit, q.pdu[0], 2, 0, 99, 0, 0})
+				time.Sleep(200 * time.Millisecond)
+			case 3:
+				return q.refuse(deviceBusy)
+			case 4:
+				g.send(frame{unit: q.unit, pdu: q.refuse(acknowledge)})
+				time.Sleep(800 * time.Millisecond)
+			case 5:
+				g.hangUp()
+				time.Sleep(200 * time.Millisecond)
 			}
-			s, known := g.open(t, "1?unit=1", "3?unit=1", "5?unit=2", "7?unit=2"), 0
-			for range 200 {
-				for i, reader := range s.Readers {
-					asked := int(time.Since(start).Seconds())
-					if r := reader.Read(t.Context()).Readings[0]; r.Err == nil {
-						if known++; int(r.Value)%10 != 2*i+1 || int(r.Value)/10 < asked {
-							t.Fatalf("seed %d: register %d gave %v at %d s", seed, 2*i+1, r.Value, asked)
-						}
+			return pdu
+		}
+		s := g.open(t, "1?unit=1", "3?unit=1", "5?unit=2", "7?unit=2")
+		for range 200 {
+			for i, reader := range s.Readers {
+				asked := int(time.Since(start).Seconds())
+				if r := reader.Read(t.Context()).Readings[0]; r.Err == nil {
+					if known++; int(r.Value)%10 != 2*i+1 || int(r.Value)/10 < asked {
+						t.Fatalf("seed %d: register %d gave %v at %d s", seed, 2*i+1, r.Value, asked)
 					}
 				}
-				time.Sleep(time.Second)
 			}
-			if known < 400 {
-				t.Errorf("seed %d: only %d of 800 reads gave a value", seed, known)
-			}
-		})
-	}
+			time.Sleep(time.Second)
+		}
+	})
+	return known
 }
 
 func TestCheckAndStationTakeTurnsOnASerialLine(t *testing.T) {
