@@ -95,3 +95,43 @@ func TestOutageThatEndedUnseenIsNotRecent(t *testing.T) {
 		}
 	})
 }
+
+func TestQueryPassesAProxyThatRefusesStreams(t *testing.T) {
+	for _, status := range []int{http.StatusLengthRequired, http.StatusNotFound, http.StatusNotImplemented, 0} {
+		f := new(fake)
+		f.reply.Store(&anAnswer)
+		proxy := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path == "/v1/query", r.URL.Path == "/readyz" && status != http.StatusNotFound:
+				f.ServeHTTP(w, r)
+			case status == 0:
+				panic(http.ErrAbortHandler)
+			default:
+				w.Header().Set("Connection", "close")
+				w.WriteHeader(status)
+			}
+		}))
+		proxy.Start()
+		if _, err := connect(t, Config{Servers: []string{proxy.URL}}).Query(t.Context(), aQuestion); err != nil {
+			t.Errorf("with status %d: %v", status, err)
+		}
+	}
+}
+
+type countsReconnections struct {
+	carrier
+	count int
+}
+
+func (c *countsReconnections) reconnect() { c.count++ }
+
+func TestEachBriefElectionKeepsTheConnections(t *testing.T) {
+	c := new(countsReconnections)
+	s := newPool([]string{"a"}, func(*server) carrier { return c }).servers[0]
+	s.setHealth(unready)
+	s.setHealth(ready)
+	time.Sleep(reconnectEvery)
+	if s.setHealth(unready); c.count != 0 {
+		t.Error("it reconnected as soon as the second began")
+	}
+}

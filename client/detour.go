@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ const (
 var errHeldBack = fmt.Errorf("%w on a stream, although other requests pass", errSilent)
 
 // detour carries queries on a stream, but as separate requests while only those get through.
-// A proxy may hold back the lines of an unfinished request, and a firewall may have forgotten its connection.
+// A proxy may refuse an unfinished request or hold back its lines, and a firewall may have forgotten its connection.
 type detour struct {
 	stream *streamer
 	posts  *posts
@@ -46,7 +47,24 @@ func (d *detour) check(ctx context.Context) error {
 	ctx, checked := context.WithCancel(ctx)
 	defer checked()
 	defer time.AfterFunc(checkGrace, func() { d.compare(ctx) }).Stop()
-	return d.stream.check(ctx)
+	err := d.stream.check(ctx)
+	if !isTurnedAway(ctx, err) {
+		return err
+	}
+	if separate := d.posts.check(ctx); separate != nil && !saysOutcome(separate) {
+		return err
+	}
+	if err = d.stream.check(ctx); !isTurnedAway(ctx, err) { // The server may have just restarted.
+		return err
+	}
+	d.take()
+	return errHeldBack
+}
+
+// isTurnedAway reports whether a stream was ended once it had connected, and not by an error of the server's own.
+func isTurnedAway(ctx context.Context, err error) bool {
+	_, own := errors.AsType[*serverError](err)
+	return err != nil && ctx.Err() == nil && !own && !isMistake(err) && !hadNoEffect(err)
 }
 
 // compare takes the detour if two separate health checks, one after the other, pass while nothing comes on the stream.
@@ -59,13 +77,20 @@ func (d *detour) compare(ctx context.Context) {
 			return
 		}
 	}
-	if !d.taken.Swap(true) {
-		d.stream.abort(errHeldBack)
+	d.take()
+}
+
+func (d *detour) take() {
+	if d.taken.Swap(true) {
+		return
+	}
+	d.stream.abort(errHeldBack)
+	go func() {
 		for clock.Sleep(d.stream.ctx, retryStreamEvery) && !d.streamIsPrompt() {
 			d.stream.abort(errHeldBack)
 		}
 		d.taken.Store(false)
-	}
+	}()
 }
 
 // streamIsPrompt allows its first check the time to connect.

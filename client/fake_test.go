@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/tagged"
 )
 
@@ -139,7 +140,8 @@ func cluster(tb testing.TB, n int) (*Client, []*fake) {
 	for i := range fakes {
 		f := new(fake)
 		f.Server = unstarted(tb, f)
-		f.Listener = pausable{f.Listener, &f.running}
+		testtool.Must(tb, f.Listener.Close())
+		f.Listener = pausable{listenApart(), &f.running}
 		f.Start()
 		tb.Cleanup(f.resume)
 		fakes[i] = f
@@ -155,6 +157,14 @@ func cluster(tb testing.TB, n int) (*Client, []*fake) {
 		addresses = append(addresses, f.Listener.Addr().String())
 	}
 	return connect(tb, Config{Servers: addresses}), fakes
+}
+
+var addressesTaken atomic.Uint32
+
+// listenApart takes a loopback address of its own, so that no other test's server can come up where a killed one was.
+func listenApart() net.Listener {
+	n := addressesTaken.Add(1)
+	return testtool.MustGet(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 7, byte(n>>8), byte(n))}))
 }
 
 func unstarted(tb testing.TB, handler http.Handler) *httptest.Server {

@@ -58,7 +58,7 @@ type server struct {
 	pool      *pool
 
 	fullUntil atomic.Int64 // a clock.Time
-	// unreadySince is when its present connections first found it not ready.
+	// unreadySince is when its present connections first found it not ready, since it last was.
 	unreadySince atomic.Pointer[clock.Time]
 
 	// unchecked says that a proxy does not pass health checks on, so only a query can show that the server is well.
@@ -118,7 +118,9 @@ func (s *server) setHealth(h health) {
 	if changed {
 		s.state.Store(int32(h))
 	}
-	if h != ready {
+	if h == ready {
+		s.unreadySince.Store(nil)
+	} else {
 		s.pool.noteOutage()
 	}
 	if h == unready {

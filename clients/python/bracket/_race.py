@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from . import _threads
-from ._server import Health, Server, StaleConnectionError
+from ._server import AskAgainError, Health, Server
 from .replies import Answer, Group, Refusal, RequestError
 
 # A slow reply says nothing about its server, since healthy replies wait for sensors.
@@ -132,7 +132,7 @@ class Race:
 
     def _ask(self, server: Server) -> Answer | Refusal | RequestError | None:
         while self._left() > 0:
-            with contextlib.suppress(StaleConnectionError):
+            with contextlib.suppress(AskAgainError):
                 return self._send(server)
         return None
 

@@ -34,8 +34,8 @@ CHECK_IDLE = 1.0
 RECONNECT_EVERY = 1.0
 
 
-class StaleConnectionError(Exception):
-    """A kept connection has failed, which says nothing about its server."""
+class AskAgainError(Exception):
+    """A kept connection has failed, or a proxy has refused a header. That says nothing about the server."""
 
 
 class Health(IntEnum):
@@ -81,6 +81,7 @@ class Server:
         self._least_trip = math.inf
         self._checked_at = -math.inf
         self._gives_receipts = True  # a proxy need not
+        self._refuses_receipts = False  # nor take a request that asks for one
         self._unchecked = False  # a proxy does not pass health checks on
 
     def rank_for(self, query: str) -> bytes:
@@ -91,7 +92,7 @@ class Server:
         self._kept.close()
 
     def query(self, request: dict[str, Any], timeout: float) -> Answer | Refusal | RequestError | None:
-        """Returns None if the server failed. After StaleConnectionError, ask again with the time left."""
+        """Returns None if the server failed. After AskAgainError, ask again with the time left."""
         try:
             began = time.monotonic()
             status, body, _ = self._exchange("POST", "/v1/query", json.dumps(request).encode(), timeout)
@@ -122,8 +123,10 @@ class Server:
         if isinstance(reply, Refusal) and reply.reason == "no_quorum":
             self.health = Health.UNREADY
             self._seek_another()
-        elif self._unchecked:
-            self.health = Health.READY
+        else:
+            self._unready_since = math.inf
+            if self._unchecked:
+                self.health = Health.READY
         return reply
 
     def check(self) -> None:
@@ -146,7 +149,7 @@ class Server:
             timeout = self._check_timeout + 2 * self._patience()
             status, _, trip = self._exchange("GET", "/readyz", None, timeout)
             self._checked(status, time.monotonic() - began, trip)
-        except StaleConnectionError:
+        except AskAgainError:
             pass  # the next check opens a new one
         except TimeoutError:
             self._check_timeout = min(2 * self._check_timeout, LONGEST_CHECK)
@@ -166,7 +169,7 @@ class Server:
         self._least_trip = min(self._least_trip, trip)
         self._unchecked = 300 <= status < 500
         if status == 200 or (self._unchecked and self.health in (Health.READY, Health.SILENT)):
-            self.health = Health.READY
+            self.health, self._unready_since = Health.READY, math.inf
         else:
             self.health = Health.UNREADY
             self._seek_another()
@@ -210,7 +213,7 @@ class Server:
                 on_the_way = looking + opening + (on_the_way or opening / handshakes)
                 if _sockets.resend_soon(connection.sock):
                     headers["Bracket-Prompt-Acks"] = "1"
-            if body and self._gives_receipts:
+            if body and self._gives_receipts and not self._refuses_receipts:
                 headers["Expect"] = "100-continue"
             if on_the_way >= 0.001:
                 headers["Bracket-Round-Trip-Ms"] = str(int(1000 * on_the_way))
@@ -225,13 +228,22 @@ class Server:
             if reused or isinstance(error, TimeoutError):
                 kept.close()  # whatever lost this connection has lost the others too
             if reused and not isinstance(error, TimeoutError):
-                raise StaleConnectionError from error
+                raise AskAgainError from error
             raise
-        if result[0] == 400 and result[1].startswith(b"Client sent an HTTP request to an HTTPS server"):
-            connection.close()
-            raise ConnectionError("this server needs HTTPS: give the site's ca.pem as ca or BRACKET_CA")
+        self._raise_if_turned_away(connection, *result, "Expect" in headers)
         kept.put(connection)
         return *result, (time.monotonic() - began) / (1 if reused else 1 + handshakes)
+
+    def _raise_if_turned_away(
+        self, connection: http.client.HTTPConnection, status: int, body: bytes, asked_receipt: bool
+    ) -> None:
+        if status == 400 and body.startswith(b"Client sent an HTTP request to an HTTPS server"):
+            connection.close()
+            raise ConnectionError("this server needs HTTPS: give the site's ca.pem as ca or BRACKET_CA")
+        if status == 417 and asked_receipt:
+            connection.close()
+            self._refuses_receipts = True
+            raise AskAgainError
 
     def _kept_for(self, tls: ssl.SSLContext | None) -> Kept:
         if not (kept := self._kept).serves(tls):

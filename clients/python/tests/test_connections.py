@@ -8,6 +8,7 @@ from typing import Any
 from unittest import mock
 
 from bracket import Answer, Client
+from bracket._server import RECONNECT_EVERY, Server
 
 from .fake import Fake, Handler
 
@@ -35,6 +36,28 @@ class ConnectionTest(unittest.TestCase):
         for _ in range(8):
             self.expect_answer()
         self.assertLessEqual(len(self.fake.requests), 9 + 3)
+
+    def test_a_proxy_that_refuses_to_give_receipts_is_asked_for_one_only_once(self) -> None:
+        def refuse(handler: Handler) -> bool:
+            handler.send_error(417)
+            return False
+
+        with mock.patch.object(Handler, "handle_expect_100", autospec=True, side_effect=refuse) as asked:
+            for _ in range(3):
+                self.expect_answer()
+        self.assertEqual(asked.call_count, 1)
+
+    @mock.patch("bracket._server.Server.check", mock.Mock())
+    def test_each_brief_election_keeps_the_connections(self) -> None:
+        server, answer = Server(self.fake.address, None, False, mock.Mock()), self.fake.reply
+        self.addCleanup(server.close)
+        for rest in RECONNECT_EVERY, 0:
+            self.fake.refuse("no_quorum")
+            server.query({}, 10)
+            self.fake.reply = answer
+            server.query({}, 10)
+            time.sleep(rest)
+        self.assertEqual(len(self.fake.ports), 1)
 
     def test_a_query_leaves_a_balancers_server_that_is_cut_off(self) -> None:
         self.expect_answer()
