@@ -20,3 +20,11 @@ Comparing a read with all earlier ones made the second cause commoner, and seed 
 We thought of giving each spare a reading when it greets the station. Drift makes that useless within hours.
 
 A sound rate is still marked if no server that the station can hear ran through the stop. A lone server on the station's own machine is such a case, even if another station proves the stop to it.
+
+## A lone server on the paused machine
+
+That last case, `paused-server-breaks-its-own-stations-rates`, is now fixed. A lone server with a witness elsewhere tells the processes on its own machine how much time it has been proved to have lost.
+They add that to the server's clock, which then proves the stop like any other's. The acknowledgement of a jump is quicker than the witness, so the verdict waits the same 2 s. A real jump is marked that much later there.
+It is an addition to the field link, which an older station skips. The case and `TestVerdictWaitsForTheWitnessOfAServerOnThisMachine` were seen to fail first.
+
+A restart across a stop still marks a sound rate, since no clock then spans both reads. So can a pause that a station shares with one server of several, which was only read from the code.

@@ -17,6 +17,9 @@ type Stops struct {
 	measuring bool
 	losses    Losses
 	proven    int
+	// The other machine last said that its clock had lost told, if it hasTold. Of that, shared was lost since it first said so.
+	told, shared time.Duration
+	hasTold      bool
 }
 
 // Proven counts the messages that have proved a stop.
@@ -35,11 +38,20 @@ func (s *Stops) Answered(now, left Time) {
 	}
 }
 
+// Share takes all the time that the other clock has lost, if that stands still whenever ours does. It must come before Hear.
+func (s *Stops) Share(lost time.Duration) {
+	if s.hasTold {
+		s.shared += max(0, lost-s.told)
+	}
+	s.told, s.hasTold = lost, true
+}
+
 // Hear takes a message that left when the other clock read sent.
 func (s *Stops) Hear(now, sent Time) {
 	if !s.known {
 		return
 	}
+	sent = sent.Add(s.shared)
 	least, _ := s.theirs.Theirs(now)
 	if s.theirs.Observe(s.asked, now, sent) > 0 {
 		s.provenAt, s.measuring, s.proven = now, true, s.proven+1

@@ -23,6 +23,7 @@ func (g *Gateway) send(now clock.Time, l *link, d *wire.Down) {
 	}
 	l.toldDistant = d.Distant
 	g.tellTerse(l, d)
+	g.tellLostTime(l, d)
 	commands := 0
 	for i := range d.Orders {
 		commands += len(d.Orders[i].Commands)

@@ -37,6 +37,7 @@ type timekeepers struct {
 	askedAt clock.Time
 	asked   int
 	waited  bool
+	lost    time.Duration
 }
 
 type keeper struct {
@@ -108,6 +109,16 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, l *link, up *wire.Up) {
 func (g *Gateway) NeedsNoCheck(station int32) bool {
 	l := g.linkOf(g.store.Stations[station].Process)
 	return g.RemoteWitness() && l != nil && l.local
+}
+
+// ClockLost takes a stop that a witness has proved.
+func (g *Gateway) ClockLost(d time.Duration) { g.time.lost += d }
+
+// tellLostTime is for a process that stands still with this server, and so could not otherwise tell a stop from its sensors' jumps.
+func (g *Gateway) tellLostTime(l *link, d *wire.Down) {
+	if l.local && g.time.alone && g.RemoteWitness() {
+		d.SharesClock, d.Lost = true, g.time.lost
+	}
 }
 
 // CheckClock sees to it that a lone server's witnesses will have checked its clock by a time. If no process can tell, it assumes the worst.

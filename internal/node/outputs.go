@@ -54,6 +54,7 @@ func (n *Node) allowForLostTime() {
 			n.lostTime += min(loss.Most, time.Hour)
 		}
 		if n.store.ClockLost(loss); loss.Proven && loss.Most < clock.AnyLoss {
+			n.gateway.ClockLost(loss.Most)
 			n.Out.Alarm("", "this server's clock stood still for up to "+loss.Most.String())
 		}
 	}

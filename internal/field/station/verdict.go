@@ -9,11 +9,15 @@ import (
 )
 
 // witnessWait is how long a verdict waits for a server that knew this clock before the jump, if the one in use did not.
+// A server on this machine gets as long to hear from its own witness.
 const witnessWait = 2 * time.Second
 
 // compareClocks takes the time that a server's message tells, and then judges the jumps that it acknowledges.
 func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Down) {
 	h, proven := r.host, stops.Proven()
+	if down.SharesClock {
+		stops.Share(down.Lost)
+	}
 	for i := 0; i < len(down.Orders) && down.Generation == r.generation; i++ {
 		o := &down.Orders[i]
 		index, ok := r.find(o.Station)
@@ -29,7 +33,7 @@ func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Dow
 			stops.Hear(now, down.Sent)
 			s.judgeRates(o.Ack, sampling, func(since clock.Time) (time.Duration, bool) {
 				since = now.Add(since.Sub(sampling))
-				return h.stoodSince(now, since), !stops.Spans(since) && h.askWitnesses(now, since)
+				return h.stoodSince(now, since), down.SharesClock || !stops.Spans(since) && h.askWitnesses(now, since)
 			})
 		}
 	}

@@ -65,3 +65,29 @@ func TestJumpThatAProvenStopExplainsIsNotSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestVerdictWaitsForTheWitnessOfAServerOnThisMachine(t *testing.T) {
+	const longAgo = time.Minute
+	for stop, broken := range map[time.Duration]bool{0: true, time.Second: true, 20 * time.Second: false} {
+		y := newYard()
+		s := &y.stations[0]
+		sample := func(value float64, lost time.Duration) {
+			y.now = y.now.Add(time.Second)
+			y.Reading(y.now, 0, 0, y.now.Sample(time.Second), y.now, 0, value)
+			y.Tick(y.now)
+			down := status(y.inUse)
+			down.Sent, down.Orders, down.SharesClock, down.Lost = y.now, []wire.Order{{Station: "s", Ack: s.sent}}, true, longAgo+lost
+			y.Receive(y.now, y.inUse, down)
+		}
+		meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
+		y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{meter}}})
+		sample(10, 0)
+		sample(30, 0)
+		for range 4 {
+			sample(30, stop)
+		}
+		if r := s.members[0].rate; r.broken != broken || r.excess != 0 {
+			t.Errorf("after a stop of %v, the station has %+v", stop, r)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package feeding
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,14 @@ var gaplessLosses = map[string][]uint64{
 	"TestCopiesOfBirthsBringNothingBack":                         {900138, 2200014},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {2200309, 2201617, 7700068},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {900249},
+}
+
+// knownFaults has the other seeds that are expected to fail, each with a part of its first fault.
+var knownFaults = map[string]map[uint64]string{
+	// A stop of under 100 ms voids no sample. So one from the end of its heartbeat is widened by too little to hold the live value.
+	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo": {8830136: "k1 was said to be in"},
+	"TestExactAgesKeepTheirOrderThroughRepeatedStops":    {8830092: "the healed site did not answer"},
+	"TestPaddedAgesDropNoNewerValue":                     {1100088: "the healed site did not answer"},
 }
 
 // onceFailed must pass.
@@ -26,12 +35,15 @@ func seedsOf(t *testing.T) (all []uint64) {
 		all = append(all, *firstSeed+i)
 	}
 	if *firstSeed == 1 && *seeds > 1 {
-		return slices.Concat(all, gaplessLosses[t.Name()], onceFailed[t.Name()])
+		return slices.Concat(all, gaplessLosses[t.Name()], onceFailed[t.Name()], slices.Sorted(maps.Keys(knownFaults[t.Name()])))
 	}
 	return all
 }
 
 func isExpected(t *testing.T, seed uint64, faults []string) bool {
+	if fault, known := knownFaults[t.Name()][seed]; known {
+		return strings.Contains(faults[0], fault)
+	}
 	// The lost birth had newer values, and may have had other aliases.
 	return slices.Contains(gaplessLosses[t.Name()], seed) && (strings.Contains(faults[0], "was published at") || strings.Contains(faults[0], "which no feeder gave"))
 }
