@@ -137,7 +137,26 @@ func (s *Store) outlived(index int32, k int64) bool {
 		// The device went on to later samples while the station's clock stood still. It may have stood at the very reading that showed that, which the link rounds down.
 		return clock.StartOf(k, sampleGroup.Period) < s.Stations[sampleGroup.Station].leads.stoppedBy.Add(wire.Tick)
 	}
+	stood, over := s.overHeartbeat(sampleGroup, index, k)
+	return stood > leadNoise && over > 0
+}
+
+// overHeartbeat is how long the clock may have stood since a fed sample's value was measured, and how far beyond its heartbeat that puts it.
+func (s *Store) overHeartbeat(sampleGroup *SampleGroup, index int32, k int64) (stood, over time.Duration) {
 	measured := s.measuredFrom(sampleGroup, index, k)
-	stood := s.Stations[sampleGroup.Station].leads.stoodSince(measured)
-	return stood > leadNoise && clock.StartOf(k, sampleGroup.Period).Sub(measured)+stood > s.feds[index].Heartbeat
+	stood = s.Stations[sampleGroup.Station].leads.stoodSince(measured)
+	return stood, clock.StartOf(k, sampleGroup.Period).Sub(measured) + stood - s.feds[index].Heartbeat
+}
+
+// allowForShortStop widens what a sensor's rate carries on from. Its step allows for a value that was a heartbeat old,
+// but a stop that is too short to void the latest sample can have made it older.
+func (s *Store) allowForShortStop(index int32) {
+	sensor := &s.Sensors[index]
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	if !sensor.isFed || sampleGroup.Kind != wire.Periodic || s.feds[index].OwnClock || !sensor.TrustsRate() {
+		return
+	}
+	if stood, over := s.overHeartbeat(sampleGroup, index, sensor.LatestSample); stood > 0 && over > 0 {
+		sensor.Latest = sensor.Latest.Hull(widenedWithin(sensor.Limits, sensor.Latest, s.Inventory.Numbers(index).MaxRate*min(stood, over).Seconds()))
+	}
 }

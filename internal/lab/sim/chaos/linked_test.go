@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,4 +115,14 @@ func TestPromisesHoldOverTheSensorLink(t *testing.T) {
 		total += n
 	}
 	t.Logf("%d seeds: %d answers were judged", len(answers), total)
+}
+
+func TestKnownBugHealedLinkedSiteIsRefused(t *testing.T) {
+	for _, seed := range []uint64{8810012, 8830066} {
+		if _, err := linkedTrial(t, seed); err == nil {
+			t.Logf("seed %d no longer shows the bug, though any change of timing can hide it", seed)
+		} else if !strings.Contains(err.Error(), "the healed site did not answer") {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }

@@ -16,17 +16,16 @@ var gaplessLosses = map[string][]uint64{
 
 // knownFaults has the other seeds that are expected to fail, each with a part of its first fault.
 var knownFaults = map[string]map[uint64]string{
-	// A stop of under 100 ms voids no sample. So one from the end of its heartbeat is widened by too little to hold the live value.
-	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo": {8830136: "k1 was said to be in"},
-	"TestExactAgesKeepTheirOrderThroughRepeatedStops":    {8830092: "the healed site did not answer"},
-	"TestPaddedAgesDropNoNewerValue":                     {1100088: "the healed site did not answer"},
+	"TestExactAgesKeepTheirOrderThroughRepeatedStops": {8830092: "the healed site did not answer"},
+	"TestPaddedAgesDropNoNewerValue":                  {1100088: "the healed site did not answer"},
 }
 
 // onceFailed must pass.
 var onceFailed = map[string][]uint64{
-	"TestCopiesOfBirthsBringNothingBack":             {1218, 1229, 1337, 800158},
-	"TestNodesWhoseBirthsHaveOldStampsAreRead":       {1306},
-	"TestPublishedSensorsStayTrueWhenClocksDisagree": {1787, 21004233},
+	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo": {8830136},
+	"TestCopiesOfBirthsBringNothingBack":                 {1218, 1229, 1337, 800158},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead":           {1306},
+	"TestPublishedSensorsStayTrueWhenClocksDisagree":     {1787, 21004233},
 }
 
 // seedsOf adds the named ones to a run that begins at the first.
