@@ -68,6 +68,7 @@ func TestReadsThatAreHeldUpStaySilentWhenTheServersHaveForgottenAll(t *testing.T
 	for _, reading := range []bool{true, false} {
 		y := newYard()
 		y.stations[0].local, y.stations[0].idle = true, !reading
+		y.stations[0].sensorList[1].Source = "modbus://gateway"
 		y.now, y.sent = y.now.Add(9*time.Second), nil
 		newer := status(0)
 		newer.Generation++
