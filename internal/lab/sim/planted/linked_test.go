@@ -33,7 +33,7 @@ var linkBugs = []bug{
 	},
 	{
 		"a device forgets a reading outside its limits at a bad one",
-		[]edit{{"../sensorlink/point.go", "v = p.last", "_ = v"}},
+		[]edit{{"../sensorlink/point.go", "p.standIn(v), 0", "math.NaN(), 0"}},
 		catcher{"lab/sim/chaos", "ExcursionIsKeptAcrossAnyGap", "to cover"},
 	},
 	{
