@@ -10,13 +10,36 @@ import (
 )
 
 func TestJumpBetweenTwoProcessesBreaksTheRate(t *testing.T) {
+	now := midway(1)
+	afresh := func(b *bench) (last *Store) {
+		last, b.Store = b.Store, NewStore(b.Inventory, b.Layout)
+		b.Open(now)
+		b.ClockLost(clock.Loss{At: now, Most: clock.AnyLoss})
+		return last
+	}
+	copied := func(b *bench) {
+		last := afresh(b)
+		b.Import(now, now, Moment{now, now}, new(last.Export(Instant{At: now}, last.Cursors[0])), b)
+	}
+	excursion := func(b *bench) {
+		b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{150}}}})
+	}
 	for name, between := range map[string]func(*bench){
 		"nothing": func(*bench) {},
 		"a bad reading": func(b *bench) {
 			b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{math.NaN()}}}})
 		},
 		"an edit":                      func(b *bench) { b.edit(func(s *inventory.Sensor) { s.Limits.Hi = 200 }) },
-		"a stop of the server's clock": func(b *bench) { b.ClockLost(clock.Loss{At: midway(1), Most: clock.AnyLoss}) },
+		"a stop of the server's clock": func(b *bench) { b.ClockLost(clock.Loss{At: now, Most: clock.AnyLoss, Proven: true}) },
+		"a new witness":                func(b *bench) { b.ClockLost(clock.Loss{At: now, Most: clock.AnyLoss}) },
+		"an excursion":                 excursion,
+		"a copy":                       copied,
+		"an excursion and a copy":      func(b *bench) { excursion(b); copied(b) },
+		"a new generation":             func(b *bench) { last := afresh(b); b.Inherit(last) },
+		"a move": func(b *bench) {
+			_, departing := afresh(b).Foresee(now, &Edition{Site: inventory.SiteOf(b.Inventory)})
+			b.Adopt(Moment{now, now}, wire.SitePartition, departing)
+		},
 	} {
 		for _, value := range []float64{50 + 2*6, 90} {
 			b := newBench(t)

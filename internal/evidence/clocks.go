@@ -231,9 +231,15 @@ func (s *Store) ClockLost(loss clock.Loss) {
 	if s.losses, s.WidenedAt = s.losses.With(loss), loss.At; loss.Proven || loss.Most >= longLoss {
 		s.ClockLosses++
 	}
+	if loss.Proven || loss.Most < clock.AnyLoss {
+		s.stops = s.stops.With(loss)
+	}
 	for i := range int32(len(s.Stations)) {
 		state := &s.Stations[i]
 		if loss.Most >= longLoss {
+			for sensor := s.Inventory.Stations[i].First; sensor < s.Inventory.Stations[i].End; sensor++ {
+				s.dropAnchor(sensor)
+			}
 			// With its relation goes all knowledge of whether the station's own clock has stood still since a read.
 			state.stationClock, state.beforeEdit = stationClock{jumpedAt: -clock.Never}, nil
 			s.ageReads(i, clock.AnyLoss)

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file extract.go -o extract_gen.go -io=false -tests=false
-//msgp:vartuple Lead Extract ProcessExtract SensorExtract Trace
+//msgp:vartuple Lead Extract ProcessExtract SensorExtract Trace AnchorExtract
 //msgp:replace clock.Time with:int64
 
 // Extract is what a store knew of one station at some time. It holds no reading of the store's own clock.
@@ -42,8 +42,17 @@ type Trace struct {
 	SilentFor time.Duration
 	// Partition is the one that it has moved to, if it has.
 	Partition uint64
+	Anchor    *AnchorExtract
 
 	index int32
+}
+
+// AnchorExtract is an anchor, which is at most Age old, and was dropped under that MaxRate.
+type AnchorExtract struct {
+	Low, High, MaxRate float64
+	Age                time.Duration
+	Process            uint64
+	StopSince          bool
 }
 
 // Lead says that a station's sampling clock was at most so far Ahead of a server's, from when it read From.
@@ -104,7 +113,7 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 	}
 	if c.station >= 0 {
 		x.Traces = s.traces(at, c.station, func(sensor *Sensor) bool {
-			return sensor.last != anywhere && (len(x.Sensors) == 0 || sensor.Latest == sensor.Limits)
+			return sensor.onlyTraced() || sensor.last != anywhere && len(x.Sensors) == 0
 		})
 	}
 	return x
@@ -141,7 +150,7 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 	s.now = now
 	c := s.cursor(x.Name)
 	if !c.Synced {
-		s.restoreTraces(x.Traces)
+		s.restoreTraces(at, x.Traces)
 	}
 	if x.Process.Key == 0 {
 		if c.Process == nil && c.station >= 0 {
@@ -170,14 +179,15 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 	} else if c.station >= 0 {
 		s.Stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
 	}
-	s.restoreTraces(x.Traces)
+	s.restoreTraces(at, x.Traces)
 	s.takeWaiting(now, c, to)
 }
 
-func (s *Store) restoreTraces(traces []Trace) {
+func (s *Store) restoreTraces(at Moment, traces []Trace) {
 	for i := range traces {
 		if index, found := traces[i].In(s.Inventory); found {
 			s.Sensors[index].last = traces[i].last()
+			s.importAnchor(at.Earliest, index, traces[i].Anchor)
 		}
 	}
 }

@@ -9,6 +9,95 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AnchorExtract) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendFloat64(o, z.Low)
+	o = msgp.AppendFloat64(o, z.High)
+	o = msgp.AppendFloat64(o, z.MaxRate)
+	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendUint64(o, z.Process)
+	o = msgp.AppendBool(o, z.StopSince)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AnchorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Low, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Low")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.High, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "High")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxRate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Process, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Process")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StopSince, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StopSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AnchorExtract) Msgsize() (s int) {
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Extract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 15
@@ -737,8 +826,8 @@ func (z *SensorExtract) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Trace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -748,6 +837,15 @@ func (z *Trace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.High)
 	o = msgp.AppendDuration(o, z.SilentFor)
 	o = msgp.AppendUint64(o, z.Partition)
+	if z.Anchor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Anchor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Anchor")
+			return
+		}
+	}
 	return
 }
 
@@ -800,6 +898,25 @@ func (z *Trace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Anchor = nil
+		} else {
+			if z.Anchor == nil {
+				z.Anchor = new(AnchorExtract)
+			}
+			bts, err = z.Anchor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Anchor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -815,5 +932,10 @@ func (z *Trace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Trace) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + msgp.Float64Size + msgp.Float64Size + msgp.DurationSize + msgp.Uint64Size
+	if z.Anchor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Anchor.Msgsize()
+	}
 	return
 }

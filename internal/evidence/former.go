@@ -47,6 +47,7 @@ func (s *Store) setLimits(index int32, limits interval.Interval) {
 		b.former = append(b.former, formerLimits{sensor.Limits, s.now})
 	}
 	if both != sensor.Limits {
+		s.dropAnchor(index)
 		s.refute(s.StationOf(index))
 	}
 	sensor.Limits, sensor.narrowed = limits, len(b.former) > 0

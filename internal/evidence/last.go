@@ -106,14 +106,28 @@ func (s *Store) traces(now clock.Time, station int32, wanted func(*Sensor) bool)
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
 		sensor := &s.Sensors[i]
 		if since := min(lostSince, sensor.SilentSince); (sensor.last != anywhere || since < now) && (wanted == nil || wanted(sensor)) {
-			all = append(all, Trace{Key: breach.KeyOf(new(s.Inventory.At(i))), Low: sensor.last.Lo, High: sensor.last.Hi, SilentFor: max(0, now.Sub(since)), index: i})
+			all = append(all, Trace{Key: breach.KeyOf(new(s.Inventory.At(i))), Low: sensor.last.Lo, High: sensor.last.Hi, SilentFor: max(0, now.Sub(since)), Anchor: s.exportAnchor(now, i), index: i})
 		}
 	}
 	return all
 }
 
-// Adopt takes the traces that other slices gave a partition at some time. What has been heard of a sensor here is newer.
-func (s *Store) Adopt(at clock.Time, partition uint64, traces []Trace) {
+// onlyTraced reports whether the sensor's evidence does not show where it last was, or its anchor.
+func (sensor *Sensor) onlyTraced() bool {
+	return sensor.last != anywhere && (sensor.Latest == sensor.Limits || sensor.OutOfRange)
+}
+
+// Recollect has the traces of one station that another replica may lack, although it has had all this generation's frames.
+func (s *Store) Recollect(now clock.Time, partition uint64, station int32) []Trace {
+	traces := s.traces(now, station, (*Sensor).onlyTraced)
+	for i := range traces {
+		traces[i].Partition, traces[i].SilentFor = partition, 0
+	}
+	return traces
+}
+
+// Adopt takes the traces that other stores gave a partition at some time. What has been heard of a sensor here is newer.
+func (s *Store) Adopt(at Moment, partition uint64, traces []Trace) {
 	for i := range traces {
 		trace := &traces[i]
 		if trace.Partition != partition {
@@ -125,12 +139,13 @@ func (s *Store) Adopt(at clock.Time, partition uint64, traces []Trace) {
 		}
 		sensor := &s.Sensors[index]
 		sensor.last, sensor.lastAdopted = trace.last(), true
+		s.importAnchor(at.Earliest, index, trace.Anchor)
 		// Another edit may have narrowed the limits while the trace was on its way.
 		if apart(sensor.last, sensor.Limits) {
 			s.recall(index, breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(new(s.Inventory.At(index)), s.InventoryVersion)})
 		}
 		if trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
-			sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Add(-trace.SilentFor)), true
+			sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Latest.Add(-trace.SilentFor)), true
 			s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
 			s.changed(s.StationOf(index))
 		}
@@ -160,17 +175,15 @@ func (s *Store) inheritLast(from *Store, station int) {
 		}
 		sensor := &s.Sensors[index]
 		sensor.last, sensor.lastAdopted = was.last, was.lastAdopted
-		// A new generation knows nothing of the time that this server's clock has lost.
-		if from.Field == s.Field && from.Inventory.Numbers(i).MaxRate == s.Inventory.Numbers(index).MaxRate {
-			if from.dropAnchor(i); was.anchored {
-				s.setAnchor(index, from.anchors[i])
-			}
+		if a, found := from.anchorOf(i); found && from.Inventory.Numbers(i).MaxRate == s.Inventory.Numbers(index).MaxRate {
+			s.setAnchor(index, a)
 		}
 	}
 }
 
 // Inherit takes over what outlives a generation.
 func (s *Store) Inherit(from *Store) {
+	s.stops = from.stops
 	for station := range from.Stations {
 		s.inheritLast(from, station)
 	}

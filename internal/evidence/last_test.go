@@ -31,7 +31,7 @@ func TestNarrowedLimitsAreJudgedByTheLastReadingWhateverCameBetween(t *testing.T
 		},
 		"a move": func(b *bench) {
 			_, departing := afresh(b).Foresee(now, &Edition{Site: inventory.SiteOf(b.Inventory)})
-			b.Adopt(now, wire.SitePartition, departing)
+			b.Adopt(Moment{now, now}, wire.SitePartition, departing)
 		},
 	} {
 		for limit, want := range map[float64]bool{48: true, 50: false} {

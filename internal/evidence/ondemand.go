@@ -37,8 +37,8 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 		value = widenedWithin(s.widestLimits(index), sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1))
 	}
 	s.noteRead(index, liveRead{sample: middle, from: from, left: until, arrived: min(arrived, s.now), seq: r.Seq})
-	sensor.ReadAt = from
 	s.record(index, middle, value, 2*r.Seq)
+	sensor.ReadAt = from // Until now it has dated the anchor that a bad read drops.
 
 	// The period by which a device may be late is in true time, and no clock measured it.
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]

@@ -27,6 +27,7 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 		}
 	}
 	s.bind(now, last.Field)
+	s.stops = last.stops
 	s.ClockLosses, sampleGroups = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.SampleGroups))
 	if s.offers.succeed(last.offers); last.timings != nil {
 		s.timings = make([]timing, len(s.Sensors))

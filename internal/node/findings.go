@@ -28,13 +28,15 @@ type Findings struct {
 	// Amendment has the breaches that the ledger may lack, and the ends of such.
 	breach.Amendment
 	Departing []evidence.Trace
+	// tracedAt is when the first of those traces was made.
+	tracedAt clock.Time
 	// stale says that its node has been away, so that other servers may have newer traces.
 	stale bool
 }
 
 // departure is the sensors that left some slice at one time.
 type departure struct {
-	at     clock.Time
+	at     evidence.Moment
 	traces []evidence.Trace
 }
 
@@ -68,14 +70,14 @@ func (n *Node) Learn(now clock.Time, f *Findings) {
 	if news := n.learn(&f.Amendment); len(news.Breaches)+len(news.Ends) > 0 {
 		n.toOthers(Message{Amendment: firstPart(news), Era: n.era})
 	}
-	if n.keepTraces(f.Departing); len(f.Departing) == 0 || f.stale {
+	if n.keepTraces(evidence.Moment{Earliest: f.tracedAt, Latest: now}, f.Departing); len(f.Departing) == 0 || f.stale {
 		return
 	}
 	told := f.Departing
 	if len(told) > mostToldTraces {
 		told = slices.DeleteFunc(slices.Clone(told), func(t evidence.Trace) bool { return t.SilentFor == 0 })
 	}
-	n.toOthers(Message{Departing: told[:min(len(told), mostToldTraces)], Era: n.era})
+	n.toOthers(Message{Departing: told[:min(len(told), mostToldTraces)], TracedAt: f.tracedAt, Era: n.era})
 }
 
 func (f *finding) recentDepartures() []*departure {
@@ -85,9 +87,15 @@ func (f *finding) recentDepartures() []*departure {
 	return *f.departures
 }
 
-func (n *Node) keepTraces(traces []evidence.Trace) {
+// dateTraces allows for however long a peer's message has been on its way.
+func (n *Node) dateTraces(from int, m *Message) evidence.Moment {
+	at, _ := n.replica.Date(n.now, from, m.TracedAt)
+	return evidence.Moment{Earliest: at.Earliest, Latest: n.now} // An older release gives no date.
+}
+
+func (n *Node) keepTraces(at evidence.Moment, traces []evidence.Trace) {
 	if len(traces) > 0 {
-		n.departures = new(append(slices.Clip(n.recentDepartures()), &departure{n.now, traces}))
+		n.departures = new(append(slices.Clip(n.recentDepartures()), &departure{at, traces}))
 	}
 }
 
@@ -101,6 +109,9 @@ func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid
 		return
 	} else if grid != nil {
 		e.Slice, e.Layout = grid.Catalog.Inventory(), grid.layout
+	}
+	if len(n.findings.Departing) == 0 {
+		n.findings.tracedAt = now
 	}
 	leftOut, departing := n.store.Foresee(now, e)
 	n.findings.Breaches, n.findings.Departing = append(n.findings.Breaches, leftOut...), append(n.findings.Departing, departing...)
@@ -145,7 +156,7 @@ func (n *Node) exchangeFindings() {
 			n.Learn(n.now, own)
 		}
 		n.tendUnlogged()
-		if all := n.recentDepartures(); len(all) > 0 && n.now.Sub(all[0].at) > traceLife {
+		if all := n.recentDepartures(); len(all) > 0 && n.now.Sub(all[0].at.Latest) > traceLife {
 			n.departures = new(slices.Clone(all[1:]))
 		}
 	}

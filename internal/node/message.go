@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Message CopyRequest Copy
+//msgp:vartuple Message CopyRequest Copy Recollect Recollection
 //msgp:replace clock.Time with:int64
 
 // Message is what one server sends another. One of its pointers is set. It may be lost.
@@ -28,11 +28,15 @@ type Message struct {
 	// Era is set if an Amendment is what the sender's site node knows and the ledger lacks. It is also set with Departing.
 	Era uint64
 	// Departing is sensors that an edit moves to other partitions.
-	Departing []evidence.Trace
+	Departing    []evidence.Trace
+	Recollect    *Recollect
+	Recollection *Recollection
+	// TracedAt is no later than when its traces were made, on the sender's clock.
+	TracedAt clock.Time
 }
 
 // OfCopy reports whether the message belongs on the connection for copies, which keeps their order.
-func (m *Message) OfCopy() bool { return m.Copy != nil || m.Answered != nil }
+func (m *Message) OfCopy() bool { return m.Copy != nil || m.Answered != nil || m.Recollection != nil }
 
 // CopyRequest asks one start of a server for its evidence, from one of its stations on.
 type CopyRequest struct {
@@ -59,4 +63,16 @@ type Copy struct {
 	More   bool
 	// Shortfalls, in the last part, is what clients lack of their full savings.
 	Shortfalls []evidence.Spent
+}
+
+// Recollect asks a server for its traces, from one of its stations on.
+type Recollect struct {
+	From int
+}
+
+// Recollection is the traces of the stations before Next.
+type Recollection struct {
+	From, Next int
+	Last       bool
+	Traces     []evidence.Trace
 }

@@ -114,6 +114,7 @@ type Node struct {
 	// peerRequests waits until the frames that came with it are applied, or a request made since those would seem a repeat.
 	peerRequests []peerEntry
 	unresolved   []unresolved
+	recollecting map[int]recollecting
 	copying
 	ledgers
 	amending   amending
@@ -156,7 +157,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
-	n.copiedAt = -clock.Never
+	n.copiedAt, n.recollecting = -clock.Never, map[int]recollecting{}
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	if config.ManyLinks > 0 {
 		n.gateway.SetManyLinks(config.ManyLinks)
@@ -272,10 +273,14 @@ func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
 		n.takeCopy(from, m.Copy)
 	case m.Answered != nil:
 		n.takeAnswered(m.Answered)
+	case m.Recollect != nil:
+		n.sendRecollection(from, m.Recollect)
+	case m.Recollection != nil:
+		n.takeRecollection(from, m)
 	case m.Era == n.era && m.Amendment != nil:
 		n.hearUnlogged(m.Amendment)
 	case m.Era == n.era:
-		n.keepTraces(m.Departing)
+		n.keepTraces(n.dateTraces(from, m), m.Departing)
 	case m.Era == 0 && m.Amendment != nil:
 		n.Out.Amend(m.Amendment)
 	}
@@ -331,6 +336,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	confirmed := clock.Instant{At: r.Confirmed(), Hidden: checked.Hidden}
 	n.gateway.SetAlone(r.Alone())
 	n.copy(checked)
+	n.recollect()
 	n.planner.SetClockChecked(checked)
 	n.planner.SetApart(n.apart())
 	instant, touchedAt := confirmed, n.touchedAt
