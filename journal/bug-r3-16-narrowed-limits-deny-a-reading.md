@@ -22,4 +22,5 @@ A deeper run then found a sensor that moved to a partition which was lost, or ha
 
 **Left open.** A reading inside the limits is kept only in memory. If every server that holds it restarts, and the limits are narrowed before its station is back, it is denied. Storing it would mean logging every reading.
 So it is if the sensor moved over 30 s ago, to a partition that has been lost ever since.
-With over five servers, a partition may share none with the one that it takes sensors from. If over 2,000 then move at once, only the silent ones take their traces along.
+If over 2,000 sensors moved at once, only the servers in both partitions had their traces, as the tester of the core suspected. A partition's replicas now ask each other for theirs after an edit. `TestLastReadingsOfALargeMoveReachEveryReplica` shows that.
+But with over five servers, a partition may share none with the one that it takes sensors from. If over 2,000 then move at once, only the silent ones take their traces along.

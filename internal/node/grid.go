@@ -117,6 +117,9 @@ func (n *Node) takeGrid() bool {
 		store = n.Grid.takeStore()
 		store.InventoryVersion = n.Grid.Version
 		sampleGroups = store.Succeed(n.now, n.store)
+		if !n.isSite() && n.Grid.Site.Site().Size() > mostToldTraces {
+			n.recollectFrom(n.now.Add(recollectAgain)) // Only some replicas may have the traces of a large move.
+		}
 	}
 	if !onlyMarked {
 		policy = n.newPolicy(store) // A selector may now name other sensors.

@@ -6,7 +6,7 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// A server that starts and helps to found a generation copies nobody's evidence. So each start asks the others, once, for the traces that they have kept.
+// A server that starts and helps to found a generation copies nobody's evidence. So each start asks the others for the traces that they have kept.
 
 // A server of an older release never answers, so it is asked only mostRecollectTries times.
 const recollectAgain, mostRecollectTries = time.Second, 10
@@ -17,13 +17,20 @@ type recollecting struct {
 	askAt       clock.Time
 }
 
-// recollect asks for nothing after a copy, which has the traces.
+// recollectFrom begins again at a time.
+func (n *Node) recollectFrom(at clock.Time) {
+	for _, server := range n.replica.Servers() {
+		n.recollecting[server] = recollecting{askAt: at}
+	}
+}
+
+// recollect does not begin after a copy, which has the traces.
 func (n *Node) recollect() {
 	for _, server := range n.replica.Servers() {
-		if server == n.Self || n.copiedAt != -clock.Never || !n.Ready(n.now) || !n.Serving(n.now, server) {
+		if server == n.Self || !n.Ready(n.now) || !n.Serving(n.now, server) {
 			continue
 		}
-		if r, begun := n.recollecting[server]; !begun || n.now >= r.askAt && r.tries < mostRecollectTries {
+		if r, begun := n.recollecting[server]; !begun && n.copiedAt == -clock.Never || begun && n.now >= r.askAt && r.tries < mostRecollectTries {
 			n.recollecting[server] = recollecting{r.from, r.tries + 1, n.now.Add(recollectAgain)}
 			n.Out.ToPeer(server, &Message{Recollect: &Recollect{From: r.from}})
 		}
