@@ -380,6 +380,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An edit or a spelling changed what a question meant](bug-r3-06-an-edit-changes-a-meaning.md)
 - [Files were still misread](bug-r3-07-misread-files.md)
 - [The alert rules guessed the order of holds and noes](bug-r3-08-alert-rules-guess-the-order.md)
+- [The alert rules' failing histories, and their cost](bug-r3-08-histories-traced.md)
 - [A group that was only pending stayed unknown for good](bug-r3-08-pending-group-stays.md)
 - [The alert rules guessed what an edit meant, and which hold was new](bug-r3-08-servers-say-when-an-alarm-ends.md)
 - [An alarm held without its waiting time](bug-r3-08-wait-counts-a-slow-round.md)

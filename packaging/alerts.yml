@@ -94,18 +94,22 @@ groups:
       # Servers are scraped at different times, so each gauge that ends in _at is the time of an event, on Prometheus's clock.
       # A slow scrape can make that too early, but never too late. The last minute is read too, for a server that has just been lost.
       # A server that is yet to be upgraded gives no ages, and its scrape's time stands in.
+      # timestamp() is slow, so series that every group has take their time from bracket_ready, which comes in the same scrape.
       - record: bracket:question:scraped
         expr: >-
-          max by (question, group, exported_group, gauge) (
-          label_replace(timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds
-          or timestamp(bracket_question_holds) and bracket_question_holds == 1
-          or max_over_time((timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds)[1m:5s]), "gauge", "held_at", "", "")
-          or label_replace(timestamp(bracket_question_cleared_age_seconds) - bracket_question_cleared_age_seconds
-          or timestamp(bracket_question_yes) and bracket_question_yes == 0
-          or max_over_time((timestamp(bracket_question_cleared_age_seconds) - bracket_question_cleared_age_seconds)[1m:5s]), "gauge", "cleared_at", "", "")
-          or (label_replace({__name__=~"bracket_question_answered|bracket_question_reachable_yes"}, "gauge", "$1", "__name__", ".*_question_(.*)")
-          or label_replace(timestamp(bracket_ready) and bracket_ready == 1, "gauge", "ready_at", "", ""))
-          unless on (job, instance) up == 0)
+          label_replace(max by (question, group, exported_group) (
+          timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds
+          or max by (job, instance) (timestamp(bracket_ready)) * on (job, instance) group_right () (bracket_question_holds == 1)
+          or max_over_time((timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds)[1m:5s])
+          ), "gauge", "held_at", "", "")
+          or label_replace(max by (question, group, exported_group) (
+          min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () bracket_question_cleared_age_seconds
+          or min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () (bracket_question_yes == 0)
+          or max_over_time((min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () bracket_question_cleared_age_seconds)[1m:5s])
+          ), "gauge", "cleared_at", "", "")
+          or label_replace(max by (question, group, exported_group) (bracket_question_answered unless on (job, instance) up == 0), "gauge", "answered", "", "")
+          or label_replace(max by (question, group, exported_group) (bracket_question_reachable_yes unless on (job, instance) up == 0), "gauge", "reachable_yes", "", "")
+          or label_replace(max by (group) (timestamp(bracket_ready) and bracket_ready == 1 unless on (job, instance) up == 0), "gauge", "ready_at", "", "")
       # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
       - record: bracket:question:max
         expr: >-

@@ -104,3 +104,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, question: low, group: "18"}
             exp_annotations: {summary: "The decision low 18 holds. `bracket question list` shows its interval."}
+  - name: a target gets a new label, and its old no lingers while the feeder holds and is then lost
+    interval: 10s
+    input_series:
+      - {series: 'bracket_ready{instance="one"}', values: 1 1}
+      - {series: 'bracket_question_cleared_age_seconds{instance="one", question="over", group="17"}', values: 0 0}
+      - {series: 'bracket_ready{instance="one", hall="a"}', values: _ _ 1x6}
+      - {series: 'bracket_question_answered{instance="one", hall="a", question="over", group="17"}', values: _ _ 1 0x5}
+      - {series: 'bracket_question_held_age_seconds{instance="one", hall="a", question="over", group="17"}', values: _ _ 0+10x6}
+    promql_expr_test:
+      - {expr: 'sum(bracket:question:held)', eval_time: 80s, exp_samples: [{labels: '{}', value: 1}]}

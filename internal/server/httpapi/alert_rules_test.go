@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -76,6 +77,9 @@ type alarmGroup struct {
 	shownAt clock.Time
 	// spells has excusedAt as it was at each reply, so it is the same throughout one hold.
 	spells map[clock.Time]clock.Time
+	// Every reply after notYesAt has said yes. due has the replies by which that had lasted for the question's wait.
+	notYesAt clock.Time
+	due      map[clock.Time]bool
 }
 
 func oneOf[T any](s *alarmSite, from ...T) T { return from[s.IntN(len(from))] }
@@ -95,7 +99,7 @@ func newAlarmSite(seed uint64) *alarmSite {
 		s.restart(s.servers[i])
 	}
 	for name, g := range s.groups {
-		s.verdicts[name], g.spells = api.No, map[clock.Time]clock.Time{}
+		s.verdicts[name], g.spells, g.due = api.No, map[clock.Time]clock.Time{}, map[clock.Time]bool{}
 	}
 	s.put(0)
 	return s
@@ -147,6 +151,10 @@ func (s *alarmSite) reply() *api.Reply {
 	for _, name := range alarmForms[s.form] {
 		group := api.Group{Value: name, Status: api.Answer, Verdict: s.verdicts[name]}
 		g := s.groups[name]
+		if group.Verdict != api.Yes || s.relabelled[name] {
+			g.notYesAt = s.now
+		}
+		g.due[s.now] = s.now.Sub(max(g.notYesAt, s.rewrittenAt)).Milliseconds() >= int64(s.questions[0].ForMs)
 		switch g.spells[s.now] = g.excusedAt; {
 		case s.relabelled[name]:
 			if s.rewrittenAt > g.shownAt { // The new query decides nothing about it.
@@ -189,6 +197,7 @@ func (s *alarmSite) tick(m *alarmServer) {
 func (s *alarmSite) look(m *alarmServer) bool {
 	status, _ := m.Status(s.now, "over")
 	if status.Reply == nil {
+		s.lookForLateHolds(m)
 		return false
 	}
 	asked := clock.Time(time.Duration(status.Reply.InstantMs) * time.Millisecond)
@@ -209,6 +218,17 @@ func (s *alarmSite) look(m *alarmServer) bool {
 		}
 	}
 	return true
+}
+
+// lookForLateHolds notes a true hold that found its majority only after an outage, when it was too old for the list.
+func (s *alarmSite) lookForLateHolds(m *alarmServer) {
+	holds, _ := m.Marks(s.now)
+	for _, hold := range holds {
+		g, asked := s.groups[hold.Group], clock.Time((time.Duration(s.now) - hold.Age).Round(standing.TickEvery))
+		if g.due[asked] {
+			m.heldAt[hold.Group], g.shownAt = max(m.heldAt[hold.Group], asked), max(g.shownAt, asked)
+		}
+	}
 }
 
 func (s *alarmSite) sample(m *alarmServer, began clock.Time, series, value string) {
@@ -369,19 +389,42 @@ func TestAlertRulesFollowRandomHistories(t *testing.T) {
 // These have quick replacements, and servers that are lost between a scrape and the rules.
 func TestAlertFollowsHistoriesThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1002, 1022, 1024, 2113, 2141, 2156, 2218, 2236, 2245, 2246, 2248, 2266, 2268} {
+	for _, seed := range []uint64{1002, 1022, 1024, 2047, 2113, 2141, 2156, 2218, 2236, 2245, 2246, 2248, 2266, 2268} {
 		if err := judgeHistory(t, seed, false); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-// These histories show an open bug, and are expected to fail. In each, most servers are lost just after a hold or a no.
-func TestKnownBugAlertMissesWhatCameJustBeforeAnOutage(t *testing.T) {
+func TestAlertFiresForAHoldThatFindsItsMajorityLate(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{2047, 2067} {
-		if err := judgeHistory(t, seed, false); err == nil || !strings.Contains(err.Error(), "got: {}") {
+	testtool.Must(t, errors.Join(judgeHistory(t, 5123, true), judgeHistory(t, 5241, true)))
+}
+
+// wantFailure is for histories that show an open bug.
+func wantFailure(t *testing.T, rough bool, seeds ...uint64) {
+	for _, seed := range seeds {
+		if err := judgeHistory(t, seed, rough); err == nil || !strings.Contains(err.Error(), "got: {}") {
 			t.Errorf("history %d no longer shows the bug: %v", seed, err)
 		}
 	}
+}
+
+// A server that has lost every witness of its clock cannot date its no, so the alert goes on.
+func TestKnownBugAlertMissesWhatCameJustBeforeAnOutage(t *testing.T) {
+	t.Parallel()
+	wantFailure(t, false, 2067)
+	wantFailure(t, true, 5034, 5111, 5195)
+}
+
+// The rules look back in steps of 5 s. They miss a scrape if the next fails sooner than that, and before they have run.
+func TestKnownBugAlertMissesAScrapeThatIsSoonFollowedByAFailure(t *testing.T) {
+	t.Parallel()
+	wantFailure(t, true, 5187, 7018, 7273)
+}
+
+// A server that missed an edit and its undoing brings back the alarm of a group which has since lost its sensors.
+func TestKnownBugAlarmReturnsWithAServerThatMissedTwoEdits(t *testing.T) {
+	t.Parallel()
+	wantFailure(t, true, 7303)
 }
