@@ -37,3 +37,6 @@ Applying is wrong for the damaged file. Refusing is wrong for the sound one, and
 Asking for a count or a closing row would refuse those same files until they were changed. Taking the wider reading of `1.255` is no cure, since the export must come back as it was.
 
 `TestKnownBugFileWithNoStampCanBeMisread` and `TestKnownBugPatchThatIsCutBetweenRowsApplies` show each form.
+
+**The second reader** agrees about the first pair, a patch that is cut between rows, and the third pair. The second pair is rejected. The released manual nowhere says that a file may lack its final line break, and the refusal ends as soon as one is added.
+That is the price that `9.875` already pays. What is left to try is to refuse every file with no stamp that stops in an unquoted cell with no line break. It needs a step in the changelog, since some scripts write such files.

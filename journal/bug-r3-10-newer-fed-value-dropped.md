@@ -45,3 +45,11 @@ A doubt is the only safe reply, and an answer to `resend` from a cache does not 
 We thought of dropping a line whose number and date match a value that has been replaced. A switch has only two numbers, so a padded change would often match, and a refusal would become a wrong answer.
 
 **Ages in whole seconds.** These can date a newer value before the last, which is just what a program that writes out of order sends. The manual wrongly said that a lone program which writes in order is never doubted.
+
+## The second reader's verdicts
+
+**`older-value-replaces-a-padded-one`: rejected.** A doubt is not the only safe reply. An interval that holds every value which may be the newest is true in both runs, and is only as wide as the sensor's move within one age.
+Nor was it measured that doubting a fall in age blinds anyone. The rule was meant to be that a missing `margin_ms` is the whole age, but the station still orders such values by their stated ages.
+Two things are left to try. One is that interval. The other is a doubt and a `resend` when a changed value's age falls so far that it may be from before the last line was written, which would cure the case.
+
+**`second-program-blinds-a-fed-sensor` and ages in whole seconds: agreed** that no exact answer is safe. The same interval would still be better than the limits.

@@ -30,3 +30,9 @@ Seed 900401 crossed them before these changes. All three seeds are now in every 
 - Seven made-up refusals of one request with no data between, or one of a marker that the unit also refuses. Only the vote guards against those.
 
 A read of a length that no neighbour owes would shut out other units' replies exactly, for units that give the next address. It was not tried.
+
+**The second reader** finds no proof for `stray-reply-within-the-noise`, since a second read tells the runs apart. The middle of three failed by its date, and its cost is only extra reads.
+What is left to try is to read a restless value twice and give the interval that holds both, or to date the middle of three from the first of them.
+
+The search's allowance is accepted, since it covers only unknown values behind the new kind of gateway. But that kind had taken a third of the seeds from the other two, and the limit of 15 followed a constant of the driver's.
+The old search now runs as it was, beside `TestNoGatewayCrossesAValueHoweverLongItKeepsAReply`, and the limit is a number.

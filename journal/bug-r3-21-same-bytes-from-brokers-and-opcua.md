@@ -69,3 +69,16 @@ The station already asks with a `MaxAge` of 0, which this gateway ignores. A sub
 
 **Safe replies.** The station would have to refuse every value whose source timestamp has not yet moved. On a conforming server, that is every breaker and setpoint until it next changes.
 Going by the server's other nodes would pass the case, but not a gateway that has lost all its devices. It would also refuse for good the steady nodes of a server that has both polled and reported ones.
+
+## The second reader's verdicts
+
+These come from reading the proofs, the cases and the manual. None of the fixes below has been tried.
+
+| case | verdict | why, and what is left to try |
+| --- | --- | --- |
+| `lost-birth-leaves-no-gap` | Agreed only where the birth alone is lost. | A request for a birth is a command that disturbs every host, so one in each heartbeat is no mere read. But if k messages are lost too, a node with an even pace falls silent for k turns, and the broker's other nodes may show gaps. Ask for one birth after either sign, and after a jump in a metric that is known only by its alias. |
+| `first-delay-looks-steady` | Agreed. | The gateway itself is in one state in both runs, and no allowance covers every lateness. |
+| `first-list-is-partial` | Rejected for the case, and agreed for a source that is alone. | The case's inventory also reads `values[id=T2].v`, so two sensors read one entry, which no sound site does. Treat a place whose name another source of the topic chooses as a twin, and doubt the place. |
+| `copy-without-a-timestamp-seems-new` | Agreed. | The proof covers an equal copy within a heartbeat. It does not cover a changed copy after a third long silence, which the station chooses to believe despite that sign. |
+| `quality-that-was-always-zero` | Rejected. | In the case, the same field is 192 on another topic of the broker, which the proof's sound run lacks. Share that lesson among a broker's topics. For a lone tag, doubt it while both value and quality have only ever been 0 and the source gives no `good`. That pair is a real sign, and one option or the first move ends the doubt. |
+| `node-frozen-before-its-first-read` | Agreed. | Every read and subscription comes from the cache, and the sound run is the standard's own. |

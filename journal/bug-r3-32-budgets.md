@@ -26,3 +26,6 @@ Balances are kept only in memory, so a restart of all the servers together fills
 
 The check with 50 small questions found 120 to 140 of 200 fed sensors narrow, and allowed 120. They were whole stations that had changed to rows, which are exact and were cheaper than the probes that the token had paid for.
 No band was under 22 wide, there was no push, and there were 248 probes of the 250 allowed. So the check measured the wrong thing, and its successor counts probes and pushes.
+
+A second reader agreed that exact rows are no narrow bands, but found the successor too loose. It allowed a second whole budget of 200 pushes, and had lost the grouped question.
+It now has both questions and allows 80. Nine runs gave from 0 to 27 pushes, and the last release gave over 500.

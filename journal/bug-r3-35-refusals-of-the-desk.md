@@ -10,3 +10,5 @@ It now leaves out a long `explain`. An empty list would be a false claim, so a q
 
 **Left open.** A decision on a quantile between two scaled terms has no verdict at its very limit (`TestKnownBugQuantileBetweenScaledTermsHasNoVerdictAtItsLimit`).
 A ranking holds only rounded terms, without their sensors, and so do the partitions' reports. An exact verdict needs those in both, which was not tried.
+
+A second reader found that the changed test would pass a partial explanation. It now demands none at 3,000 sensors, the same bounds, and `overloaded` just when the explanation is left out.

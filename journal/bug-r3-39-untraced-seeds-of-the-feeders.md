@@ -18,3 +18,6 @@ The three refusals have other causes.
 | `HaveOldStamps` 2201482 | The station asked for a birth 5 s after the last fault. One sample was unknown, and the question fell on it. |
 | `LateChanges` 2201929 | A steady metric was still dated 4 s too early, 20 s after the last fault, so `sampled_after` could not be met. It looks like a lateness that is remembered until the metric's next change. |
 | `Padded` 1100088 | The question's instant lay within a periodic sensor's bound on lateness, so that sensor spanned two samples. The server refused after 18 ms of its 4 s, and tried no later instant. |
+
+**A second reader** accepted the checker's new order, which fails the same samples. The expected failures were too loose: any of two messages was excused whatever its cause, and four of the six seeds had come to pass unnoticed.
+The simulated broker now notes a loss that leaves no gap, and only a fault after one is excused. A seed that is expected to fail must fail.

@@ -11,3 +11,6 @@ Connections with TLS are left out. A hosted service can serve many brokers at on
 
 **`shared-feed-key-counts-twice` is not changed.** The released manual promises that all the stations which use a key get its values, as two yards might share one thermometer.
 A row that was copied by mistake has the same inventory and the same lines. So any rule that refuses the mistake refuses that sound site for good. The manual now says what a sum does.
+
+**The second reader** agrees about the shared key. In the sound site the sum that counts it twice is the true one, and that is promised.
+The argument for TLS is rejected, since it shows only that an address is no proof. Where two names reach one address and port, one more read is left to try: connect to each with the same spare client id. One broker must then end the first connection, and two will not.

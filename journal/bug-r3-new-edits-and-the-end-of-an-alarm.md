@@ -16,3 +16,6 @@ The judge of the random histories now requires the alert to go on after such an 
 **Cost.** One series for a day, for each group that held and has gone.
 
 **Left.** A question keeps at most 1,000 such groups beyond ten minutes. The end is also missed if Prometheus runs for over a day and can scrape no server.
+
+**A second reader** accepted that, and the series that were added to `alerts_test.yml`, which every server exports. Two earlier changes to the judge were looser than the manual.
+It demanded nothing after any slow scrape, even of an alarm that had long been on, and it overlooked holds and noes that were ten minutes old. Without those excuses, the same six of 255 histories failed.

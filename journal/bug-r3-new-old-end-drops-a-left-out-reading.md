@@ -10,3 +10,5 @@
 
 **Seed 5100398 was the judge's mistake.** It took an open bound to show the sensor's present value. But that value had been read only while its station was cut off, and the bound was open for the one before. The judge now counts that only for a value that some station has sent.
 The first guess, a fallback that was kept across a split, was wrong.
+
+A second reader agreed that no server can show a value that no station has sent. The excuse was wider than that reason, so it now also needs an earlier value that was sent, and that may be outside the limits.

@@ -191,13 +191,16 @@ func TestFieldsOnWhichTheReaderIsExpectedToDifferFromItsTwin(t *testing.T) {
 	for name, c := range map[string]struct {
 		seed     uint64
 		question func(*plant) string
+		says     string
 	}{
-		"it proves more at a boundary": {22, (*plant).someQuestionOfRatings},
-		"it asks for no vouch":         {71, (*plant).someQuestionOfRatings},
-		"it overstates an age":         {201, (*plant).someQuestion},
+		"it proves more at a boundary": {22, (*plant).someQuestionOfRatings, "sum(temperature / rating) at {At:82903000000 "},
+		"it asks for no vouch":         {71, (*plant).someQuestionOfRatings, "not told of a vouch"},
+		"it overstates an age":         {201, (*plant).someQuestion, "max(temperature) at {At:63272000000 "},
 	} {
-		if compareOnField(c.seed, c.question) == nil {
+		if err := compareOnField(c.seed, c.question); err == nil {
 			t.Errorf("seed %d, where %s, now agrees: expect that from now on", c.seed, name)
+		} else if !strings.Contains(err.Error(), c.says) {
+			t.Errorf("seed %d, where %s, now differs in a way that has not been traced: %v", c.seed, name, err)
 		}
 	}
 }

@@ -196,9 +196,9 @@ func TestInterimRefusalLeavesSoonerWhenCoresAreShort(t *testing.T) {
 
 func TestExplainedQueryHasAnInterimRefusal(t *testing.T) {
 	for _, c := range []struct {
-		sensors   int
-		lag, want time.Duration
-	}{{200, 0, 134 * ms}, {300, 0, 134 * ms}, {300, 5 * ms, 134 * ms}, {1200, 0, 130 * ms}, {3000, 0, 123 * ms}} {
+		sensors, explained int
+		lag, want          time.Duration
+	}{{200, 200, 0, 134 * ms}, {300, 300, 0, 134 * ms}, {300, 300, 5 * ms, 134 * ms}, {1200, 1200, 0, 130 * ms}, {3000, 0, 0, 123 * ms}} {
 		host, _ := soundHost()
 		csv := []byte("id,station,quantity,min,max\n")
 		for i := range c.sensors {
@@ -207,14 +207,20 @@ func TestExplainedQueryHasAnInterimRefusal(t *testing.T) {
 		catalog := query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(string(csv)))))
 		d, now, sentAfter, explained := New(host, share.NewLimiter(1, 1<<16)), clock.Time(1), time.Duration(0), 0
 		q := &Query{Request: api.Request{DeadlineMs: 200, Explain: true}, Sent: 1, Received: 1, Settled: func() {}}
-		q.Interim = func(r *api.Reply) { sentAfter, explained = now.Sub(1).Round(ms), len(r.Explain) }
+		q.Interim = func(r *api.Reply) {
+			sentAfter, explained = now.Sub(1).Round(ms), len(r.Explain)
+			// A refusal that blames the field owes its explanation.
+			if r.Status != api.Refusal || (r.Reason == api.Overloaded) != (explained == 0) || r.Low != 5 || r.High != 900 {
+				t.Errorf("with %d sensors, it was %s %s, from %g to %g", c.sensors, r.Status, r.Reason, r.Low, r.High)
+			}
+		}
 		d.Admit(1, q, LineCost, 1)
 		d.Begin(1, q, testtool.MustGet(catalog.Resolve("sum(load)", false)))
-		d.Fallback(1, q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.Overloaded, Version: 1, Explain: make([]api.Explanation, c.sensors)})
+		d.Fallback(1, q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Low: 5, High: 900, Version: 1, Explain: make([]api.Explanation, c.sensors)})
 		for host.lag = c.lag; d.Unsettled() > 0; d.Look(now) {
 			now = host.wakeAt
 		}
-		if sentAfter != c.want || (explained == c.sensors) != (c.sensors < 3000) {
+		if sentAfter != c.want || explained != c.explained {
 			t.Errorf("with %d sensors and a lag of %v, it left after %v and explained %d", c.sensors, c.lag, sentAfter, explained)
 		}
 	}

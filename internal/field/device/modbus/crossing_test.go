@@ -74,10 +74,19 @@ func readAround(t *testing.T, s *devicetest.Site, bases ...float64) (known int) 
 }
 
 func TestNoTimeoutOrRefusalOfAGatewayCrossesAValue(t *testing.T) {
-	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+	eachSeed(t, readThroughFaults(0, 500*time.Millisecond))
+}
+
+func TestNoGatewayCrossesAValueHoweverLongItKeepsAReply(t *testing.T) {
+	eachSeed(t, readThroughFaults(0, 500*time.Millisecond, 24*time.Hour), 810685, 900401)
+}
+
+// readThroughFaults has a gateway that keeps a stray reply for one of these times.
+func readThroughFaults(keeps ...time.Duration) func(*testing.T, *gateway, *rand.Rand) {
+	return func(t *testing.T, g *gateway, random *rand.Rand) {
 		timed := &timedGateway{
 			link: millis(random, 0, oneOf(random, 2, 300)), takes: millis(random, 5, 80), retries: random.IntN(4),
-			tellsBy: oneOf(random, unitIsSilent, deviceFailure, deviceBusy), keeps: oneOf(random, 0, 500*time.Millisecond, 24*time.Hour),
+			tellsBy: oneOf(random, unitIsSilent, deviceFailure, deviceBusy), keeps: oneOf(random, keeps...),
 		}
 		timed.timeout, g.serve = timed.takes+millis(random, 30, oneOf(random, 100, 900)), timed.serve
 		masters := oneOf(random, "?masters=one", "?masters=any")
@@ -88,14 +97,14 @@ func TestNoTimeoutOrRefusalOfAGatewayCrossesAValue(t *testing.T) {
 			}
 			// A gateway that drops nothing stays behind for good, at last by more than one read can get through twice.
 			known := readAround(t, s, 1100, 1200, 1300)
-			if jammed := timed.keeps > time.Hour && len(timed.coming) >= mostRequests/2-1; known != 3 && !jammed {
+			if jammed := timed.keeps > time.Hour && len(timed.coming) >= 15; known != 3 && !jammed {
 				t.Fatalf("four rounds after a fault, %d of 3 are known, and the gateway holds %d replies", known, len(timed.coming))
 			}
 			s.Readers[0], s.Readers[1], s.Readers[2] = s.Readers[1], s.Readers[2], s.Readers[0]
 			timed.stall = time.Duration(random.Int64N(int64(5 * timed.timeout)))
 			timed.turnAway = oneOf(random, 0, 0, 0, deviceBusy, illegalAddress, deviceFailure)
 		}
-	}, 810685, 900401)
+	}
 }
 
 func TestLateReplyUnderAnotherUnitsNumberIsNotTaken(t *testing.T) {

@@ -52,6 +52,7 @@ const (
 	falseBegins, falseEnds = 3 * time.Second, 30 * time.Second
 	ticker                 = "ticker"
 	overTheLimits          = "max(load) > 105"
+	lowestMax              = 60
 )
 
 type falseTrial struct {
@@ -202,7 +203,7 @@ func (f *falseTrial) edit(sensorsMove bool) {
 	}
 	for range 1 + f.IntN(3) {
 		row := &f.rows[1+f.IntN(len(f.rows)-1)]
-		if row.Limits.Hi = oneOf(f.dice, 60, 60, 100, 200, row.Limits.Hi); sensorsMove && f.IntN(3) == 0 {
+		if row.Limits.Hi = oneOf(f.dice, lowestMax, lowestMax, 100, 200, row.Limits.Hi); sensorsMove && f.IntN(3) == 0 {
 			row.Station = oneOf(f.dice, f.Inventory.Stations[1:]...).Name
 		}
 	}
@@ -263,8 +264,8 @@ func (f *falseTrial) judge() error {
 	for _, r := range f.Records {
 		for i := 0; r.Reply != nil && i < len(r.Reply.Explain); i++ {
 			x := &r.Reply.Explain[i]
-			// An open bound shows that the limit is false, and every server soon knows that. If no station has told of this value, it is for an earlier one.
-			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 && f.told[truth[r.Received/time.Second]] {
+			// An open bound shows that the limit is false, and every server soon knows that.
+			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 && !f.mayBeOpenForAnEarlier(truth[:r.Received/time.Second+1]) {
 				show(shownValue{x.Sensor, truth[r.Received/time.Second]}, r.Received+100*time.Millisecond)
 			}
 			// A bound may happen to equal a value that is yet to come.
@@ -289,6 +290,11 @@ func (f *falseTrial) judge() error {
 		}
 	}
 	return nil
+}
+
+// mayBeOpenForAnEarlier reports whether no station has told of the last of a sensor's values, but one has told of an earlier one that may be outside the limits.
+func (f *falseTrial) mayBeOpenForAnEarlier(values []float64) bool {
+	return !f.told[values[len(values)-1]] && slices.ContainsFunc(values, func(v float64) bool { return v > lowestMax && f.told[v] })
 }
 
 // holdsAt reports whether a reply holds all that was true at an instant, and known by the time that its query reached a server.

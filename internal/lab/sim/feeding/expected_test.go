@@ -9,9 +9,8 @@ import (
 
 // In these a birth is lost and leaves no gap, or a copy fills the gap. That is a known issue too.
 var gaplessLosses = map[string][]uint64{
-	"TestCopiesOfBirthsBringNothingBack":                         {900138, 2200014},
-	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {2200309, 2201617, 7700068},
-	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {900249},
+	"TestCopiesOfBirthsBringNothingBack":       {2200014},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead": {900249},
 }
 
 // knownFaults has the other seeds that are expected to fail, each with a part of its first fault.
@@ -20,12 +19,13 @@ var knownFaults = map[string]map[uint64]string{
 	"TestPaddedAgesDropNoNewerValue":                  {1100088: "the healed site did not answer"},
 }
 
-// onceFailed must pass.
+// onceFailed must pass. Some of them do so only because their runs have changed.
 var onceFailed = map[string][]uint64{
-	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo": {8830136},
-	"TestCopiesOfBirthsBringNothingBack":                 {1218, 1229, 1337, 800158},
-	"TestNodesWhoseBirthsHaveOldStampsAreRead":           {1306},
-	"TestPublishedSensorsStayTrueWhenClocksDisagree":     {1787, 21004233},
+	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {2200309, 2201617, 7700068},
+	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":         {8830136},
+	"TestCopiesOfBirthsBringNothingBack":                         {1218, 1229, 1337, 800158, 900138},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {1306},
+	"TestPublishedSensorsStayTrueWhenClocksDisagree":             {1787, 21004233},
 }
 
 // seedsOf adds the named ones to a run that begins at the first.
@@ -39,10 +39,23 @@ func seedsOf(t *testing.T) (all []uint64) {
 	return all
 }
 
-func isExpected(t *testing.T, seed uint64, faults []string) bool {
-	if fault, known := knownFaults[t.Name()][seed]; known {
-		return strings.Contains(faults[0], fault)
+func (w *world) judge(t *testing.T, seed uint64) {
+	t.Helper()
+	fault, known := knownFaults[t.Name()][seed]
+	switch gapless := slices.Contains(gaplessLosses[t.Name()], seed); {
+	case len(w.faults) == 0 && (known || gapless):
+		t.Errorf("seed %d no longer shows its bug: move it to onceFailed", seed)
+	case len(w.faults) == 0:
+	case known && strings.Contains(w.faults[0], fault), gapless && w.failedByAGaplessLoss():
+		t.Logf("seed %d fails as expected: %s", seed, w.faults[0])
+	case w.failedByAGaplessLoss():
+		t.Errorf("seed %d, after a loss that left no gap: %s", seed, w.faults[0])
+	default:
+		t.Errorf("seed %d: %s", seed, w.faults[0])
 	}
-	// The lost birth had newer values, and may have had other aliases.
-	return slices.Contains(gaplessLosses[t.Name()], seed) && (strings.Contains(faults[0], "was published at") || strings.Contains(faults[0], "which no feeder gave"))
+}
+
+// The lost birth had newer values, and may have had other aliases.
+func (w *world) failedByAGaplessLoss() bool {
+	return w.gaplessLoss && (strings.Contains(w.faults[0], "was published at") || strings.Contains(w.faults[0], "which no feeder gave"))
 }
