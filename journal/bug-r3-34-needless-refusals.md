@@ -12,3 +12,7 @@ The first try had a moving round wait for what was on its way. But it sends noth
 Now a round that has moved three times gathers all that it can before each further move. Of the 200 seeds from 30025000000, the last release failed two, the first try one, and this none. `TestSeedsThatOnceFailed` has them.
 
 **Overload fed itself.** Unanswered probes were repeated however far behind their field process was. They are now withheld while it owes over 512 replies. The test is `TestProbeIsNotRepeatedToAProcessThatIsBehind`.
+
+**A decision was refused with no read.** A tester found it, with `sum(flow) > 0` on a meter that had broken its rate. The rule above took a decision's target for an accuracy, and that target is 0 when the limit lies in the middle of the interval.
+A second rule, which reads again within half a period only for an answer, left out decisions altogether, so meters with sound rates were refused too.
+Now no decision is out of reach, a read that has lapsed is not recent, and a device is read again if the same value would give a verdict. A hopeless decision can cost two reads in a period, where it cost one. The tests are in the planner's `reread_test.go`.

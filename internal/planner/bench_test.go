@@ -38,6 +38,8 @@ type meter struct {
 	// absent says that its station has never connected.
 	absent bool
 	read   string
+	// live says that it is read on demand from a source, and so has a value at every moment.
+	live bool
 	// rate is its max_rate, if that is not zero.
 	rate float64
 	// period is 1 s unless it is given. A meter with another must neither jump nor be cut.
@@ -104,6 +106,9 @@ func newBench(t *testing.T, meters ...meter) *bench {
 			ID: name, Station: name, Quantity: "load", Limits: interval.Interval{Hi: 100},
 			Period: cmp.Or(m.period, time.Second), MaxRate: cmp.Or(m.rate, math.Inf(1)), Cost: cmp.Or(m.cost, 1), Latency: m.trip, Read: m.read,
 		})
+		if m.live {
+			sensors[i].Read, sensors[i].Source = inventory.OnDemand, "modbus://"+name+"/holding/0?type=float32"
+		}
 	}
 	inv, err := inventory.New(sensors, nil)
 	if err != nil {
@@ -154,7 +159,10 @@ func (b *bench) hearLate(i int32, f wire.Frame, late time.Duration) {
 
 func (b *bench) report(i int32, from, through int64, pushed bool) wire.Frame {
 	m := &b.meters[i]
-	m.reports++
+	if m.reports++; m.live {
+		since := b.now.Add(-m.actual - cmp.Or(m.period, time.Second))
+		return wire.Frame{Reports: []wire.Report{{Seq: m.reports, Sample: since.Sample(wire.LiveSample), Values: []float64{m.at(b.now.Sample(time.Second))}}}}
+	}
 	shift := m.at(through) - m.value
 	r := wire.Report{
 		Seq: m.reports, Pushed: pushed, Sample: through, Profile: wire.Profile{Moves: 1, Wander: 0.05},

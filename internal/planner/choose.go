@@ -146,7 +146,7 @@ func (ch *chooser) cover(r *round, g *group, target float64, left time.Duration)
 // usableOffers is the reads on demand that could be made in time. need is the gain that is wanted of them.
 func (ch *chooser) usableOffers(now clock.Time, r *round, g *group, need float64) []ondemand.Offer {
 	return ch.offers.Usable(&ch.prober.Underway, now, ondemand.Plan{
-		Deadline: r.lane.deadline, Need: need, Extreme: r.lane.Extreme, CanWait: g.total.Coming > 0 || r.instant.At > now,
+		Deadline: r.lane.deadline, Need: need, Extreme: r.lane.Extreme, Decides: r.decides, CanWait: g.total.Coming > 0 || r.instant.At > now,
 	})
 }
 

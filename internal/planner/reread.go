@@ -9,8 +9,8 @@ import (
 	"halden.example/bracket/internal/query"
 )
 
-// worthRereading reports whether some waiter's accuracy would be met if the devices that were read lately were read again.
-// Their rates have widened them since, and a new read takes that back. Nothing tells whether it would settle a count or a verdict.
+// worthRereading reports whether some waiter would be met if the devices that were read lately were read again.
+// Their rates have widened them since, and a new read takes that back. Nothing tells whether it would settle a count.
 func (rd *reader) worthRereading(now clock.Time, r *round) bool {
 	a, gains := r.lane.Arithmetic, false
 	if a.Question.Aggregate == query.Count || !slices.ContainsFunc(r.groups, func(g group) bool { return g.onDemand }) {
@@ -33,6 +33,11 @@ func (rd *reader) worthRereading(now clock.Time, r *round) bool {
 		return gains && slices.ContainsFunc(r.groups, func(g group) bool { return r.blockedFor(&g) })
 	}
 	return gains && slices.ContainsFunc(r.waiters, func(w *waiter) bool {
-		return w.question.Decision == nil && !slices.ContainsFunc(hoped, func(v interval.Interval) bool { return !w.goal().MetBy(v) })
+		for set, v := range hoped {
+			if !w.meets(set, v) {
+				return false
+			}
+		}
+		return true
 	})
 }

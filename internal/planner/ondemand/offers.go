@@ -1,7 +1,7 @@
 // Package ondemand plans the reads of sensors that are read only when a query needs them.
 // Offers chooses among the requests that devices can be sent, and Ahead reads for the queries that are yet to come.
 //
-// It decides only what is read and when, so a mistake here costs reads or answeall. It does no I/O, and is told the time.
+// It decides only what is read and when, so a mistake here costs reads or answers. It does no I/O, and is told the time.
 package ondemand
 
 import (
@@ -37,7 +37,7 @@ type Offer struct {
 	request *evidence.DeviceRequest
 	// Trip includes the wait for the line.
 	Trip time.Duration
-	// recent says that it was read within a period.
+	// recent says that it was read within a period, and that the read still stands.
 	recent bool
 }
 
@@ -52,7 +52,8 @@ func (all *Offers) Reset() {
 // Consider takes an idle sensor for which WidensOn holds.
 func (all *Offers) Consider(s *prospect.Setting, a tally.Arithmetic, sensor int32, term interval.Interval) {
 	state, width := &s.Store.Sensors[sensor], s.WidthAfterRead(sensor, s.Now)
-	if have, _, _ := s.At(sensor); have.Width() <= width {
+	have, _, _ := s.At(sensor)
+	if have.Width() <= width {
 		return
 	}
 	first := s.Store.Layout.ProbedAs(sensor)
@@ -68,6 +69,7 @@ func (all *Offers) Consider(s *prospect.Setting, a tally.Arithmetic, sensor int3
 		all.slots[first] = len(all.offers)
 	}
 	o := &all.offers[all.slots[first]-1]
+	o.recent = o.recent && have != s.View.Limits(sensor)
 	o.Gain += term.Width() - a.Read(sensor, term, width).Width()
 	o.Lowest = interval.Interval{Lo: min(o.Lowest.Lo, term.Lo), Hi: min(o.Lowest.Hi, term.Hi)}
 }
@@ -78,6 +80,8 @@ type Plan struct {
 	// Need is the gain that is wanted of them, unless the question is Extreme.
 	Need    float64
 	Extreme bool
+	// Decides says that a verdict is wanted, which less than the need may give.
+	Decides bool
 	// CanWait says that no query will be refused just because nothing is read now.
 	CanWait bool
 }
@@ -92,7 +96,7 @@ func (all *Offers) Usable(lines *prospect.Pending, now clock.Time, plan Plan) []
 		gain += all.offers[i].Gain
 	}
 	// An accuracy that is out of reach must not cost more than reading each period would.
-	outOfReach := !plan.Extreme && !all.ForOthers && gain < plan.Need
+	outOfReach := !plan.Extreme && !plan.Decides && !all.ForOthers && gain < plan.Need
 	slices.SortStableFunc(all.offers, func(x, y Offer) int {
 		if plan.Extreme {
 			return cmp.Compare(x.Lowest.Lo, y.Lowest.Lo)
