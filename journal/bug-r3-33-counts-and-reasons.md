@@ -19,3 +19,8 @@
 **Tests.** Those in `reasons_test.go` of the chaos simulation, which all fail on the last release. They cost nothing.
 
 **Left open.** `incarnation` and `seq` can fall when a sensor moves to another station. They are that station's numbers, and raising them means changing how rosters are stored.
+
+## A withheld verdict named no blocker
+
+A tester found it. Blame visited only the sensors that widen a result, and limits can settle the part of an unheard one. Those sensors are now named as they are counted, also in a partition's report. Such a refusal has no `reachable` part.
+The tests are `TestWithheldVerdictNamesTheSensorsThatItAwaits` and `TestWithheldVerdictNamesTheUnheardSensor`.

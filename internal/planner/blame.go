@@ -12,14 +12,20 @@ import (
 )
 
 // blockers returns the part of a refusal that says what was in the way. Nothing was, in the groups that are answered.
-func (p *replier) blockers(groups []api.Group) *tally.Blame {
-	if p.blame != nil && tally.AnsweredAlike(groups, p.blamed) {
+func (p *replier) blockers(w *waiter, groups []api.Group) *tally.Blame {
+	// Unheard sensors block only some verdicts.
+	allHeard := !slices.ContainsFunc(p.round.unheard, func(u tally.Unheard) bool { return u.Sensors > 0 })
+	if p.blame != nil && allHeard && tally.AnsweredAlike(groups, p.blamed) {
 		return p.blame
 	}
 	p.blame, p.blamed = new(tally.Blame), groups
 	for i := range p.round.groups {
 		if groups == nil || groups[i].Status != api.Answer {
-			p.blameGroup(&p.round.groups[i], math.Inf(1))
+			var unheard []tally.Blocker
+			if w.withholds(p.round, &p.round.groups[i]) {
+				unheard = p.round.unheard[i].Named
+			}
+			p.blameGroup(&p.round.groups[i], math.Inf(1), unheard)
 		}
 	}
 	return p.blame
@@ -30,7 +36,7 @@ func (p *replier) reportBlockers(g *group, ceiling float64, report *deal.Group) 
 	if p.found = nil; p.blame == nil {
 		p.blame, p.spent = new(tally.Blame), new(tally.Blame)
 	}
-	report.Unprobed = !p.blameGroup(g, ceiling)
+	report.Unprobed = !p.blameGroup(g, ceiling, nil)
 	report.Blockers, p.found = p.found, nil
 	named := p.blame
 	if report.Unprobed && g.total.Spent > 0 {
@@ -44,11 +50,11 @@ func (p *replier) reportBlockers(g *group, ceiling float64, report *deal.Group) 
 }
 
 // blameGroup reports whether some sensors held a group up. One that is above a min's ceiling does not matter.
-func (p *replier) blameGroup(g *group, ceiling float64) bool {
-	if t := &g.total; g.fed && t.Spent > 0 && t.Blockers+t.AwaitedSensors == t.Spent && !p.blame.Full() && p.blameDeadbands(g, ceiling) {
+func (p *replier) blameGroup(g *group, ceiling float64, unheard []tally.Blocker) bool {
+	if t := &g.total; unheard == nil && g.fed && t.Spent > 0 && t.Blockers+t.AwaitedSensors == t.Spent && !p.blame.Full() && p.blameDeadbands(g, ceiling) {
 		return false
 	}
-	return p.blame.AddSet(p.round.lane.Arithmetic, g.index, &g.total, g.reachable, func(unprobed bool) {
+	return p.blame.AddSet(p.round.lane.Arithmetic, g.index, &g.total, g.reachable, unheard, func(unprobed bool) {
 		if unprobed {
 			p.blameParts(p.blame, g, ceiling, unsettledParts(p.reader.visited[:0], g))
 		} else {

@@ -61,3 +61,13 @@ func TestLimitsGiveNoVerdictUntilAStationHasConnectedAndHadTimeToRead(t *testing
 		}
 	}
 }
+
+func TestWithheldVerdictNamesTheSensorsThatItAwaits(t *testing.T) {
+	for _, query := range []string{"count(load > 200) > 0", "count(load > -1) > 1", "max(load) > 120", "min(load) < -5", "sum(load) > 220"} {
+		b := newBench(t, within(1), meter{absent: true})
+		b.send(1600*ms, api.Request{Query: query, DeadlineMs: 500})
+		if reply := b.await(); !slices.Equal(reply.Blockers, []string{"m001"}) || len(reply.BlockedStations) != 1 {
+			t.Errorf("%s: got %+v", query, reply)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 	case w.overdrawn:
 		reply.Reason = api.Overloaded
 	default:
-		w.goal().Refuse(reply, p.blockers(reply.Groups))
+		w.goal().Refuse(reply, p.blockers(w, reply.Groups))
 	}
 	p.finish(w, reply)
 	return reply

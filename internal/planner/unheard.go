@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/tally"
@@ -40,7 +41,7 @@ func (pr *Prober) countUnheard(now clock.Time, r *round) (changed bool) {
 		return false
 	}
 	pr.tryUnheard(now, r.lane)
-	changed = !slices.Equal(r.unheard, r.lane.hearing.unheard)
+	changed = !slices.EqualFunc(r.unheard, r.lane.hearing.unheard, func(a, b tally.Unheard) bool { return a.Sensors == b.Sensors })
 	r.unheard = append(r.unheard[:0], r.lane.hearing.unheard...)
 	return changed
 }
@@ -79,6 +80,7 @@ func (pr *Prober) tryUnheard(now clock.Time, l *lane) {
 		return
 	}
 	h.awaited, h.next = false, now
+	room := api.MaxBlockers
 	for i, sensors := range h.sensors {
 		h.sensors[i], h.unheard[i] = nil, tally.Unheard{}
 		for _, sensor := range sensors {
@@ -87,13 +89,26 @@ func (pr *Prober) tryUnheard(now clock.Time, l *lane) {
 			}
 			state := &pr.store.Sensors[sensor]
 			h.sensors[i], h.next = append(h.sensors[i], sensor), h.next.Add(workWeight*sensorTime)
-			h.unheard[i].Join(l.Arithmetic, tally.Unheard{Sensors: 1, Terms: l.Term(sensor, state.Limits)})
+			one := tally.Unheard{Sensors: 1, Terms: l.Term(sensor, state.Limits)}
+			if room--; room >= 0 || h.unheard[i].Sensors == 0 {
+				one.Named = []tally.Blocker{pr.nameUnheard(now, sensor)}
+			}
+			h.unheard[i].Join(l.Arithmetic, one)
 			periodic, synced := pr.store.SampleGroups[state.SampleGroup].Kind == wire.Periodic, pr.store.Stations[pr.store.StationOf(sensor)].Synced
 			if h.awaited = h.awaited || periodic || !synced; periodic && synced && !pr.store.Probes[sensor].Sent {
 				pr.probe(now, now, sensor)
 			}
 		}
 	}
+}
+
+func (pr *Prober) nameUnheard(now clock.Time, sensor int32) tally.Blocker {
+	station := pr.store.StationOf(sensor)
+	b := tally.Blocker{Sensor: pr.store.Inventory.ID(sensor), Station: pr.store.Stations[station].Name}
+	if at, since := pr.store.SilentAt(station); now >= at {
+		b.SilentMs = max(0, now.Sub(since).Milliseconds())
+	}
+	return b
 }
 
 func (pr *Prober) isUnheard(now clock.Time, sensor int32) bool {

@@ -48,7 +48,7 @@ func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, 
 	if reply.Status == api.Refusal && r.overdrawn {
 		reply.Reason = api.Overloaded
 	} else if reply.Status == api.Refusal {
-		q.goal().Refuse(reply, c.blame(now, r, reply.Groups))
+		q.goal().Refuse(reply, c.blame(now, r, q, reply.Groups))
 	}
 	if !tally.Prefer(q.earlier, reply) {
 		c.finish(r, q, reply)
@@ -155,8 +155,10 @@ func (p *lanePart) outOfServiceIn(own int) map[string]bool {
 }
 
 // blame says what was in the way. Nothing was, in the groups that are answered.
-func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally.Blame {
-	if r.blame != nil && tally.AnsweredAlike(groups, r.blamed) {
+func (c *Coordinator) blame(now clock.Time, r *round, q *Query, groups []api.Group) *tally.Blame {
+	// Unheard sensors block only some verdicts.
+	allHeard := !slices.ContainsFunc(r.groups, func(g group) bool { return g.unheard.Named != nil })
+	if r.blame != nil && allHeard && tally.AnsweredAlike(groups, r.blamed) {
 		return r.blame
 	}
 	blame := new(tally.Blame)
@@ -165,8 +167,12 @@ func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally
 		if groups != nil && groups[i].Status == api.Answer {
 			continue
 		}
+		var unheard []tally.Blocker
+		if r.withholds(q, i) {
+			unheard = r.groups[i].unheard.Named
+		}
 		named := len(blame.Sensors)
-		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, r.groups[i].reachable, func(unprobed bool) {
+		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, r.groups[i].reachable, unheard, func(unprobed bool) {
 			for _, p := range r.lane.places[i] {
 				c.blameShare(now, r, p, unprobed, blame)
 			}

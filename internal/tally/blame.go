@@ -69,10 +69,17 @@ func (b *Blame) Add(x *Blocker) {
 
 // AddSet reports whether some sensors held a set up, which add is to name. Otherwise time ran out before
 // the rest were probed, and add is called again for those. others is nil, or the sum without rounding of the sensors that did not hold it up.
-func (b *Blame) AddSet(a Arithmetic, set int, t *Total, others *query.DecimalSum, add func(unprobed bool)) (heldUp bool) {
+// unheard is the sensors for which its verdict is withheld, which may have no width.
+func (b *Blame) AddSet(a Arithmetic, set int, t *Total, others *query.DecimalSum, unheard []Blocker, add func(unprobed bool)) (heldUp bool) {
 	named := len(b.Sensors)
 	if !b.Full() {
 		add(false)
+	}
+	tallied := len(b.Sensors)
+	for i := range unheard {
+		if !slices.Contains(b.Sensors[named:tallied], unheard[i].Sensor) {
+			b.Add(&unheard[i])
+		}
 	}
 	if len(b.Sensors) == named && b.HasRoom() {
 		add(true)
@@ -84,6 +91,8 @@ func (b *Blame) AddSet(a Arithmetic, set int, t *Total, others *query.DecimalSum
 	if b.HasRoom() && a.Extreme {
 		left = len(b.Sensors) - named // The others cannot hold the extreme, and so change nothing by being counted in.
 	}
-	b.addReachable(set, t, others, left)
+	if len(b.Sensors) == tallied { // Otherwise the total has no part without the blockers.
+		b.addReachable(set, t, others, left)
+	}
 	return true
 }

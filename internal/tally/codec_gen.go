@@ -866,13 +866,21 @@ func (z *Total) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unheard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.Sensors)
 	o, err = z.Terms.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Terms")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Named)))
+	for za0001 := range z.Named {
+		o, err = z.Named[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Named", za0001)
+			return
+		}
 	}
 	return
 }
@@ -902,6 +910,27 @@ func (z *Unheard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Named")
+			return
+		}
+		if cap(z.Named) >= int(zb0002) {
+			z.Named = (z.Named)[:zb0002]
+		} else {
+			z.Named = make([]Blocker, zb0002)
+		}
+		for za0001 := range z.Named {
+			bts, err = z.Named[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Named", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -916,7 +945,10 @@ func (z *Unheard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Unheard) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + z.Terms.Msgsize()
+	s = 1 + msgp.IntSize + z.Terms.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Named {
+		s += z.Named[za0001].Msgsize()
+	}
 	return
 }
 

@@ -13,6 +13,8 @@ type Unheard struct {
 	Sensors int
 	// Terms is the sum of their limits. Where terms are compared, it has the highest lower end and the lowest upper one.
 	Terms interval.Interval
+	// Named is as many of them as a refusal has room for, and at least one.
+	Named []Blocker
 }
 
 // Join adds other sensors.
@@ -26,12 +28,12 @@ func (u *Unheard) Join(a Arithmetic, other Unheard) {
 	default:
 		u.Terms = a.Join(u.Terms, other.Terms)
 	}
-	u.Sensors += other.Sensors
+	u.Sensors, u.Named = u.Sensors+other.Sensors, append(u.Named, other.Named...)
 }
 
 // AllUnheard takes every sensor of a total for unheard.
 func (t *Total) AllUnheard(a Arithmetic) Unheard {
-	u := Unheard{t.Sensors, t.Tally.Known(a)}
+	u := Unheard{Sensors: t.Sensors, Terms: t.Tally.Known(a)}
 	if a.Extreme {
 		u.Terms.Lo = Everywhere.Hi // A tally has only the lowest.
 	}

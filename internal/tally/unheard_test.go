@@ -22,7 +22,7 @@ func TestVerdictRestsOnlyOnTheLimitsThatCouldOverturnIt(t *testing.T) {
 		a := ArithmeticOf(q)
 		total := Total{Tally: a.Empty(), Sensors: 2}
 		total.Proven, total.Blocked = a.Term(0, interval.Point(20)), a.Term(1, interval.Interval{Lo: 30, Hi: 100})
-		if got := (Goal{Question: q}).RestsOn(a, 0, &total, total.Bounds(a), Unheard{1, total.Blocked}); got != want {
+		if got := (Goal{Question: q}).RestsOn(a, 0, &total, total.Bounds(a), Unheard{Sensors: 1, Terms: total.Blocked}); got != want {
 			t.Errorf("%s: got %v", text, got)
 		}
 	}

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,6 +111,16 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	} {
 		if _, err := survive(seed, nil); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestWithheldVerdictNamesTheUnheardSensor(t *testing.T) {
+	for _, split := range []bool{false, true} {
+		for _, query := range []string{"count(load > 150) > 0", "max(load) > 150", "sum(load) > 150"} {
+			if reply := withUnheardMeter(t, split, 20).request(api.Request{Query: query}); !slices.Equal(reply.Blockers, []string{"m2"}) {
+				t.Errorf("%s, split %v: got %+v", query, split, reply)
+			}
 		}
 	}
 }
