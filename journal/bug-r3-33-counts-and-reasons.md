@@ -24,3 +24,8 @@
 
 A tester found it. Blame visited only the sensors that widen a result, and limits can settle the part of an unheard one. Those sensors are now named as they are counted, also in a partition's report. Such a refusal has no `reachable` part.
 The tests are `TestWithheldVerdictNamesTheSensorsThatItAwaits` and `TestWithheldVerdictNamesTheUnheardSensor`.
+
+## A station's return uncounted a dead meter
+
+A tester found it. A restart kept only the silences that the station had told of, so a meter that died with its station began its 5 s again. A lost station's silence now passes to its devices, until each is heard.
+That leaves out sensors on demand, linked and simulated ones, and those never heard. No plan probes a silent sensor, so sound ones would have been refused. The test is `TestDeviceThatWasLostWithItsStationIsUnreachableUntilItIsHeard`.

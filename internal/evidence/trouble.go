@@ -102,6 +102,28 @@ func (s *Store) Lost(now clock.Time, station int32) bool {
 	return now >= at && now.Sub(since) >= Overdue
 }
 
+// passOnSilence is for a station that has restarted. The devices that were lost with it are not back until it has heard them.
+// It leaves out the sensors that only a probe would bring back soon, since no plan probes a silent one.
+func (s *Store) passOnSilence(now clock.Time, station int32) {
+	if !s.Lost(now, station) {
+		return
+	}
+	s.listTrouble(now, station)
+	_, since := s.SilentAt(station)
+	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
+		sampleGroup := &s.SampleGroups[b]
+		if sampleGroup.Kind != wire.Periodic || !sampleGroup.Fed && !sampleGroup.Timed() {
+			continue
+		}
+		for i := sampleGroup.First; i < sampleGroup.End; i++ {
+			if sensor := &s.Sensors[i]; sensor.Heard && !sensor.OutOfService && s.trouble.Sensors[i].Unreachable {
+				sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, since), true
+			}
+		}
+		s.summarize(sampleGroup)
+	}
+}
+
 // InheritsSilence reports whether some sensor counts as silent only on the word of an earlier start of its station.
 func (s *Store) InheritsSilence(station int32) bool {
 	state := &s.Stations[station]

@@ -142,3 +142,19 @@ func TestEditsAndCopiesDoNotRestartAStationsSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestDeviceThatWasLostWithItsStationIsUnreachableUntilItIsHeard(t *testing.T) {
+	for back, lost := range map[int64]bool{3: false, 20: true} {
+		b := newBench(t)
+		b.hear(1, wire.Frame{Timings: []wire.Timing{{Sensor: rated, Lateness: wire.Lateness{Late: time.Millisecond, Before: time.Millisecond}}}})
+		b.RecordVouchRequest(midway(1), 0, midway(2))
+		b.hear(back, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated, Lag: time.Millisecond}}})
+		if sensors := b.Trouble(midway(back)).Sensors; sensors[rated].Unreachable != lost || sensors[unrated].Unreachable {
+			t.Errorf("back at %d s: %+v", back, sensors)
+		}
+		b.hear(back, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 1, Sample: back, Values: []float64{50}}}})
+		if b.Sensors[rated].SilentSince != clock.Never {
+			t.Error("it is still silent once it is heard")
+		}
+	}
+}
