@@ -16,3 +16,5 @@ Now a round that has moved three times gathers all that it can before each furth
 **A decision was refused with no read.** A tester found it, with `sum(flow) > 0` on a meter that had broken its rate. The rule above took a decision's target for an accuracy, and that target is 0 when the limit lies in the middle of the interval.
 A second rule, which reads again within half a period only for an answer, left out decisions altogether, so meters with sound rates were refused too.
 Now no decision is out of reach, a read that has lapsed is not recent, and a device is read again if the same value would give a verdict. A hopeless decision can cost two reads in a period, where it cost one. The tests are in the planner's `reread_test.go`.
+
+**A read on demand kept a round at a boundary.** The feeding simulation found it. A later instant was tried only if every blocker was near a boundary, and a device that has just been read counts as a blocker too. Such a device no longer stops the move. The test is seed 1100088 of `TestPaddedAgesDropNoNewerValue`.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
@@ -62,6 +63,21 @@ func (m *mover) mustMove(now clock.Time, r *round, g *group) bool {
 		}
 	}
 	return r.moving()
+}
+
+// onlyInstantBlocks reports whether some of a group's blockers are spent, and the rest have been read on demand in time.
+func (m *mover) onlyInstantBlocks(now clock.Time, r *round, g *group) bool {
+	t := &g.total
+	if t.Spent == 0 || t.Spent == t.Blockers || !g.onDemand {
+		return t.Spent > 0 && t.Spent == t.Blockers
+	}
+	only := true
+	m.reader.eachHeldUp(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, o *prospect.Status) bool {
+		have, _, _ := s.At(sensor)
+		only = o.Prospect == prospect.Spent || o.Why == api.WhyTooSlow && s.WidensOn() && s.JustRead(sensor, have)
+		return only
+	})
+	return only
 }
 
 // passSpent sets the next instant past the boundaries of a group's spent sensors. gathered says that the present one can get no tighter.
