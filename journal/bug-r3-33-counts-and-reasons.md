@@ -29,3 +29,8 @@ The tests are `TestWithheldVerdictNamesTheSensorsThatItAwaits` and `TestWithheld
 
 A tester found it. A restart kept only the silences that the station had told of, so a meter that died with its station began its 5 s again. A lost station's silence now passes to its devices, until each is heard.
 That leaves out sensors on demand, linked and simulated ones, and those never heard. No plan probes a silent sensor, so sound ones would have been refused. The test is `TestDeviceThatWasLostWithItsStationIsUnreachableUntilItIsHeard`.
+
+## A refused min or max lacked its reachable part
+
+This was a known issue. A sensor with a deadband counted as a blocker once it had told all it could, however narrow it was, and nothing beyond it was probed.
+One that meets the accuracy is now reachable. Beyond one that does not, the sensors that can are probed. The test is `TestExtremeWithADeadbandLeavesAReachablePart`.

@@ -214,6 +214,11 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 	if !decides && (g.onDemand || g.fed || g.total.Blocked.Width() <= target) {
 		ceiling = min(ceiling, g.total.Blocked.Hi)
 	}
+	// A refusal's reachable part is the min of the others, so it needs those above that ceiling that can become narrow enough.
+	ceilingOfAll := ceiling
+	if t := &g.total; !g.onDemand && t.Spent > 0 && t.Hoped == 0 && t.Blocked.Lo < t.Straddled.Lo && t.Straddled.Width() > target {
+		ceiling = t.Expected.Hi
+	}
 	if r.instant.At > now || r.hurried() {
 		scouting = 0 // Reading ahead has only one batch, and so has a query that will not wait.
 	} else if g.plans >= tally.MaxBatches && left < r.lane.deadline/2 {
@@ -236,7 +241,11 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 		case s.WidensOn():
 			ch.offers.Consider(s, a, sensor, term)
 		default:
-			if term = expectedTerm(a, sensor, term, o); term.Lo < min(term.Hi, ceiling) && !outdone(g, term, ceiling, state.Deadband(s.SampleGroup)) {
+			below, deadband := ceiling, state.Deadband(s.SampleGroup)
+			if 2*deadband > target {
+				below = ceilingOfAll
+			}
+			if term = expectedTerm(a, sensor, term, o); term.Lo < min(term.Hi, below) && !outdone(g, term, below, deadband) {
 				offer(sensor, term, state.Cost, s.RoundTrip(state))
 			}
 		}

@@ -84,3 +84,24 @@ func TestReachableSensorsHaveAVerdictExactlyOnTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestExtremeWithADeadbandLeavesAReachablePart(t *testing.T) {
+	for _, c := range []struct {
+		lowest, others float64
+		blockers       []string
+		reachable      float64
+	}{
+		{2, 0, []string{"m0", "m3"}, 50}, {2, 0.2, []string{"m0", "m3"}, 50}, {0.2, 0, []string{"m3"}, 10}, {0.2, 0.2, []string{"m3"}, 10},
+	} {
+		meters := fedMeters(c.others, 10, 50, 60, 70)
+		meters[0] = fedMeters(c.lowest, 10)[0]
+		s := besideADeadMeter(t, meters)["whole"]
+		for range 5 {
+			r := s.request(api.Request{Query: "min(load)", Accuracy: api.Within(1), DeadlineMs: 1000})
+			if part := r.Reachable; !slices.Equal(slices.Sorted(slices.Values(r.Blockers)), c.blockers) || part == nil || part.Low > c.reachable || part.High < c.reachable {
+				t.Errorf("%v, at %v: %v block, and %+v is reachable", c, s.Now(), r.Blockers, part)
+			}
+			s.wait(0.4)
+		}
+	}
+}
