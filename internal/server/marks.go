@@ -19,6 +19,7 @@ const (
 	markPrefix  = "unlogged-"
 	stretchMark = markPrefix + "%x,low=%g,high=%g"
 	rateMark    = markPrefix + "%x,rate=%g,period=%d"
+	blankMark   = "unlogged"
 	maxMarks    = 10_000
 )
 
@@ -39,6 +40,11 @@ func hashOf(key breach.Key) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// reserve makes the file of which marks are further names, since a disk can run out of files too.
+func (m *marks) reserve() {
+	_ = os.WriteFile(filepath.Join(m.dir, blankMark), nil, 0o600) // Without it, each mark is a file of its own.
+}
+
 func (m *marks) add(breaches []breach.Breach) (err error) {
 	var last string
 	put := func(format string, key breach.Key, first, second any) {
@@ -48,7 +54,9 @@ func (m *marks) add(breaches []breach.Breach) (err error) {
 		case err != nil || path == earlier || earlier == "" && len(m.latest) >= maxMarks:
 			return
 		case earlier == "":
-			err = os.WriteFile(path, nil, 0o600)
+			if os.Link(filepath.Join(m.dir, blankMark), path) != nil {
+				err = os.WriteFile(path, nil, 0o600)
+			}
 		default:
 			err = os.Rename(earlier, path)
 		}
@@ -71,6 +79,14 @@ func (m *marks) add(breaches []breach.Breach) (err error) {
 		return err
 	}
 	return errors.Join(err, durable.SyncName(last))
+}
+
+// endStretch removes this process's mark of an excursion that is over.
+func (m *marks) endStretch(key breach.Key) {
+	at := markKey{stretchMark, hashOf(key)}
+	if path, marked := m.latest[at]; marked && os.Remove(path) == nil {
+		delete(m.latest, at)
+	}
 }
 
 func (m *marks) names() []string {

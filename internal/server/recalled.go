@@ -39,6 +39,8 @@ type recalled struct {
 	path string
 	// damage is why it could not be read at the start, or nil.
 	damage error
+	// atStart is every breach that the server's folder held then.
+	atStart *breach.Ledger
 
 	mutex sync.Mutex
 	marks marks
@@ -48,6 +50,8 @@ type recalled struct {
 	unsaved   bool
 	// blocked keeps a damaged file in place, so that a restart does not hide it.
 	blocked bool
+	// missed is the logged breaches that this server's own log lacked when it was last looked at.
+	missed []breach.Breach
 }
 
 // recall gives the node every breach that this server's folder holds. It must come before the engine and the cluster run.
@@ -58,8 +62,10 @@ func (s *server) recall(c *Config, replay func(cluster.LogReader)) error {
 		return cmp.Or(err, r.damage)
 	}
 	r.blocked = r.damage != nil
+	r.marks.reserve()
 	logged, _ := stateOf(replay) // What cannot be read is left for the registry to report.
 	warnUnsaved(r.keep(logged.Breaches.Amended(r.marks.read(logged.Site).Under(logged.Site))))
+	r.atStart = r.held
 	s.engine.Node.Recalled = []*breach.Ledger{r.held, {Breaches: old}}
 	return nil
 }
@@ -102,19 +108,41 @@ func (r *recalled) keepUnlogged(logged *breach.Ledger, unlogged []breach.Breach)
 	return r.marks.add(new(breach.Ledger).Amended(all).Breaches)
 }
 
-// watchUnlogged keeps the breaches that wait while the log takes none, so that a restart does not go back to denying them.
+// keepMissed adds the logged breaches that this server's disk has done without. A founding can put one in force that no majority of logs has.
+func (r *recalled) keepMissed(logged, stored *breach.Ledger) error {
+	missed := stored.Lacking(logged).Breaches
+	r.mutex.Lock()
+	for _, b := range r.missed {
+		if b.Stretch != nil && logged.Find(b.Key).Stretch == nil {
+			r.marks.endStretch(b.Key)
+		}
+	}
+	r.missed = missed
+	r.mutex.Unlock()
+	return r.keepUnlogged(logged, missed)
+}
+
+// watchUnlogged keeps the breaches that wait while the log takes none, or that this server's log has missed, so that a restart does not go back to denying them.
 func (s *server) watchUnlogged(ctx context.Context) {
 	var waitedFor *breach.Ledger
 	complain := rate.Sometimes{Interval: time.Minute}
-	for clock.Sleep(ctx, recallEvery) {
+	report := func(err error) {
+		if err != nil {
+			complain.Do(func() { warnUnsaved(err) })
+		}
+	}
+	for stored, applied := s.recalled.atStart, s.recalled.atStart; clock.Sleep(ctx, recallEvery); {
 		logged := s.registry.State().Breaches
+		if status := s.cluster.Status(); status.Ready && status.DiskFault != "" {
+			report(s.recalled.keepMissed(logged, stored))
+		} else if status.Ready { // An entry can be applied just before its write fails.
+			stored, applied = applied, logged
+		}
 		unlogged, _ := inspect(ctx, s.host, wire.SitePartition, func(n *node.Node, _ clock.Time) []breach.Breach { return n.Unlogged() })
 		if len(unlogged) == 0 {
 			logged = nil
 		} else if logged == waitedFor {
-			if err := s.recalled.keepUnlogged(logged, unlogged); err != nil {
-				complain.Do(func() { warnUnsaved(err) })
-			}
+			report(s.recalled.keepUnlogged(logged, unlogged))
 		}
 		waitedFor = logged
 	}
@@ -154,7 +182,7 @@ func (s *server) tendRecalled(ctx context.Context, c *Config) {
 	served := func() bool {
 		led := s.engine.Leader() != 0
 		owes, err := inspect(ctx, s.host, wire.SitePartition, (*node.Node).OwesTheLog)
-		return led && err == nil && !owes
+		return led && err == nil && !owes && s.cluster.Status().DiskFault == ""
 	}
 	for led := false; clock.Sleep(ctx, recallEvery); {
 		wasLed := led

@@ -44,3 +44,39 @@ func TestUnloggedBreachesOutlastARestartEvenIfNoFileCanBeWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestBreachThatAFullDiskDidWithoutIsMarkedUntilItEnds(t *testing.T) {
+	site, dir := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(sensorsCSV)))), t.TempDir()
+	r := &recalled{path: filepath.Join(dir, "missing/copy"), marks: marks{dir: dir}}
+	shown := &breach.Ledger{Breaches: []breach.Breach{overRange}}
+	for _, logged := range []*breach.Ledger{shown, {}} {
+		testtool.Must(t, r.keepMissed(logged, &breach.Ledger{}))
+		if got := (&marks{dir: dir}).read(site).Breaches; !reflect.DeepEqual(got, logged.Breaches) {
+			t.Errorf("the marks have %+v for %+v", got, logged.Breaches)
+		}
+	}
+}
+
+var overRange = breach.Breach{Key: breach.Key{ID: "c"}, Stretch: &breach.Stretch{Low: 150, High: 150}}
+
+func TestMarkNeedsNoNewFile(t *testing.T) {
+	m := &marks{dir: t.TempDir()}
+	m.reserve()
+	blank := testtool.MustGet(os.Stat(filepath.Join(m.dir, blankMark)))
+	testtool.Must(t, m.add([]breach.Breach{overRange}))
+	if names := m.names(); len(names) != 1 || !os.SameFile(blank, testtool.MustGet(os.Stat(filepath.Join(m.dir, names[0])))) {
+		t.Errorf("the marks are %v", names)
+	}
+}
+
+func TestKnownBugDiskThatTakesNoWriteForgetsAnUnloggedBreach(t *testing.T) {
+	site, dir := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(sensorsCSV)))), filepath.Join(t.TempDir(), "away")
+	r := &recalled{path: filepath.Join(dir, "copy"), marks: marks{dir: dir}}
+	if r.keepUnlogged(&breach.Ledger{}, []breach.Breach{overRange}) == nil {
+		t.Error("the failure is not reported")
+	}
+	testtool.Must(t, os.Mkdir(dir, 0o700))
+	if kept := testtool.MustGet(loadRecalled(r.path)).Amended((&marks{dir: dir}).read(site)); len(kept.Breaches) > 0 {
+		t.Error("the reading outlasts a restart, so update docs/known-issues.md")
+	}
+}
