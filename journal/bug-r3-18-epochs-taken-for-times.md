@@ -41,3 +41,17 @@ Only a leader answered a seek from a superseded cluster, so a lost disk that rea
 The check of these fixes found `second-restore-frees-lost-disks`: a lost server answered 20 for 30. Every restore renewed the time in the witness, so lost disks that had started between two restores took their successor for a rehearsal.
 Only a cluster's first restore of another's backup is now dated. Dating each one that names a new cluster would have left the same hole. `TestLaterRestoreDoesNotMakeARebuildARehearsal` has both forms.
 The cost is that a spare which is used for a second rehearsal keeps the date of the first. Its station can stop a site whose group was founded in between.
+
+## A clock lost a change that a majority of disks held
+
+**Found by** the fixer, in writing a test for "two logs that each have unconfirmed changes". Servers 1 and 2 make a change with fast clocks. Disk 2 is put back, and 2 and 3 make another. Then 1 and 3 start without 2.
+They founded on the earlier log, and 2 and 3 set the later change aside, although it was on a majority of the disks.
+
+**Cause.** Only the disks that were present were counted, and the ballot decided the rest.
+
+**Fix.** A founding waits while its log has leapt over a rival with other changes, and the missing disks could make that rival's a majority. The status says so, and a rollback ends the wait.
+Sound disks never leap over a group that committed anything, so they never wait. The cost is that such a site is down until the missing server or an operator comes, even if its clocks were right.
+
+**Tests.** `TestRivalLogsWaitForTheDiskThatDecides`. The search now also brings the shared server back late. That failed 20 of 400 seeds on the first fix, which missed that two groups get one ballot when both clocks are behind it. See `TestRivalLogsWithOneBallotWaitToo`.
+
+What is left is [argued separately](bug-r3-new-what-old-disks-cannot-know.md).

@@ -149,7 +149,10 @@ func (r *recoveries) diverge() {
 	putBack(old, shared)
 	r.restart(r.most...)
 	id := r.change(r.leader(), false)
-	r.start()
+	if r.start(); r.maybe() { // The server that took part in both comes late.
+		r.start(slices.Concat(r.most[1:], r.rest)...)
+		r.run(12 * time.Second)
+	}
 	r.expectKept(id)
 }
 

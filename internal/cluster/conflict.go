@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/cluster/lineage"
@@ -30,7 +31,24 @@ func (m *Member) conflict() string {
 		return fmt.Sprintf("server %d is empty, and founds no cluster while server %d has a log. Start the rest of that cluster, "+
 			"or else save it with `bracket backup --allow-stale`, empty every --data folder and restore", m.config.Self, m.view().Claimant())
 	}
-	return cmp.Or(m.lostChanges(), m.rivalry(), m.twins())
+	return cmp.Or(m.lostChanges(), m.rivalry(), m.undecided(), m.twins())
+}
+
+// undecided tells an operator that a founding waits for a missing disk to choose between two logs, or returns "".
+func (m *Member) undecided() string {
+	if m.hasLeader() || m.gatheredAt > m.now.Add(-waitForMissing) {
+		return ""
+	}
+	voters := m.knownMemberList().Voters()
+	seeks := m.seeksOf(voters)
+	for _, seek := range seeks {
+		if seek.Disk.Voter && m.awaitsDecidingDisk(&seek.Disk, seeks) {
+			missing := slices.DeleteFunc(voters, func(server int) bool { _, present := seeks[server]; return present })
+			return fmt.Sprintf("two logs each have changes that the other lacks, and only the disks of servers %v can show which were in force last. "+
+				"Start those servers. If they are lost, run `bracket rollback --data DIR` on one server, and one of the logs is set aside", missing)
+		}
+	}
+	return ""
 }
 
 // lostChanges tells an operator that enough servers are there to found a group, and all are behind, or returns "".

@@ -30,23 +30,48 @@ func (a *Summary) displaces(b *Summary, present map[int]*Summary) bool {
 	if a.Group == b.Group || !slices.Equal(a.Voters, b.Voters) || later < 0 || later == 0 && !theirs.Lacks(ours.Last()) {
 		return false
 	}
-	holders := 0
-	for _, server := range a.Voters {
-		if disk := present[server]; disk != nil && disk.History.RolledBack == ours.RolledBack && disk.History.Has(ours.Last()) {
-			holders++
-		}
-	}
+	holders, _ := a.holders(present)
 	return 2*holders > len(a.Voters) || b.leaptOver(a) && (later > 0 || ours.Has(theirs.Last()))
 }
 
+// holders counts a's voters whose disks have its last change, and those whose disks are not present.
+func (a *Summary) holders(present map[int]*Summary) (known, missing int) {
+	for _, server := range a.Voters {
+		if disk := present[server]; disk == nil {
+			missing++
+		} else if disk.History.RolledBack == a.History.RolledBack && disk.History.Has(a.History.Last()) {
+			known++
+		}
+	}
+	return known, missing
+}
+
+// MayYetBeDisplaced reports whether only a wall clock puts a before a log with other changes, which the missing disks may show to be on a majority.
+func (a *Summary) MayYetBeDisplaced(present map[int]*Summary) bool {
+	for _, b := range present {
+		rival := b.Voter && a.leaptOver(b) && slices.Equal(a.Voters, b.Voters) && a.History.RolledBack == b.History.RolledBack &&
+			a.History.Lacks(b.History.Last()) && !a.Outranks(b) && !b.Outranks(a) && !b.displaces(a, present)
+		if known, missing := b.holders(present); rival && 2*(known+missing) > len(b.Voters) {
+			return true
+		}
+	}
+	return false
+}
+
 // leaptOver proves that a's higher ballot came from a wall clock, and from founders that knew nothing of b's group.
+// Two groups with one ballot knew nothing of each other either.
 func (a *Summary) leaptOver(b *Summary) bool {
-	return slices.ContainsFunc(a.History.Leaps, func(skipped Range) bool { return skipped.Has(b.Log.Ballot) })
+	return a.Log.Ballot == b.Log.Ballot && a.Group != b.Group || slices.ContainsFunc(a.History.Leaps, func(skipped Range) bool { return skipped.Has(b.Log.Ballot) })
 }
 
 // Beats falls back on which was founded later, and within one group on Raft's order.
 func (a *Summary) Beats(b *Summary) bool {
 	return a.Outranks(b) || !b.Outranks(a) && a.Log.Compare(b.Log) >= 0
+}
+
+// Rank puts the logs of one cluster in order, for someone who cannot compare their histories. The first number that differs is higher in the newer.
+func (h *History) Rank(end Stamp) []uint64 {
+	return []uint64{h.RolledBack, h.Confirmed.Index, end.Ballot, end.Term, end.Index}
 }
 
 // prevails chooses between two groups that have a leader, or could found one. A server confirms whatever it is given while it

@@ -1,0 +1,120 @@
+package cluster
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/cluster/lineage"
+)
+
+// startOnly stops every server, and starts these with wall clocks that are wrong by so much.
+func (w *world) startOnly(clockError time.Duration, hosts ...*host) {
+	forEach(w, func(h *host) { h.kill(); h.clockError = clockError })
+	for _, h := range hosts {
+		h.start()
+	}
+	w.run(12 * time.Second)
+}
+
+// rivalLogs runs servers 1 and 3, whose logs each have a change of their own. That of 3 is the later, and server 2 has it too.
+func rivalLogs(t *testing.T, earlierClock time.Duration) (w *world, later uint64) {
+	w = quietWorld(t, 3)
+	old := copyDisks(w.hosts[1])
+	w.startOnly(earlierClock, w.hosts[:2]...)
+	w.change(w.leader(), false)
+	putBack(old, w.hosts[1])
+	w.startOnly(0, w.hosts[1:]...)
+	later = w.change(w.leader(), false)
+	w.startOnly(0, w.hosts[0], w.hosts[2])
+	return w, later
+}
+
+func TestRivalLogsWaitForTheDiskThatDecides(t *testing.T) {
+	for _, clockError := range []time.Duration{time.Hour, 0} {
+		w, later := rivalLogs(t, clockError)
+		told := w.hosts[0].member.Status().Conflict + w.hosts[2].member.Status().Conflict
+		w.hosts[1].start()
+		w.expectEverywhere(later, 3*time.Second)
+		if strings.Count(told, "bracket rollback") != 2 {
+			w.fail("meanwhile the servers said %q", told)
+		}
+	}
+}
+
+func TestRivalLogsWithOneBallotWaitToo(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.startOnly(time.Hour, w.hosts...)
+	old := copyDisks(w.hosts[1])
+	w.startOnly(0, w.hosts[:2]...)
+	w.change(w.leader(), false)
+	w.change(w.leader(), false)
+	putBack(old, w.hosts[1])
+	w.startOnly(0, w.hosts[1:]...)
+	later := w.change(w.leader(), false)
+	w.startOnly(0, w.hosts[0], w.hosts[2])
+	w.hosts[1].start()
+	w.expectEverywhere(later, 3*time.Second)
+}
+
+func TestRollbackEndsTheWaitOfRivalLogs(t *testing.T) {
+	for _, asked := range []int{0, 2} {
+		w, later := rivalLogs(t, 0)
+		check(w.call(15*time.Second, w.hosts[asked].member.AcceptRollback))
+		w.expectEverywhere(later, 3*time.Second)
+	}
+}
+
+func TestKnownBugClockChoosesBetweenLogsThatNoMajorityHolds(t *testing.T) {
+	w, later := rivalLogs(t, time.Hour)
+	w.hosts[1].disk = disk.NewMemory()
+	w.hosts[1].start()
+	if w.settle(10 * time.Second); slices.Contains(w.leader().state, later) {
+		t.Error("the later change won, so update docs/known-issues.md")
+	} else if w.run(time.Second); !w.hosts[2].hasKept(later) {
+		w.fail("the later change was not even set aside")
+	}
+}
+
+func TestKnownBugSlowClockTakesARebuildForARehearsal(t *testing.T) {
+	serves := func(clockError time.Duration) bool {
+		w := quietWorld(t, 3)
+		m := w.leader().member
+		rebuilt := lineage.Witness{Cluster: "new", Supersedes: m.stored.Identity(), Epoch: m.unixMs(), RestoredAtMs: m.unixMs() + 5000}
+		w.startOnly(0)
+		w.startOnly(clockError, w.hosts...)
+		forEach(w, func(h *host) { h.member.HearWitness(rebuilt) })
+		w.run(2 * time.Second)
+		return w.leader() != nil
+	}
+	if serves(0) {
+		t.Error("lost disks serve although their clocks are right")
+	}
+	if !serves(-12 * time.Second) {
+		t.Error("the lost disks stop, so update docs/known-issues.md")
+	}
+}
+
+func TestKnownBugEpochFallsOnceNoDiskRecallsAFastClock(t *testing.T) {
+	for _, emptied := range []bool{true, false} {
+		rises := func(clockError time.Duration) bool {
+			w := quietWorld(t, 3)
+			old := copyDisks(w.hosts...)
+			w.startOnly(clockError, w.hosts...)
+			before := w.leader().epoch
+			if putBack(old, w.hosts...); emptied {
+				forEach(w, func(h *host) { h.disk = disk.NewMemory() })
+			}
+			w.startOnly(0, w.hosts...)
+			return w.leader().epoch > before
+		}
+		if !rises(0) {
+			t.Error("the epoch falls although the clocks were right")
+		}
+		if rises(time.Hour) {
+			t.Error("the epoch rises, so update docs/known-issues.md")
+		}
+	}
+}
