@@ -204,7 +204,7 @@ func (s *Server) runJobs(ctx context.Context) {
 func (s *Server) publish() {
 	s.applied.Store(new(s.member.Applied()))
 	status := s.member.Status()
-	if fault := s.disk.Fault(); fault != nil {
+	if fault := s.disk.Trouble(); fault != nil {
 		status.DiskFault = fault.Error()
 	}
 	for server, addresses := range s.member.addresses() {

@@ -24,6 +24,8 @@ const (
 	LogName    = "log.db"
 	fileMode   = 0o600
 	writeAgain = time.Second
+	// hungAfter allows for the several syncs of a snapshot on a very slow disk.
+	hungAfter = 20 * time.Second
 )
 
 // File is the real Disk: one log file, written by one goroutine that syncs all waiting writes
@@ -43,6 +45,8 @@ type File struct {
 	log     *slog.Logger
 	// fault is why the last write failed, if it did. The file's content is then in doubt, and is written afresh.
 	fault atomic.Pointer[error]
+	// storingSince is nil between writes.
+	storingSince atomic.Pointer[time.Time]
 }
 
 // queuedWrite has its number among all the disk's writes.
@@ -128,6 +132,14 @@ func (d *File) Fault() error {
 	return nil
 }
 
+// Trouble is Fault, or else says that a write hangs. That one may yet succeed, so it is only for telling people.
+func (d *File) Trouble() error {
+	if since := d.storingSince.Load(); since != nil && time.Since(*since) > hungAfter {
+		return fmt.Errorf("a write to %s has taken over %v", d.path, hungAfter)
+	}
+	return d.Fault()
+}
+
 // Load implements Disk.
 func (d *File) Load() Stored { return d.stored.Clone() }
 
@@ -195,6 +207,8 @@ func (d *File) noteFault(err error) {
 
 // store may be given the same writes again if it fails.
 func (d *File) store(writes []Write) (err error) {
+	d.storingSince.Store(new(time.Now()))
+	defer d.storingSince.Store(nil)
 	if d.BeforeLeaving != nil && slices.ContainsFunc(writes, func(w Write) bool { return d.stored.isLeftFor(w.Snapshot) }) {
 		if err := d.BeforeLeaving(d.stored.Clone()); err != nil {
 			return err

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestOpenedDiskRemembersItsNote(t *testing.T) {
@@ -57,4 +59,26 @@ func TestLogStaysUntilItHasBeenCopiedFrom(t *testing.T) {
 			t.Errorf("after %v, it was replaced: %v, with %v", failure, replaced, err)
 		}
 	}
+}
+
+func TestWriteThatHangsIsToldOfUntilItEnds(t *testing.T) {
+	dir := t.TempDir()
+	writeSample(dir)
+	synctest.Test(t, func(t *testing.T) {
+		d := must(Open(dir, 1, noLog))
+		defer func() { check(d.Close()) }()
+		next := *d.stored.Snapshot
+		next.Group++
+		next.Fill(next.State)
+		d.BeforeLeaving = func(Stored) error {
+			for _, hung := range []bool{false, true} {
+				if time.Sleep(15 * time.Second); (d.Trouble() != nil) != hung || d.Fault() != nil {
+					t.Errorf("the trouble is %v, and the fault %v", d.Trouble(), d.Fault())
+				}
+			}
+			return nil
+		}
+		check(d.store([]Write{{Snapshot: &next}}))
+		check(d.Trouble())
+	})
 }
