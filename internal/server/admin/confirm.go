@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	revisionOperation = "await revision"
+	revisionOperation  = "await revision"
+	everyDiskOperation = "await every disk"
 	// settledFirst is a parameter of that, which earlier releases skip.
 	settledFirst = "settled"
 	spreadWait   = 2 * time.Second
@@ -140,7 +141,15 @@ func (p *Peers) reachesMajority(parameters string) bool {
 func (c *committer) awaitEveryDisk(ctx context.Context, patience time.Duration) (behind []int) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if c.Cluster.Propose(ctx, nil, true) == nil {
+	// A change can itself end this leadership, as when partitions must move. The group's next leader then has it too.
+	call := &rpc.Call{Operation: everyDiskOperation, Name: c.peers.ballot()}
+	_, err := c.peers.storeEverywhere(ctx, call)
+	for err != nil && clock.Sleep(ctx, retryAfter) {
+		if leader := c.peers.host.Leader(); leader != 0 {
+			err = c.peers.Read(ctx, leader, call, patience, new(struct{}))
+		}
+	}
+	if err == nil {
 		return nil
 	}
 	var all []int
@@ -153,6 +162,17 @@ func (c *committer) awaitEveryDisk(ctx context.Context, patience time.Duration) 
 		return all
 	}
 	return behind
+}
+
+func (p *Peers) ballot() string { return strconv.FormatUint(p.Cluster.Status().Ballot, 10) }
+
+// storeEverywhere confirms all that the group with the call's ballot has committed. Another group may lack some of that.
+func (p *Peers) storeEverywhere(ctx context.Context, call *rpc.Call) (any, error) {
+	err := p.Cluster.Propose(ctx, nil, true)
+	if err == nil && p.ballot() != call.Name {
+		err = errUnknownOutcome
+	}
+	return struct{}{}, err
 }
 
 // nothingToRemove adds to absent, so that repeating a removal tells whether it has been confirmed.

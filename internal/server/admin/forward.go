@@ -55,6 +55,7 @@ type Peers struct {
 func newPeers(parts *Parts, host Host) *Peers {
 	p := &Peers{Parts: parts, host: host, operations: map[string]Operation{}}
 	p.Handle(revisionOperation, p.awaitRevision)
+	p.Handle(everyDiskOperation, p.storeEverywhere)
 	p.Handle(clockOperation, tellClock)
 	return p
 }
