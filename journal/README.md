@@ -466,6 +466,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A good quality hid a bad one beside it](bug-r3-new-good-quality-hides-a-bad-one.md)
 - [An RTU's groups were timed and rested as one](bug-r3-new-groups-shared-one-part.md)
 - [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
+- [Hung disks, stale copies and unconfirmed removals](bug-r3-new-hung-disks-and-stale-copies.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
@@ -486,6 +487,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A topic that two rows read with different options was summed twice](bug-r3-new-topic-twins-with-other-options.md)
 - [A node that could not be decoded blinded its whole request](bug-r3-new-undecodable-node.md)
 - [A wall forgot the other servers](bug-r3-new-wall-forgets-servers.md)
+- [What old disks and wrong clocks leave unknowable](bug-r3-new-what-old-disks-cannot-know.md)
 - [A process that gained a station lost its witness](bug-r3-new-witness-lost-with-a-new-station.md)
 - [A search in which the truth breaks the inventory](searching-false-limits.md)
 - [Where the round on correctness stands](where-the-round-on-correctness-stands.md)

@@ -1,0 +1,11 @@
+# Hung disks, stale copies and unconfirmed removals
+
+**A change waited for two minutes on disks that hang.** This was a known issue. A change gives up after 10 s only on disks that have reported a fault, and a hung write reports none.
+A write that has taken 20 s is now told of as a fault, so the change ends and names the servers. The log itself still waits for the write. A disk that needs over 20 s for one write now fails changes that it once made.
+See `TestWriteThatHangsIsToldOfUntilItEnds`.
+
+**`backup --allow-stale` took the first copy that came.** This was found by reading. The status now has `log_rank`, and the command asks the servers in that order.
+The rank puts a rollback first, then confirmed changes, and then the end of the log. A server of an earlier release gives none, and is asked last. See `TestNewestOfTheStaleCopiesIsTaken`.
+
+**`member remove` named every healthy server as unconfirmed.** This was a tester's lead. The code does just that if the leadership ends between a change and its confirmation, and moving partitions can end it.
+The group's next leader is now asked to confirm. Another group's may not, since it could lack the change. See `TestNextLeaderOfTheSameGroupConfirmsARemoval`.
