@@ -107,6 +107,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.answer().version, 0)
         self.assertRaises(ValueError, Client, addresses[0], near=addresses[1])
 
+    @never_silent
     def test_far_server_covers_a_centre_that_never_seems_silent(self) -> None:
         addresses = [fake.address for fake in self.fakes]
         self.client = Client(addresses, near=addresses[0])

@@ -242,12 +242,14 @@ func (s *alarmSite) sample(m *alarmServer, began clock.Time, series, value strin
 	s.samples[series][second] = value
 }
 
+const slowestScrape = 3 * time.Second
+
 // scrapeBegan keeps a slow scrape between two evaluations, since promtool shows a sample from the time that it bears.
 func (s *alarmSite) scrapeBegan() clock.Time {
 	if s.rough == nil || s.rough.IntN(4) > 0 || s.now == 0 {
 		return s.now
 	}
-	return s.now.Add(-min(3*time.Second, (time.Duration(s.now)-time.Second)%s.evaluateEvery))
+	return s.now.Add(-min(slowestScrape, (time.Duration(s.now)-time.Second)%s.evaluateEvery))
 }
 
 func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
@@ -272,10 +274,10 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 	current := s.look(m)
 	for name, g := range s.groups {
 		held, no, slow := m.heldAt[name], m.noAt[name], began < s.now
-		if s.questions != nil && s.now.Sub(held) <= 10*time.Minute && (held > g.heldAt || held == g.heldAt && g.heldVaguely) {
+		if s.questions != nil && (held > g.heldAt || held == g.heldAt && g.heldVaguely) {
 			g.heldAt, g.learnedAt, g.heldVaguely, g.seenOn = held, s.now, slow, g.seenOn && g.spells[held] == g.spells[g.heldAt]
 		}
-		if current && s.now.Sub(no) <= 10*time.Minute && (no > g.clearedAt || no == g.clearedAt && g.clearedVaguely) {
+		if current && (no > g.clearedAt || no == g.clearedAt && g.clearedVaguely) {
 			g.clearedAt, g.clearedVaguely = no, slow
 		}
 	}
@@ -288,7 +290,7 @@ func (s *alarmSite) verdict(g *alarmGroup) (fires, certain bool) {
 	switch {
 	case g.heldAt == 0:
 		return false, true
-	case g.heldVaguely:
+	case g.heldVaguely && g.heldAt.Add(-slowestScrape) <= g.excusedAt: // It may seem to have come before that, until the next scrape.
 		return false, false
 	case g.heldAt > g.excusedAt:
 		g.seenOn = true
