@@ -15,3 +15,8 @@ It now masks those bits, and the vendor's byte. Once a mark has been good in the
 
 What a mark has shown is now kept by its name and depth. Its rank among its neighbours, which we used at first, changes when one of them is left out.
 Eight more rows of that test failed before the fix. The cost is that a `quality` which is a percentage is taken for bad more often, and the log then suggests `quality=none`.
+
+## A mark that comes only on failure
+
+The tester of that fix had a dead meter answered as 0, because a `quality` of 0 appeared at a depth where no mark had been (`zero-in-another-mark-is-believed`). Keeping each mark's lesson apart had caused that.
+A mark's 0 is now believed only if it was there before, or together with, the first code for good. One more row failed before the fix.

@@ -20,6 +20,7 @@ func TestFieldGivesOnlyItsOwnGoodValue(t *testing.T) {
 		{"v", `{"v": 1, "v_quality": 192, "quality": 0}|{"v": 2, "v_quality": 192, "quality": 0}`, "2 of"},
 		{"v", `{"v": 1, "v_quality": 0, "quality": 192}|{"v": 2, "v_quality": 0, "quality": 192}`, "2 of"},
 		{"v", `{"v": 1, "v_quality": 192, "quality": 192}|{"v": 2, "v_quality": 192, "quality": 0}`, "is bad"},
+		{"f.v", `{"f": {"v": 1, "quality": 192}}|{"quality": 0, "f": {"v": 0}}`, "is bad"},
 		{"v", `{"v": 1, "quality": 18}`, "is bad"},
 		{"v", `{"v": 1, "quality": 4182}`, "is bad"},
 		{"v&quality=c", `{"v": 1, "c": 87}`, "not good"},

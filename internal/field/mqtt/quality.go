@@ -16,19 +16,28 @@ var (
 
 // checkQuality fails if the publisher says that a value is not to be trusted.
 func (f *field) checkQuality(value, stated trail) error {
+	m := marks{f, f.recall(someGoodCode) != ""}
 	switch {
 	case f.QualityField == "none":
 		return nil
 	case f.QualityField == "":
-		return f.checkUsualQualities(value)
-	case stated == nil, f.Good != "" && stated.end().word() != f.Good, f.Good == "" && f.saysBad("quality", len(stated)-2, stated.end()):
+		return m.checkUsual(value)
+	case stated == nil, f.Good != "" && stated.end().word() != f.Good, f.Good == "" && m.saysBad("quality", len(stated)-2, stated.end()):
 		return errNotGood
 	}
 	return nil
 }
 
-// checkUsualQualities looks beside the value, and beside each object that holds it. No good mark outweighs a bad one.
-func (f *field) checkUsualQualities(value trail) error {
+const someGoodCode = "whether some mark has had a code for good"
+
+// marks judges the quality marks of one message.
+type marks struct {
+	*field
+	hadGoodCode bool // In an earlier message.
+}
+
+// checkUsual looks beside the value, and beside each object that holds it. No good mark outweighs a bad one.
+func (f marks) checkUsual(value trail) error {
 	own := plainName(f.Field[strings.LastIndex(f.Field, ".")+1:])
 	for i, holder := range value[:len(value)-1] {
 		for _, name := range qualityNames {
@@ -43,7 +52,7 @@ func (f *field) checkUsualQualities(value trail) error {
 }
 
 // saysBad allows for a q that is reactive power, and for a status that is the state of a switch.
-func (f *field) saysBad(name string, depth int, q *document) bool {
+func (f marks) saysBad(name string, depth int, q *document) bool {
 	spelt := q.name
 	if parts := slices.Concat(q.allUsual("code"), q.allUsual("symbol"), q.allUsual("validity"), q.allUsual("value")); len(parts) > 0 {
 		if q = parts[0]; slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }) {
@@ -76,16 +85,21 @@ var (
 )
 
 // isBadCode goes by how this mark has said good before, since 0 and 1 are bad in classic OPC, and either may be good elsewhere.
-func (f *field) isBadCode(mark string, code float64) bool {
+// So a 0 that first comes after any code for good is bad.
+func (f marks) isBadCode(mark string, code float64) bool {
 	goodCode, status := "the code for good in "+mark, int(code)&classicStatusBits
 	switch {
 	case slices.Contains(classicGood, status):
 		f.learn(goodCode, "192")
+		f.learn(someGoodCode, "yes")
 		return false
 	case f.recall(goodCode) == "192":
 		return true
 	case code == 1:
 		f.learn(goodCode, "1")
+		f.learn(someGoodCode, "yes")
+	case code == 0 && !f.hadGoodCode && f.recall(goodCode) == "":
+		f.learn(goodCode, "0")
 	}
-	return code == 0 && f.recall(goodCode) != "" || slices.Contains(classicBad, status)
+	return code == 0 && f.recall(goodCode) != "0" || slices.Contains(classicBad, status)
 }
