@@ -1,6 +1,6 @@
 # What old disks and wrong clocks leave unknowable
 
-Each section gives two runs in which the servers read the same bytes, while the truth differs. The fixer wrote them, and nobody else has agreed to them yet.
+Each section gives two runs in which the servers read the same bytes, while the truth differs. The fixer wrote them, and the last section has a second reader's verdicts.
 
 ## Old disks that reach nobody
 
@@ -52,3 +52,14 @@ The server reads the same clock and gets the same reply from the witness. The sa
 So it would have to hear every station that a query uses after the query came, or else put that station's sensors at their limits.
 That refuses, for good, every query whose deadline is shorter than a station's round trip. It also ends the use of `max_rate` for a silent station. Any fixed number of witnesses fails in the same way once they share the host.
 The case is `two-clocks-stand-still`.
+
+## The second reader's verdicts
+
+| argument | verdict | why, and what is left to try |
+| --- | --- | --- |
+| Old disks that reach nobody | Agreed. | Nobody is left to ask, and nothing would end the refusal. |
+| Numbers that fall | Agreed, but not for `old-disks-repeat-report-numbers`. | Its disks give a sign, and the lead that shrinks has not been tried. |
+| A rebuild that looks like a rehearsal | Rejected. | Stopping is safe in both runs. It strikes only a site to which a rehearsal's station is brought, and an operator can end it. Stop unless the restore was declared a rehearsal. |
+| Two logs that no majority holds | Agreed. | Nothing that was confirmed is lost. |
+| No disk takes any write | Agreed. | The refusal would last for as long as any station stayed away. |
+| Two clocks that stand still | Agreed only if every machine in reach stands still. | The case has a far station that did not, and is only held up. Ask each station whose sample a reply uses for its time, where the deadline allows, and widen its sensors if it is silent. That is an extra read and a brief refusal. Short deadlines and a silent station's rate could stay as they are. Several servers could also wait briefly for every peer in touch. |

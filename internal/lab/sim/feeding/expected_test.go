@@ -1,7 +1,6 @@
 package feeding
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -13,14 +12,10 @@ var gaplessLosses = map[string][]uint64{
 	"TestNodesWhoseBirthsHaveOldStampsAreRead": {900249},
 }
 
-// knownFaults has the other seeds that are expected to fail, each with a part of its first fault.
-var knownFaults = map[string]map[uint64]string{
-	"TestExactAgesKeepTheirOrderThroughRepeatedStops": {8830092: "the healed site did not answer"},
-	"TestPaddedAgesDropNoNewerValue":                  {1100088: "the healed site did not answer"},
-}
-
 // onceFailed must pass. Some of them do so only because their runs have changed.
 var onceFailed = map[string][]uint64{
+	"TestExactAgesKeepTheirOrderThroughRepeatedStops":            {8830092},
+	"TestPaddedAgesDropNoNewerValue":                             {1100088},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {2200309, 2201617, 7700068},
 	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":         {8830136},
 	"TestCopiesOfBirthsBringNothingBack":                         {1218, 1229, 1337, 800158, 900138},
@@ -34,19 +29,18 @@ func seedsOf(t *testing.T) (all []uint64) {
 		all = append(all, *firstSeed+i)
 	}
 	if *firstSeed == 1 && *seeds > 1 {
-		return slices.Concat(all, gaplessLosses[t.Name()], onceFailed[t.Name()], slices.Sorted(maps.Keys(knownFaults[t.Name()])))
+		return slices.Concat(all, gaplessLosses[t.Name()], onceFailed[t.Name()])
 	}
 	return all
 }
 
 func (w *world) judge(t *testing.T, seed uint64) {
 	t.Helper()
-	fault, known := knownFaults[t.Name()][seed]
 	switch gapless := slices.Contains(gaplessLosses[t.Name()], seed); {
-	case len(w.faults) == 0 && (known || gapless):
+	case len(w.faults) == 0 && gapless:
 		t.Errorf("seed %d no longer shows its bug: move it to onceFailed", seed)
 	case len(w.faults) == 0:
-	case known && strings.Contains(w.faults[0], fault), gapless && w.failedByAGaplessLoss():
+	case gapless && w.failedByAGaplessLoss():
 		t.Logf("seed %d fails as expected: %s", seed, w.faults[0])
 	case w.failedByAGaplessLoss():
 		t.Errorf("seed %d, after a loss that left no gap: %s", seed, w.faults[0])
