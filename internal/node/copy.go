@@ -150,6 +150,7 @@ func (n *Node) takeCopy(from int, c *Copy) {
 	at, echo := n.replica.Date(n.now, from, c.At)
 	for i := range c.Stations {
 		n.store.Import(n.now, echo, at, &c.Stations[i], outputs{n})
+		n.store.ImportTraces(at, &c.Stations[i])
 	}
 	if n.taken, n.askedAt = n.taken+len(c.Stations), n.now; !c.More {
 		n.askForTheRest()

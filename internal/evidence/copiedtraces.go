@@ -1,0 +1,16 @@
+package evidence
+
+import (
+	"slices"
+
+	"halden.example/bracket/internal/wire"
+)
+
+// ImportTraces must follow Import, which skips a station whose snapshot has come first. That snapshot tells nothing of a silent sensor's past.
+func (s *Store) ImportTraces(at Moment, x *Extract) {
+	traces := slices.Clone(x.Traces)
+	for i := range traces {
+		traces[i].SilentFor = 0
+	}
+	s.Adopt(at, wire.SitePartition, traces) // Those of a copy name no partition.
+}
