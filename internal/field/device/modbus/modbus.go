@@ -27,6 +27,7 @@
 // A changed value is read twice, since the first reply may have been another master's. A block that differs in three replies in a row
 // moves faster than its line, so the third is taken unless it stands out. Its next 30 are read once, unless they jump.
 // A jump takes up to five equal replies, or the middle of nine, while another unit owes some.
+// No period allows for that, or for checking a jump under one master, so both need spare time unless a reply has just been missed.
 //
 // A unit that is new to the process gets one marker. After a lost or slow reply, it gets one if it answers markers,
 // or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.
@@ -58,6 +59,7 @@ type modbus struct {
 	record *line.Record
 	units  map[uint8]*served
 	rests  *line.Parts[uint8]
+	spare  spare
 	// heldUp is how long the latest read spent on pauses and markers before it first asked for its block.
 	heldUp time.Duration
 }
@@ -122,6 +124,7 @@ func isBroken(err error) bool {
 }
 
 func (m *modbus) readNow(ctx context.Context, u *served, want block, path source.Path, d doubt) ([][]uint16, error) {
+	defer m.spare.during()()
 	m.resume(u)
 	defer func() { _ = m.save(u.unit) }() // The line sees for itself whether its turn was lost.
 	if err := m.clearLine(ctx, u); err != nil {

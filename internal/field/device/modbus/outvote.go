@@ -16,6 +16,10 @@ import (
 // mostStrays is every copy of one request, by default. A dead unit owes ever more, and would otherwise stop its line.
 const mostStrays = 4
 
+// A check delays the samples behind it, so those that no period allows for get only a share of the line's spare time.
+// A stray replaces a whole block. If most of the block has not jumped, it is more likely that a load was switched.
+const shareForStrays, shareForSteps = 0.5, 0.1
+
 // doubt returns how many strays a changed reply must outvote.
 type doubt func(words []uint16, restless bool) int
 
@@ -24,12 +28,20 @@ func (q *modbusRequest) doubtAbout(want block, from, count int) doubt {
 	first := q.registers[from]
 	return func(words []uint16, restless bool) int {
 		owed, lately := q.othersOwe(first.Unit, want)
+		jumps, share := 0, shareForSteps
 		for i, r := range q.registers[from:][:count] {
 			if m := &q.moves[from+i]; m.jumpsTo(line.ReadingOf(r.Decode(want.span.First, words))) && (owed > 0 || m.isKnown()) {
-				return max(1, owed)
+				jumps++
 			}
 		}
-		if (first.Path.OneMaster || restless) && !lately {
+		if 2*jumps > count {
+			share = shareForStrays
+		}
+		allowedFor := owed <= 1 && !first.Path.OneMaster
+		if jumps > 0 && (lately || allowedFor || q.spare.take(share)) {
+			return max(1, owed)
+		}
+		if (first.Path.OneMaster || restless && jumps == 0) && !lately {
 			return 0
 		}
 		return 1

@@ -34,7 +34,7 @@ func TestRepliesUnderAnotherUnitsNumberMayBeSeveralAndLate(t *testing.T) {
 				t.Fatal("the sound unit is unknown")
 			}
 		}
-	})
+	}, 5510368, 5510769, 5511697)
 }
 
 // Now and then the station's reply is lost, and the reply to another master's read comes in its place.
@@ -59,7 +59,7 @@ func TestSecondMastersReplyIsNotTaken(t *testing.T) {
 				t.Fatal("the unit is unknown")
 			}
 		}
-	})
+	}, 5510322, 5511024, 5511266)
 }
 
 func TestOrdinaryMetersAreSeldomReadAgain(t *testing.T) {
@@ -93,4 +93,78 @@ func TestOrdinaryMetersAreSeldomReadAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Eight meters share a line, and some load of each is switched every few seconds. A round should still fit in its second,
+// except for the few in which all values are read three times because the dead meter has just been asked for its own.
+func TestSwitchedLoadsDoNotOverfillALine(t *testing.T) {
+	for name, c := range map[string]struct {
+		takes        time.Duration
+		noise, every int
+		dead         uint8
+	}{
+		"all are sound": {100 * time.Millisecond, 1, 2, 0},
+		"one is dead":   {70 * time.Millisecond, 5, 5, 8},
+	} {
+		run := func(t *testing.T, g *gateway) {
+			var loads [9][20]int
+			random, round, late := rand.New(rand.NewPCG(1, 2)), 0, time.Duration(0)
+			missedIn := 0
+			g.serve = func(q query) []byte {
+				if time.Sleep(c.takes); q.unit == c.dead && round >= 10 {
+					if q.count == len(loads[0]) {
+						missedIn = round
+					}
+					return q.refuse(unitIsSilent)
+				}
+				pdu := q.give(0)
+				for i := 0; i < q.count && q.count == len(loads[0]); i++ {
+					binary.BigEndian.PutUint16(pdu[2+2*i:], uint16(loads[q.unit][i]+random.IntN(c.noise)))
+				}
+				return pdu
+			}
+			var registers []string
+			for i := range 8 * 20 {
+				registers = append(registers, fmt.Sprint(i%20, "?masters=one&unit=", 1+i/20))
+			}
+			for s := g.open(t, registers...); round < 160; round++ {
+				for unit := range loads {
+					if round >= 100 && random.IntN(c.every) == 0 {
+						loads[unit][random.IntN(20)] ^= 256
+					}
+				}
+				began := time.Now()
+				if s.Read(); round >= max(100, missedIn+7) {
+					late += max(0, time.Since(began)-time.Second)
+				}
+				time.Sleep(time.Second - time.Since(began))
+			}
+			if t.Log(late); late > 3*time.Second {
+				t.Errorf("60 rounds ran over by %v", late)
+			}
+		}
+		t.Run(name, func(t *testing.T) { withGateway(t, run) })
+	}
+}
+
+// A line with no spare time checks no jump under masters=one. This fails once that is fixed.
+func TestKnownBugFullLineBelievesAStrayThatJumps(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		stray := 0
+		g.serve = func(q query) []byte {
+			time.Sleep(100 * time.Millisecond)
+			defer func() { stray = 0 }()
+			return q.give(stray)
+		}
+		s := g.open(t, "100?masters=one")
+		for round := range 30 {
+			if round%10 == 9 {
+				stray = 5000
+			}
+			if s.Read()[0].Value == 5100 {
+				return
+			}
+		}
+		t.Error("no stray was believed, so the known issue can go")
+	})
 }
