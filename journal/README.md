@@ -455,6 +455,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An alert outlasted a question that was replaced just after a hold](bug-r3-new-alert-outlasts-a-quick-replacement.md)
 - [A broker under two names counted a meter twice](bug-r3-new-broker-under-two-names.md)
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
+- [Checks of jumps overfilled a Modbus line](bug-r3-new-checks-of-jumps-overfill-a-line.md)
 - [A cleared scale register multiplied a dead meter's value](bug-r3-new-cleared-scale-register.md)
 - [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
 - [One edit ended an alarm wrongly, and another failed to end it](bug-r3-new-edits-and-the-end-of-an-alarm.md)

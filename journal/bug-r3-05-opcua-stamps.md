@@ -48,3 +48,11 @@ A stamp is now left alone while it equals the reply's time, is a whole second, a
 `TestClockOfWholeSecondsMayStandForASecond` failed before the fix, and also shows that a stopped clock is noticed.
 
 So on such a server a freeze shows only at the next second, as in the last release. Until then a frozen node and a sound one send the same bytes. `stamps=source` keeps the strict rule.
+
+## Free hiccups let slow flicker pass for polls
+
+The tester of the fix for hiccups had values flicker 1.5 times a second for 25 s. A quarter stayed unknown once they settled, since so short a flicker makes few pauses, and the first two were free.
+They must now be earned, by a stamp that moves in 20 reads in a row. `TestValueThatFlickersSlowlyAndBrieflyIsKnownOnceItSettles` left 28% unknown before this, and leaves 6.8%. It left 6.5% before hiccups were allowed for.
+The narrower meaning of flicker was a wrong guess: counting returns within six moves gained only 0.1%.
+
+The cost is that a noisy, unevenly polled value is again unlearnt by one hiccup before those 20 reads. If its meter dies before it is learnt again, it is answered: 85 of 100 seeds in `TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue`.

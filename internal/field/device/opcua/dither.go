@@ -9,6 +9,8 @@ const (
 	movesKept = 16
 	// Flicker that often hides between two reads seldom lasts for more than so many.
 	flickerMoves = 2
+	// Flicker that is slow enough to pause seldom moves its stamp in so many reads in a row.
+	steadyMoves = 20
 	// pacedLengths is the most lengths of step that a poller shows: two from the beat of its polls with the reads, and one for a hiccup.
 	pacedLengths = 3
 )
@@ -17,14 +19,17 @@ const (
 type moves struct {
 	// steps are in periods. They leave out pauses, which any poller has when its device is away.
 	steps [movesKept]float32
-	count int
+	// unbroken is how many of the count have come since the last pause.
+	count, unbroken int
 	// former is the value before the present one, and held counts the moves since. returnedAt is the count at which it last went straight back.
 	former           any
 	held, returnedAt int
 }
 
 func (m *moves) add(step, period time.Duration, afterPause bool, from, to any) {
-	if !afterPause {
+	if m.unbroken++; afterPause {
+		m.unbroken = 0
+	} else {
 		m.steps[m.count%movesKept], m.count = float32(step)/float32(period), m.count+1
 	}
 	if m.held++; from != to {

@@ -20,15 +20,15 @@ const (
 	slowRun = 3
 	// Each brief pause of a dithering value asks for this many more, and each renewal for a quarter fewer.
 	runPerDither, runPerRenewal = 15, 0.25
-	// Any poller has hiccups, so the first two such pauses ask for nothing. Renewals can pay for ten more in advance.
-	hiccups, mostCredit = 2 * runPerDither, 10 * runPerDither
+	// Any poller has hiccups, so a stamp that has kept moving may pause twice for nothing. Renewals can pay for ten more in advance.
+	hiccups, mostCredit = 2 * runPerDither, 12 * runPerDither
 	// skewSlack is the error of a stored skew.
 	skewSlack = 250 * time.Millisecond
 )
 
 // lesson is what a frozen node cannot show again.
 type lesson struct {
-	// Run is the longest run of renewals, and Dither, less hiccups, is how much of one a dithering value explains.
+	// Run is the longest run of renewals, and Dither is how much of one a dithering value explains. Below zero, it is credit for pauses.
 	Run    int     `json:",omitempty"`
 	Dither float64 `json:",omitempty"`
 	// Skew is how far the source's clock seems to be behind the server's.
@@ -64,7 +64,7 @@ type polling struct {
 // followsPolls is the one rule: some run of renewals has been longer than chance explains.
 // Pauses that end with a change speak only against a short run, since a device that flaps makes them too.
 func (p *polling) followsPolls() bool {
-	return p.Run >= min(shortRun+p.pauses/2, sureRun)+max(0, int(p.Dither)-hiccups) || p.Run == longRun
+	return p.Run >= min(shortRun+p.pauses/2, sureRun)+max(0, int(p.Dither)) || p.Run == longRun
 }
 
 // date takes each read of the node in turn. The last poll was at least age before the reply, and at most cached before the request.
@@ -113,9 +113,12 @@ func (p *polling) date(data *ua.DataValue, c serverClock, period time.Duration) 
 func (p *polling) move(value any, sameStatus bool, step, elapsed, period time.Duration) {
 	p.movedAfter, p.unstamped = p.last.asked, 0
 	if p.moves.add(step, period, p.stood, p.value, value); p.paused && step < 4*period && p.moves.dither() {
-		if p.Dither = min(p.Dither+runPerDither, hiccups+longRun-shortRun); !p.followsPolls() {
+		if p.Dither = min(p.Dither+runPerDither, longRun-shortRun); !p.followsPolls() {
 			p.Run = 0
 		}
+	}
+	if p.moves.unbroken >= steadyMoves && p.Dither <= 0 {
+		p.Dither = min(p.Dither, -hiccups)
 	}
 	if value != p.value || !sameStatus { // By the standard, either moves the stamp.
 		if p.prompt, p.even = 0, 0; p.paused && value != p.value {
@@ -140,8 +143,8 @@ func (p *polling) move(value any, sameStatus bool, step, elapsed, period time.Du
 // toStore is the lesson, rounded so that it seldom differs from the one that is stored.
 func (p *polling) toStore(stored lesson) (l lesson) {
 	if !p.followsPolls() {
-		if p.Dither > hiccups {
-			l.Dither = hiccups + 2*runPerDither
+		if p.Dither > 0 {
+			l.Dither = 2 * runPerDither
 		}
 		return l
 	}
@@ -150,6 +153,8 @@ func (p *polling) toStore(stored lesson) (l lesson) {
 	}
 	if p.Dither <= -mostCredit/2 {
 		l.Dither = -mostCredit
+	} else if p.Dither <= -runPerDither {
+		l.Dither = -hiccups
 	}
 	for _, run := range []int{sureRun, longRun} {
 		if p.Run >= run {

@@ -200,3 +200,52 @@ func TestClockOfWholeSecondsMayStandForASecond(t *testing.T) {
 		}
 	}
 }
+
+// In so short a time a few make a run of renewals, and no pause that tells them from a poller.
+func TestValueThatFlickersSlowlyAndBrieflyIsKnownOnceItSettles(t *testing.T) {
+	unknown, tried := uint64(0), 10**seeds
+	for seed := range tried {
+		s := newCachingServer("", *firstSeed+seed)
+		s.run(25, func() {
+			if s.Float64() < 1.5*tick.Seconds() {
+				s.put(123 - s.value)
+			}
+		}, func(line.Reading) {})
+		var last line.Reading
+		if s.run(10, func() {}, func(r line.Reading) { last = r }); last.Err != nil {
+			unknown++
+		}
+	}
+	if t.Log(unknown); unknown > tried/10 {
+		t.Errorf("%d of %d settled values are unknown", unknown, tried)
+	}
+}
+
+// Before its stamp has kept moving for long, a noisy value's hiccup passes for the pause of a flicker.
+func TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue(t *testing.T) {
+	answered := func(seed uint64, hiccup int) bool {
+		s, due := newCachingServer("", seed), time.Duration(0)
+		poll := func() {
+			if s.now >= due {
+				due = s.now + tick*time.Duration(6+s.IntN(13))
+				s.put(float64(61 + s.IntN(4)/3))
+			}
+		}
+		var last line.Reading
+		keep := func(r line.Reading) { last = r }
+		s.run(15, poll, keep)
+		s.run(hiccup, func() {}, keep)
+		s.run(2, poll, keep)
+		s.run(10, func() {}, keep)
+		return last.Err == nil
+	}
+	hidden := 0
+	for seed := range uint64(100) {
+		if answered(seed, 2) && !answered(seed, 0) {
+			hidden++
+		}
+	}
+	if t.Log(hidden); hidden == 0 {
+		t.Error("no seed shows the bug any longer")
+	}
+}
