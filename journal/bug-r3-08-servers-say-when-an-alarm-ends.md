@@ -24,3 +24,5 @@ The judge had required the alert to go on for a group with no sensors after a re
 A server that has lost every witness cannot date its noes. If no scrape saw one, the alert lasts until the next.
 That is the likely cause in histories 2047 and 2067, which are expected failures. Of histories 5000 to 5299, six still fail, for causes not traced: 5034, 5111, 5123, 5187, 5195 and 5241.
 [They were traced later](bug-r3-08-histories-traced.md).
+
+A second reader accepted `lookForLateHolds`. It learns of a hold from the server's own marks, but counts one only if the judge's own record of replies had said yes for the whole wait. It cannot see such a mark go missing.

@@ -35,3 +35,5 @@ The first test's stop of the server's clock is now a proven one. Its old input, 
 **Cost.** A sound rate can be marked as broken if a lone server's clock stands still while its only field process restarts. Traces are about 50 bytes longer for a sensor with a rate.
 
 **Left open.** Traces are kept only in memory, so all is lost if every server of a partition restarts together with the station. Storing them was not tried: after a restart, only a wall clock could date an anchor.
+
+A second reader accepted the change to `TestJumpBetweenTwoProcessesBreaksTheRate`. Its old input now expects the outcome that keeps replies true. The cost is that a real stop, just as the witness changes, can mark a sound rate as broken.

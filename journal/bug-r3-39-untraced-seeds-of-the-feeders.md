@@ -21,3 +21,5 @@ The three refusals have other causes.
 
 **A second reader** accepted the checker's new order, which fails the same samples. The expected failures were too loose: any of two messages was excused whatever its cause, and four of the six seeds had come to pass unnoticed.
 The simulated broker now notes a loss that leaves no gap, and only a fault after one is excused. A seed that is expected to fail must fail.
+
+Seed 1100088 has since been mended, and must pass.

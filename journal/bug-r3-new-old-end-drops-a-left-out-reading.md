@@ -12,3 +12,5 @@
 The first guess, a fallback that was kept across a split, was wrong.
 
 A second reader agreed that no server can show a value that no station has sent. The excuse was wider than that reason, so it now also needs an earlier value that was sent, and that may be outside the limits.
+
+The source that was added to the fixture of `TestReadsThatAreHeldUpStaySilentWhenTheServersHaveForgottenAll` was accepted too. Every sensor behind a gateway has one, and the assertion is the same.

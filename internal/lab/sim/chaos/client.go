@@ -37,9 +37,7 @@ func (w *World) Send(server int, request api.Request) uint64 {
 func (w *World) SendAs(client Client, server int, request api.Request) uint64 {
 	request.Client = client.Name
 	c := w.begin(client, request)
-	if l := w.servers[server-1].life; l != nil && !c.done {
-		l.ask(c, func(*api.Reply) {}, func(reply *api.Reply) { w.finish(c, reply) })
-	}
+	w.askOnly(server, c)
 	return c.number
 }
 
@@ -48,12 +46,15 @@ func (w *World) sendAgain(server int, request api.Request, age time.Duration) ui
 	request.Client = "client"
 	c := w.begin(Client{Name: request.Client}, request)
 	c.request.SpentMs = int(age.Milliseconds())
-	w.after(age, func() {
-		if l := w.servers[server-1].life; l != nil && !c.done {
-			l.ask(c, func(*api.Reply) {}, func(reply *api.Reply) { w.finish(c, reply) })
-		}
-	})
+	w.after(age, func() { w.askOnly(server, c) })
 	return c.number
+}
+
+func (w *World) askOnly(server int, c *call) {
+	if l := w.servers[server-1].life; l != nil && !c.done {
+		w.expectReply(c, l)
+		l.ask(c, func(*api.Reply) {}, func(reply *api.Reply) { w.finish(c, reply) })
+	}
 }
 
 // Record returns a query, and its reply if it has had one.

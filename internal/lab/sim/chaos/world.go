@@ -83,6 +83,7 @@ type World struct {
 	Acks    []check.Ack
 	// Unanswered counts the times that a node let a query run out of time.
 	Unanswered int
+	owed       []owedReply
 
 	now      clock.Time
 	random   *rand.Rand
@@ -169,6 +170,7 @@ func (w *World) Step(send func()) {
 	for _, p := range w.processes {
 		p.tick()
 	}
+	w.checkOwed()
 }
 
 // Totals is what the whole field has cost so far.
