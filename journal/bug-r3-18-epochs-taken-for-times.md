@@ -55,3 +55,15 @@ Sound disks never leap over a group that committed anything, so they never wait.
 **Tests.** `TestRivalLogsWaitForTheDiskThatDecides`. The search now also brings the shared server back late. That failed 20 of 400 seeds on the first fix, which missed that two groups get one ballot when both clocks are behind it. See `TestRivalLogsWithOneBallotWaitToo`.
 
 What is left is [argued separately](bug-r3-new-what-old-disks-cannot-know.md).
+
+## The searches on new seeds
+
+Each ran as `go test ./internal/cluster -run NAME -seed FIRST -seeds COUNT -timeout 0`.
+
+| code | names | first seed | count | failures |
+| --- | --- | --- | --- | --- |
+| before the wait | `DisksAndClocks`, `WithWitnesses`, `WithOldDisks`, `NeverStopSound`, `WithFullDisks` | 710000 | 2,000 each | none |
+| the first fix | `DisksAndClocks`, with the late server | 720000 | 400 | 20, which all pass once equal ballots wait too |
+| both fixes | the same | 720000 | 2,000 | none |
+| both fixes | `WithWitnesses`, `WithOldDisks` | 740000 | 1,000 each | none |
+| both fixes | `WithOldDisks`, `NeverStopSound` | 730000 | 200 each | none |

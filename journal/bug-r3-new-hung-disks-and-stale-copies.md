@@ -9,3 +9,6 @@ The rank puts a rollback first, then confirmed changes, and then the end of the 
 
 **`member remove` named every healthy server as unconfirmed.** This was a tester's lead. The code does just that if the leadership ends between a change and its confirmation, and moving partitions can end it.
 The group's next leader is now asked to confirm. Another group's may not, since it could lack the change. See `TestNextLeaderOfTheSameGroupConfirmsARemoval`.
+
+**On real servers.** With two followers' syncs held up by strace, a change had not ended after 45 s. It now ends in 20 s, and names both disks. Of two survivors, the older was saved in two tries of four, and is now saved in none of twelve.
+The lead did not repeat in over 100 removals on the old code, with partitions, distant servers, slow syncs and a station. So that cause is inferred, and the removals that took 5 to 11 s are not explained.
