@@ -113,8 +113,11 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 	}
 	if c.station >= 0 {
 		x.Traces = s.traces(at, c.station, func(sensor *Sensor) bool {
-			return sensor.onlyTraced() || sensor.last != anywhere && len(x.Sensors) == 0
+			return sensor.onlyTraced() || len(x.Sensors) == 0 && (sensor.last != anywhere || sensor.SilentSince != clock.Never)
 		})
+		for i := range x.Traces {
+			x.Traces[i].SilentFor = max(0, at.Sub(s.Sensors[x.Traces[i].index].SilentSince)) // OwedFor has the station's silence.
+		}
 	}
 	return x
 }
@@ -185,11 +188,16 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 
 func (s *Store) restoreTraces(at Moment, traces []Trace) {
 	for i := range traces {
-		if index, found := traces[i].In(s.Inventory); found {
+		index, found := traces[i].In(s.Inventory)
+		if !found {
+			continue
+		}
+		if s.adoptSilence(at, index, &traces[i]); traces[i].last() != anywhere {
 			s.Sensors[index].last = traces[i].last()
 			s.importAnchor(at.Earliest, index, traces[i].Anchor)
 		}
 	}
+	s.summarizeRestated()
 }
 
 // restore is for a station that stands at its limits.

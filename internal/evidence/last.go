@@ -144,13 +144,17 @@ func (s *Store) Adopt(at Moment, partition uint64, traces []Trace) {
 		if apart(sensor.last, sensor.Limits) {
 			s.recall(index, breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(new(s.Inventory.At(index)), s.InventoryVersion)})
 		}
-		if trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
-			sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Latest.Add(-trace.SilentFor)), true
-			s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
-			s.changed(s.StationOf(index))
-		}
+		s.adoptSilence(at, index, trace)
 	}
 	s.summarizeRestated()
+}
+
+func (s *Store) adoptSilence(at Moment, index int32, trace *Trace) {
+	if sensor := &s.Sensors[index]; trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
+		sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Latest.Add(-trace.SilentFor)), true
+		s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
+		s.changed(s.StationOf(index))
+	}
 }
 
 // LeftOutBy is nil if a row's limits allow for the trace. Any value from the row's station, under that version, ends the stretch.

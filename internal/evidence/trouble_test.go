@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/wire"
@@ -155,6 +156,26 @@ func TestDeviceThatWasLostWithItsStationIsUnreachableUntilItIsHeard(t *testing.T
 		b.hear(back, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 1, Sample: back, Values: []float64{50}}}})
 		if b.Sensors[rated].SilentSince != clock.Never {
 			t.Error("it is still silent once it is heard")
+		}
+	}
+}
+
+// A new partition's servers may copy each other before the station has come.
+func TestCopyOfAStationThatIsOutOfStepKeepsItsSensorsSilences(t *testing.T) {
+	for _, last := range []interval.Interval{interval.Point(50), anywhere} {
+		b, now := newBench(t), midway(20)
+		origin, copied := NewStore(b.Inventory, b.Layout), NewStore(b.Inventory, b.Layout)
+		origin.Open(0)
+		origin.Adopt(Moment{now, now}, 0, []Trace{
+			{Key: breach.KeyOf(new(b.Inventory.At(rated))), Low: last.Lo, High: last.Hi, SilentFor: Overdue},
+			{Key: breach.KeyOf(new(b.Inventory.At(unrated))), Low: 50, High: 50},
+		})
+		copied.Open(now)
+		copied.Import(now, now, Moment{now, now}, new(origin.Export(Instant{At: now}, origin.Cursors[0])), b)
+		b.Store = copied
+		b.hear(20, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated}}})
+		if sensors := b.Trouble(now).Sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable {
+			t.Errorf("last at %v: %+v", last, sensors)
 		}
 	}
 }
