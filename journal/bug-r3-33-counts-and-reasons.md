@@ -33,4 +33,4 @@ That leaves out sensors on demand, linked and simulated ones, and those never he
 ## A refused min or max lacked its reachable part
 
 This was a known issue. A sensor with a deadband counted as a blocker once it had told all it could, however narrow it was, and nothing beyond it was probed.
-One that meets the accuracy is now reachable. Beyond one that does not, the sensors that can are probed. The test is `TestExtremeWithADeadbandLeavesAReachablePart`.
+One that meets the accuracy is now reachable, and a coordinator tells its partitions that accuracy. Beyond one that does not, the sensors that can are probed. The test is `TestExtremeWithADeadbandLeavesAReachablePart`.

@@ -1451,8 +1451,8 @@ func (z Offers) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.Query)
 	o = msgp.AppendBool(o, z.SkipOutOfService)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1482,6 +1482,8 @@ func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.VerdictByLimits[za0001])
 	}
 	o = msgp.AppendBool(o, z.Decides)
+	o = msgp.AppendFloat64(o, z.Within)
+	o = msgp.AppendFloat64(o, z.Percent)
 	return
 }
 
@@ -1651,6 +1653,22 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Within, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Within")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Percent, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Percent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1665,7 +1683,7 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Open) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize)) + msgp.BoolSize
+	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize)) + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size
 	return
 }
 

@@ -85,6 +85,8 @@ type Open struct {
 	VerdictByLimits []bool
 	// Decides says that some query asks for a verdict, so that each group must tell of its unheard sensors.
 	Decides bool
+	// Within and Percent are the strictest accuracies of the two kinds, or else NoAccuracy.
+	Within, Percent float64
 }
 
 // Dating is a past reading of the coordinator's clock, with what a replica needs to find that moment on its own.

@@ -242,7 +242,7 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 			ch.offers.Consider(s, a, sensor, term)
 		default:
 			below, deadband := ceiling, state.Deadband(s.SampleGroup)
-			if 2*deadband > target {
+			if 2*deadband > target && !r.tolerates(g, a.Read(sensor, term, 2*deadband)) {
 				below = ceilingOfAll
 			}
 			if term = expectedTerm(a, sensor, term, o); term.Lo < min(term.Hi, below) && !outdone(g, term, below, deadband) {

@@ -85,7 +85,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 	first, l := r.waiters[0], r.lane
 	r.open = deal.Open{
 		Query: first.Request.Query, SkipOutOfService: first.Request.SkipOutOfService, InventoryVersion: r.Question.InventoryVersion,
-		Caller: first.Caller, Deadline: first.deadline(),
+		Caller: first.Caller, Deadline: first.deadline(), Within: deal.NoAccuracy, Percent: deal.NoAccuracy,
 		Explain: first.Request.Explain, List: first.Request.List, SettledByLimits: first.Question.SettledByLimits(first.Request.Accuracy),
 	}
 	if now < l.probedAt.Add(idleLife) {
@@ -101,6 +101,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 	for _, q := range r.waiters {
 		r.replyBy, r.endsAt, r.barrierFrom = min(r.replyBy, q.ReplyBy), max(r.endsAt, q.ReplyBy.Add(q.Overtime)), max(r.barrierFrom, q.Arrived)
 		r.open.Hurry, r.open.Resent = r.open.Hurry || q.Request.Hurry, r.open.Resent || q.Request.SpentMs > 0
+		r.open.Require(q.Request.Accuracy)
 		r.open.Decides = r.open.Decides || q.Question.Decision != nil && !r.unsampled
 		if q.Caller != first.Caller {
 			r.open.Caller = deal.Caller{} // One caller's flood must not put the others behind.

@@ -95,13 +95,15 @@ func TestExtremeWithADeadbandLeavesAReachablePart(t *testing.T) {
 	} {
 		meters := fedMeters(c.others, 10, 50, 60, 70)
 		meters[0] = fedMeters(c.lowest, 10)[0]
-		s := besideADeadMeter(t, meters)["whole"]
-		for range 5 {
-			r := s.request(api.Request{Query: "min(load)", Accuracy: api.Within(1), DeadlineMs: 1000})
-			if part := r.Reachable; !slices.Equal(slices.Sorted(slices.Values(r.Blockers)), c.blockers) || part == nil || part.Low > c.reachable || part.High < c.reachable {
-				t.Errorf("%v, at %v: %v block, and %+v is reachable", c, s.Now(), r.Blockers, part)
+		for name, s := range besideADeadMeter(t, meters) {
+			for i := range 6 {
+				accuracy := []api.Accuracy{api.Within(1), {Given: true, Value: 10, Percent: true}}[i%2]
+				r := s.request(api.Request{Query: "min(load)", Accuracy: accuracy, DeadlineMs: 1000})
+				if part := r.Reachable; !slices.Equal(slices.Sorted(slices.Values(r.Blockers)), c.blockers) || part == nil || part.Low > c.reachable || part.High < c.reachable {
+					t.Errorf("%s, %v, at %v: %v block, and %+v is reachable", name, c, s.Now(), r.Blockers, part)
+				}
+				s.wait(0.4)
 			}
-			s.wait(0.4)
 		}
 	}
 }
