@@ -34,3 +34,10 @@ That leaves out sensors on demand, linked and simulated ones, and those never he
 
 This was a known issue. A sensor with a deadband counted as a blocker once it had told all it could, however narrow it was, and nothing beyond it was probed.
 One that meets the accuracy is now reachable, and a coordinator tells its partitions that accuracy. Beyond one that does not, the sensors that can are probed. The test is `TestExtremeWithADeadbandLeavesAReachablePart`.
+
+## Dividing a site uncounted a dead meter
+
+A tester found it. A server that restarted just as the site divided missed the sensor's trace, and neither a copy of a station out of step nor the other founders' traces gave it the silence. Both now do.
+The first guess was the copy alone, and a log of each store's silence showed the other. The tests are `TestCopyOfAStationThatIsOutOfStepKeepsItsSensorsSilences` and `TestFounderThatMissedAMoveIsToldOfASensorsSilence`.
+
+**Left open.** The case now holds in 14 runs of 16. In one a single reply counted none, and in one the count was still lost for 5 s. Neither has been traced.

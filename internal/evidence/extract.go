@@ -112,12 +112,9 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 		x.Leads, x.StoppedBy = c.leads.export(), new(c.leads.stoppedBy)
 	}
 	if c.station >= 0 {
-		x.Traces = s.traces(at, c.station, func(sensor *Sensor) bool {
+		x.Traces = s.traces(at, c.station, clock.Never, func(sensor *Sensor) bool {
 			return sensor.onlyTraced() || len(x.Sensors) == 0 && (sensor.last != anywhere || sensor.SilentSince != clock.Never)
 		})
-		for i := range x.Traces {
-			x.Traces[i].SilentFor = max(0, at.Sub(s.Sensors[x.Traces[i].index].SilentSince)) // OwedFor has the station's silence.
-		}
 	}
 	return x
 }

@@ -51,7 +51,11 @@ func (s *Store) Foresee(now clock.Time, e *Edition) (leftOut []breach.Breach, de
 		if e.keeps(&s.Stations[n]) {
 			continue
 		}
-		for _, trace := range s.traces(now, n, nil) {
+		lostSince := clock.Never
+		if s.Lost(now, n) {
+			_, lostSince = s.SilentAt(n)
+		}
+		for _, trace := range s.traces(now, n, lostSince, nil) {
 			partition, index, listed := e.Site.Find(trace.ID)
 			if !listed {
 				continue
@@ -98,11 +102,8 @@ func beforeAnyFrame(row *inventory.Sensor, version uint64) breach.Place {
 }
 
 // traces has those of a station's sensors of which there is anything to tell. wanted may be nil.
-func (s *Store) traces(now clock.Time, station int32, wanted func(*Sensor) bool) (all []Trace) {
-	lostSince := clock.Never
-	if s.Lost(now, station) {
-		_, lostSince = s.SilentAt(station)
-	}
+// lostSince is Never unless they leave a lost station, whose silence they take along.
+func (s *Store) traces(now clock.Time, station int32, lostSince clock.Time, wanted func(*Sensor) bool) (all []Trace) {
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
 		sensor := &s.Sensors[i]
 		if since := min(lostSince, sensor.SilentSince); (sensor.last != anywhere || since < now) && (wanted == nil || wanted(sensor)) {
@@ -119,9 +120,9 @@ func (sensor *Sensor) onlyTraced() bool {
 
 // Recollect has the traces of one station that another replica may lack, although it has had all this generation's frames.
 func (s *Store) Recollect(now clock.Time, partition uint64, station int32) []Trace {
-	traces := s.traces(now, station, (*Sensor).onlyTraced)
+	traces := s.traces(now, station, clock.Never, (*Sensor).onlyTraced)
 	for i := range traces {
-		traces[i].Partition, traces[i].SilentFor = partition, 0
+		traces[i].Partition = partition
 	}
 	return traces
 }

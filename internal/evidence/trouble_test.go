@@ -179,3 +179,14 @@ func TestCopyOfAStationThatIsOutOfStepKeepsItsSensorsSilences(t *testing.T) {
 		}
 	}
 }
+
+func TestFounderThatMissedAMoveIsToldOfASensorsSilence(t *testing.T) {
+	b, now := newBench(t), midway(20)
+	told, founder := NewStore(b.Inventory, b.Layout), NewStore(b.Inventory, b.Layout)
+	told.Open(now)
+	founder.Open(now)
+	told.Adopt(Moment{now, now}, 0, []Trace{{Key: breach.KeyOf(new(b.Inventory.At(rated))), Low: 50, High: 50, SilentFor: Overdue}})
+	if founder.Adopt(Moment{now, now}, 0, told.Recollect(now, 0, 0)); !founder.Trouble(now).Sensors[rated].Unreachable {
+		t.Error("it does not count the sensor")
+	}
+}
