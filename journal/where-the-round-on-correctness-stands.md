@@ -8,22 +8,37 @@ The numbers are those of the list of bugs at 8a76d5be. "Fixed" means that the li
 | 2 to 5, 7, 8, 10 to 17, 19, 26, 27, 31 | Fixed, but other forms are open. |
 | 18 | Open: `old-disks-repeat-report-numbers`. |
 | 21 | Open. Its three deleted cases are back in known/. |
-| 25 | A cure for `overload-outlasts-a-field-restart` is in, but that case also held on 8a76d5be here, so it proves nothing. |
-| 32 | Open: `each-server-spends-the-whole-budget` and `small-questions-pass-a-budget`. |
-| 33 | Open: `report-numbers-fall-after-a-move`. The desk still has two rules of its own for `no_quorum`. |
-| 34 | Open: `first-read-on-demand-is-too-slow`, and most of the older known issues. |
-| 36 | Open: `paused-server-breaks-its-own-stations-rates`. |
-| 35, 40 | Not begun, apart from the known issues page. |
-| 39, 41 | Partly done. |
+| 25 | Open: `TestKnownBugOverloadOutlastsARestartOfTheField`. Three cures failed. |
+| 32 | Fixed. A restart of all the servers still refills a budget. |
+| 33 | Open: `report-numbers-fall-after-a-move`, `idle-station-not-counted` and, now and then, `dividing-uncounts-a-dead-meter`. |
+| 34 | Open: `first-read-on-demand-is-too-slow`, `edit-refuses-its-neighbours`, and many of the older known issues. |
+| 36 | Its three cases hold, but other forms are open. |
+| 35, 39 to 41 | Partly done. |
 
 No whole bug has been shown to be unfixable. A second reader agreed that these forms have the same bytes as a sound site:
 
-- 4: the first name in a list, a list with no names, a quality that is always 0, payloads that repeat, and a bridge's copy within a heartbeat.
-- 5: a swallowed scan, and a value that froze before its first read.
-- 11: a first delay, and a cached birth.
-- 12: a repeat that hides in jitter, and an RTU that serves no group.
+- 4: the first name in a list for a lone source, a list with no names, payloads that repeat, and a bridge's copy within a heartbeat.
+- 5: a gateway with no sign of life, values that are polled less often than their heartbeat, and a value that froze before its first read.
+- 7: a file with no stamp that is cut between rows, and `1.255` in the first release's columns.
+- 11: a first delay, a cached birth, and the loss of a birth alone.
+- 17: a key of the feed under two stations.
+- 18, 19 and 21: old disks that reach nobody, two logs that no majority holds, and disks that take no write.
 
-That reader did not accept the arguments for a loss with no gap (11), an age that drops sharply (10), or a made-up refusal, replies under another unit's number and a full line (12). Those have fixes left to try.
+That reader rejected the arguments for these, so each has a fix left to try:
+
+| wrong answer | what to try |
+| --- | --- |
+| `lost-birth-leaves-no-gap` | Ask for a birth after a break in a node's pace, or another node's gap. |
+| `first-list-is-partial` | Treat two sources of one entry as twins. |
+| `quality-that-was-always-zero` | Share what is learnt among a broker's topics. Doubt a value of 0 with a quality of 0. |
+| `older-value-replaces-a-padded-one` | Give an interval that holds every value which may be the newest. |
+| two names of a broker with TLS | Connect to both with one spare client id. |
+| a file that is cut inside its last value | Require a final line break. |
+| `stray-reply-within-the-noise` | Read twice, and bound both. |
+| `two-clocks-stand-still` | Ask each station that a reply uses for its time. |
+| a rebuild that is taken for a rehearsal | Stop unless it was declared one. |
+| `old-disks-repeat-report-numbers` | Let the epoch's lead shrink. |
+| `full-restart-denies-a-narrowed-reading` | Store last readings. No argument was offered, and nothing was tried. |
 
 ## Cases whose set-up is outdated
 
@@ -35,8 +50,9 @@ That reader did not accept the arguments for a loss with no gap (11), an age tha
 | `idle-station-refuses` | Its sensors share one register. | Each has its own. |
 | `state-outgrows-snapshot` | A patch's limit follows the site's size. | It sends each patch in four parts. |
 | `repair-first-names-the-wrong-station` | Two of its stations share registers. | It has none yet. |
+| `small-questions-pass-a-budget` | It counts exact rows as narrow bands. | It counts probes, and allows 80 pushes. |
 
-All the successors hold. None has been checked by a second reader.
+All the successors hold. A second reader has checked only the last.
 
 ## What the fixes cost
 
@@ -48,28 +64,36 @@ All the successors hold. None has been checked by a second reader.
 | answered | 99.8 to 99.9% | 99.8 to 99.9% | 85.7 to 85.8% | 85.7 to 85.9% |
 | p99 | 116 to 118 ms | 119 to 124 ms | 971 ms | 971 to 972 ms |
 
+A later comparison was made in the same way, with seed 88142. All twelve runs were valid, and none was starved of CPU.
+
+| | `day`, 8a76d5be | `day`, 638e14d7 | `tail`, 8a76d5be | `tail`, 638e14d7 |
+| --- | --- | --- | --- | --- |
+| field cost a second | 7,261 to 7,293 | 7,236 to 7,284 | 21,460 to 22,024 | 21,807 to 22,404 |
+
 ## Leads
 
 Suspected wrong answers come first.
 
-- The search of false limits failed 3 of 2,000 new seeds. In 5101007 and 5100398, a second try's sum leaves out a reading outside the limits. In 5101178, a healed site refuses. None is traced.
-- The search of alert rules failed 12 of 210 new histories before the last change to the rules: 2047, 2067, 2113, 2141, 2156, 2218, 2236, 2245, 2246, 2248, 2266 and 2268. So do 1002 and 1022.
-- `doubt-tells-only-the-higher-excursion`, `slow-scrape-fires-an-ended-alert-again`, `short-heartbeat-blinds-its-neighbour` and `second-program-blinds-a-fed-sensor` came with this round's fixes. Those fixes stay, since the bugs that they cured were worse.
-- The feeding searches failed 11 of 10,000 runs, and also `LateChangesStayTrueBeside` seed 7700068 and `Padded` seed 1100088. Most look like the loss that leaves no gap. None is traced.
-- The checker of recorded replies still flags two ages as too low, and refusals on divided sites that name no blocker.
-- A restore or an edit that returns to a broken `max_rate` trusts it again. `backup --allow-stale` takes the quickest copy. `GET /v1/questions` passes no barrier.
-- By reading: a good `load_quality` hides a bad `quality` beside it, and a bridge's second copy after a silence is believed if its payload differs.
-- The replay of `failover` costs 4.5% more than at 8a76d5be, for an untraced cause.
-- By reading: old and new servers rank logs differently after a rollback, and their witnesses can tie. The scope of an expired token can block an edit.
+- An on-demand reading outside the limits is not widened by its rate, so the live value lay about 0.2 outside 12 recorded replies.
+- `sample_age_ms` was about 30 ms too low in three recorded replies on a divided site.
+- A short stop of the clock after a fed sensor's last sample may leave its interval too narrow.
 - A station that wakes to only a spare server never proves its stop, so a backlog is not dated back.
+- An edit that returns to a broken `max_rate` trusts it again, as the manual says. Remembering it would need a new level.
+- The brokers' searches fail 6 runs on seeds 7310000 to 7310399, and `ConformingNodesWithCoarse` fails 8830145. Those that were traced are losses with no gap.
+- By reading: old and new servers rank logs differently after a rollback, and their witnesses can tie.
+- Needless refusals: `HaveOldStamps` seed 2201482 and `Padded` seed 8840110. A steady Sparkplug metric seems to keep an old lateness.
+- The Modbus driver makes four requests for a first read on demand, where the manual says two.
+- An RTU with 12 groups that its gateway slowly refuses costs its neighbour half its answers. So does a slow refusal of group 16, for short deadlines. Many dead units may fill a line, since a rest is at most a minute.
+- With `GOMEMLIMIT=256MiB`, a site of 100,000 sensors runs, but empty servers refuse its backup. A paused server adds 1 s to each whole file that is applied.
+- `member remove` sometimes takes 5 to 11 s.
+- With only a balancer's address, clients give some `no_server` refusals for 5 s after a server pauses. Python refuses a request of 7 MB, where it should raise an error.
+- A pause that a station shares with one server of several may still mark a sound rate.
+- The replay of `failover` costs 4.5% more than at 8a76d5be, for an untraced cause.
 - One `GET /v1/questions/NAME` had no `parts` under heavy load, and did not repeat.
-- The C device's check of a revoked station was not looked at. The hub never forgets a device. A scoped operator can use up the 64 label columns.
-- Clients do not clear the time since a server was first not ready, so a later election reconnects them at once.
 
 ## Not yet tested
 
-- These open bugs have no test that is expected to fail: a cut file with no stamp, wrong clocks in a recovery, readings lost on full disks, last readings and jumps across a restart of all servers,
-  a revoked token at a cut server, two lost servers of five, hung disks, very large uploads, and the lasting overload.
-- The tester of the connectors' fixes ran almost nothing of bugs 10 to 12, 17, 27, 28 and 38, or of OPC UA. They need another.
-- Two tests became weaker. The cluster's forked worlds propose their unconfirmed changes by `ProposeUnasked`, which is not an operator's path. `TestEditsFromBeforeTheHistoryCountAsEverything` now passes for any change.
-- The fixes that followed the testers' finds have had no tester of their own.
+- These open bugs have no test that is expected to fail: two names of a broker with TLS, a bridge's third copy, the last IEC 104 forms, a full server's crash at a founding,
+  the record's gap after a snapshot, a refilled budget, slow alert rules, and several of the refusals.
+- The simulations still excuse a raced query's `no_server`, and demand answers only once faults have healed. The feeders' simulation does not demand a reply.
+- Budgets have not been tried across mixed releases. No tester has tried the fixes for the regressions in IEC 104, Modbus, OPC UA and unheard sensors.
