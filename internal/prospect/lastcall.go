@@ -28,8 +28,9 @@ func (s *Setting) lastCallAt() clock.Time {
 	switch {
 	case s.spareAfterSignals(s.Instant.At) < 0:
 		return clock.Never // The round's own slowest signals would still be missing.
-	case stationWaits < Lucky(s.SampleGroup.SlowestLag):
-		return clock.Never // It would cut off the usual signals too, and so split every vouch in two.
+	case stationWaits < Lucky(s.SampleGroup.SlowestLag) && s.SampleGroup.SlowestLag <= s.Station.Patience:
+		// It would cut off the usual signals too, and so split every vouch in two. A signal that outlasts the patience does that anyway.
+		return clock.Never
 	case s.Station.Process.Gap > 0:
 		return clock.Never // Its gateway is crowded, so every vouch is late, and more messages would keep it so.
 	case s.Station.AskedAt >= at || s.Now > at.Add(2*callLead):

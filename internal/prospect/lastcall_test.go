@@ -19,14 +19,28 @@ func TestLastCallIsMadeOnlyWhereItCanHelp(t *testing.T) {
 		"at a crowded gateway":  func(s *Setting) { s.Station.Process.Gap = 4 * ms },
 		"after another round's": func(s *Setting) { s.Station.Patience = NoPatience },
 	} {
-		s := &Setting{
-			Round: Round{Apart: true, Slowest: 120 * ms, ReplyBy: clock.Time(120 * ms)}, Now: clock.Time(78 * ms), LinkTrip: 40 * ms,
-			View: evidence.View{Known: true}, SampleGroup: new(evidence.SampleGroup),
-			Station: &evidence.Station{Cursor: &evidence.Cursor{Synced: true}, Link: evidence.Link{Patience: 140 * ms}},
-		}
-		s.Station.Process, s.Station.Vouched, s.SampleGroup.SlowestLag = new(evidence.Process), -1, 60*ms
+		s := aboutToRunOut()
 		if spoil(s); s.LastCallIsDue() != (name == "") {
 			t.Errorf("%q: due is %v", name, s.LastCallIsDue())
 		}
 	}
+}
+
+func TestLastCallIsMadeBesideASensorThatNoVouchWouldWaitFor(t *testing.T) {
+	s := aboutToRunOut()
+	if s.SampleGroup.SlowestLag = s.Station.Patience + time.Millisecond; !s.LastCallIsDue() {
+		t.Error("a slowed sensor holds up the vouch for its neighbours")
+	}
+}
+
+// aboutToRunOut is a round among distant servers that has just time to ask for the vouch that it lacks.
+func aboutToRunOut() *Setting {
+	const ms = time.Millisecond
+	s := &Setting{
+		Round: Round{Apart: true, Slowest: 120 * ms, ReplyBy: clock.Time(120 * ms)}, Now: clock.Time(78 * ms), LinkTrip: 40 * ms,
+		View: evidence.View{Known: true}, SampleGroup: new(evidence.SampleGroup),
+		Station: &evidence.Station{Cursor: &evidence.Cursor{Synced: true}, Link: evidence.Link{Patience: 140 * ms}},
+	}
+	s.Station.Process, s.Station.Vouched, s.SampleGroup.SlowestLag = new(evidence.Process), -1, 60*ms
+	return s
 }

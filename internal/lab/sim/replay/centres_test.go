@@ -71,3 +71,17 @@ func TestLossAndReturnOfADistantCentreRefuseLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowedSensorsDoNotHoldUpTheirNeighboursBetweenDistantCentres(t *testing.T) {
+	const from, length = workload.WarmUp, 4 * time.Second
+	w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: 0.03, Duration: from + length, QPS: 300}))
+	slow := workload.Fault{At: from, For: length, Kind: workload.Slow, Latency: 400 * time.Millisecond}
+	for sensor := 0; sensor < w.Inventory.Len(); sensor += 20 {
+		slow.Sensors = append(slow.Sensors, w.Inventory.ID(int32(sensor)))
+	}
+	w.Faults = func() ([]workload.Fault, error) { return []workload.Fault{slow}, nil }
+	c := Centres{OfServer: []string{"north", "north", "south", "south", "west"}, RoundTrip: 20 * time.Millisecond}
+	if v := testtool.MustGet(Run(t.Context(), w, Options{Servers: 5, Centres: c})).Verdict; !v.Valid {
+		t.Error(v)
+	}
+}
