@@ -435,8 +435,10 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A token spent far more than its budget](bug-r3-32-budgets.md)
 - [Replies counted too few unreachable sensors, or gave the wrong reason](bug-r3-33-counts-and-reasons.md)
 - [One lost reply refused new samples for 10 s](bug-r3-34-failed-read-dated-samples.md)
+- [Bug 34: a query was refused at once when its probe was held back](bug-r3-34-held-back-probe.md)
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
 - [A shed query had no bounds between distant centres](bug-r3-34-no-bounds-between-centres.md)
+- [Bug 34: between distant centres, a slowed sensor held up its neighbours](bug-r3-34-no-last-call-beside-a-slowed-sensor.md)
 - [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
 - [Two Modbus lines that stay full](bug-r3-35-modbus-lines-that-stay-full.md)
 - [A busy server gave 503 for a large new selector](bug-r3-35-no-refusal-for-a-new-selector.md)

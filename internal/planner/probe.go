@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -87,6 +88,15 @@ func (pr *Prober) costOf(chosen []cover.Candidate) (cost float64) {
 		cost += pr.store.CostOf(c.Sensor)
 	}
 	return cost
+}
+
+// maySoonSend reports whether a small plan has a probe that is held back behind an earlier one, whose reply is about due.
+// No other plan is tried again, since that would add to an overload.
+func (pr *Prober) maySoonSend(now clock.Time, probes []cover.Candidate) bool {
+	return len(probes) <= urgentProbes && slices.ContainsFunc(probes, func(c cover.Candidate) bool {
+		waited := now.Sub(pr.store.Probes[c.Sensor].SentAt)
+		return waited > 0 && pr.store.HoldsBackProbe(now, c.Sensor) && waited < prospect.BatchTime(pr.roundTrip(c.Sensor))
+	})
 }
 
 // untimed reports whether a sensor's probe must wait until its station's clock is known.
