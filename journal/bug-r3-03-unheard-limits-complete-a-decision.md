@@ -13,3 +13,6 @@ The round goes on meanwhile, so a verdict that the other sensors prove leaves at
 
 **Cost.** After a start or an edit, a decision on a sum is unknown for up to 5 s if one of its sensors is dead. The first decision about a periodic sensor that has not been heard probes it once.
 A silent partition counts as unheard until it is lost, unless the same question has lately found all its sensors heard.
+
+**A regression.** The tester of this fix added a silent meter with a period of a minute, and a decision was unknown for 44 s. A sensor was given up 5 s after its latest probe, and each round sent another.
+It is now 5 s after its first. The test is `TestSlowMeterThatIsNeverHeardHoldsUpAVerdictOnlyBriefly`.

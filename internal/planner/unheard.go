@@ -112,9 +112,8 @@ func (pr *Prober) nameUnheard(now clock.Time, sensor int32) tally.Blocker {
 }
 
 func (pr *Prober) isUnheard(now clock.Time, sensor int32) bool {
-	if state := &pr.store.Sensors[sensor]; state.Heard || state.OutOfService || now.Sub(state.SilentSince) >= evidence.Overdue {
+	if state := &pr.store.Sensors[sensor]; state.Heard || state.OutOfService || state.TriedInVain(now) || now.Sub(state.SilentSince) >= evidence.Overdue {
 		return false
 	}
-	last := &pr.store.Probes[sensor]
-	return !pr.store.Lost(now, pr.store.StationOf(sensor)) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue)
+	return !pr.store.Lost(now, pr.store.StationOf(sensor))
 }

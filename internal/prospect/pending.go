@@ -31,6 +31,7 @@ func (p *Pending) Use(store *evidence.Store) {
 
 // NoteProbe notes a request for a probe, and reports whether it asks for more than a recent one did.
 func (p *Pending) NoteProbe(at clock.Time, r evidence.ProbeRequest) (isNew bool) {
+	p.store.NoteTry(at, r.Sensor)
 	if request := p.store.Layout.RequestOf(r.Sensor); request != nil {
 		return p.noteRead(at, r, request)
 	}
