@@ -437,6 +437,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [One lost reply refused new samples for 10 s](bug-r3-34-failed-read-dated-samples.md)
 - [Bug 34: a query was refused at once when its probe was held back](bug-r3-34-held-back-probe.md)
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
+- [Bug 34: a round gave up on a sensor whose station had already heard it](bug-r3-34-news-of-a-return-not-asked-for.md)
 - [A shed query had no bounds between distant centres](bug-r3-34-no-bounds-between-centres.md)
 - [Bug 34: between distant centres, a slowed sensor held up its neighbours](bug-r3-34-no-last-call-beside-a-slowed-sensor.md)
 - [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
