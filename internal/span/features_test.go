@@ -126,7 +126,9 @@ func TestVerdictByLimitsWaitsForAPartitionUntilItIsLost(t *testing.T) {
 		t.Errorf("as it returns, %v", c)
 	}
 	s.partitions[2].setDeaf(true)
-	s.ask(1, far, 0)
+	if c := s.ask(1, far, 0); s.await(t, c).Verdict != api.Unknown {
+		t.Errorf("silent again after it was heard, %v", c)
+	}
 	s.pass(5 * time.Second)
 	if c := s.ask(1, far, 0); s.await(t, c).Verdict != api.No || c.reply.Unreachable == 0 {
 		t.Errorf("once it is lost, %v", c)

@@ -19,6 +19,11 @@ var ownNumbers = catcher{"lab/sim/chaos", "OwnNumbers", "wrong:"}
 
 var bugs = []bug{
 	{
+		"a server holds its refusal until it is ready",
+		[]edit{{"server/desk/desk.go", "next = d.awaitBarrier(now, q)", "if next = d.awaitBarrier(now, q); !d.Grounds(now, q.Received).Ready { next = now.Add(lagLooks) }"}},
+		simulation("late: server"),
+	},
+	{
 		"a topk is answered once its bounds are narrow",
 		[]edit{{"tally/order.go", "return g.Question.Aggregate.Lists() && !g.metIn(t.Order, known, over)", "return false"}},
 		spanning("wrong: the ranking"),
