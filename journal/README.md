@@ -481,6 +481,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A device that restarted in mid-handshake was locked out](bug-r3-new-restart-in-mid-handshake.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)
 - [An operator with a scope could use up the site's columns](bug-r3-new-scoped-operator-takes-every-column.md)
+- [A second interrogation blinded a busy RTU](bug-r3-new-second-interrogation-refused.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A short stop left a silent fed sensor too narrow](bug-r3-new-short-stop-and-a-fed-rate.md)
 - [A sensor stayed silent for good after its station began afresh](bug-r3-new-silent-for-good-after-a-rival.md)

@@ -94,6 +94,6 @@ func (a *account) confirmAnothers(f frame) {
 		return
 	}
 	// The debts are all alike, so the first of ours can stand for the other's, and none is listed twice.
-	a.Interrogations.Owe(r.last.debt())
+	r.lastSerial = a.Interrogations.Owe(r.last.debt())
 	r.from, r.overtaken = r.from+1, true
 }

@@ -66,6 +66,8 @@ type outstation struct {
 	parts   *line.Parts[part]
 	// wholes rests an RTU that is dead, however many parts it has.
 	wholes *line.Parts[int]
+	// groups gives the failing groups of an RTU one rest between them, while it answers nothing.
+	groups *line.Parts[int]
 	rtus   *rtus
 
 	client *client.Client
@@ -94,7 +96,7 @@ func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
 	return &outstation{
 		network: n, address: o.Address, guard: newMasterGuard(o, n),
 		parts: line.NewParts[part](interrogationWaits * n.Options.Wait), wholes: line.NewParts[int](interrogationWaits * n.Options.Wait),
-		rtus: newRTUs(line.NewRecord(n, lock, o.Address)),
+		groups: line.NewParts[int](interrogationWaits * n.Options.Wait), rtus: newRTUs(line.NewRecord(n, lock, o.Address)),
 	}, lock
 }
 
@@ -174,6 +176,7 @@ func (o *outstation) HangUp() { _ = o.client.Close() }
 func (o *outstation) Follow(visit bool) bool {
 	o.parts.Shared()
 	o.wholes.Shared()
+	o.groups.Shared()
 	if len(o.frames) > 0 || o.rtus.anyOwes() {
 		o.rtus.missedFrames()
 	}
@@ -262,6 +265,15 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 	if err := cmp.Or(p.Resting(), whole.Resting()); err != nil {
 		return reply{}, err
 	}
+	groups, interrogates := o.groups.Get(object.Common), !subjectFor(object).byRead
+	if interrogates && groups.Resting() != nil && o.parts.MayShareARest(p) {
+		return reply{}, p.Failure
+	}
+	failed := func(cause error) {
+		if o.parts.Failed(p, cause, began); interrogates {
+			o.groups.Failed(groups, cause, began)
+		}
+	}
 	got, err := o.request(ctx, object, declared, period)
 	if errors.Is(err, errLeftAlone) {
 		return got, err
@@ -272,20 +284,24 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 	case lost:
 	case refused: // A gateway may hold the line for its whole timeout before it refuses for a dead RTU.
 		o.answeredAt = time.Now()
-		o.parts.Failed(p, err, began)
+		failed(err)
 		o.wholes.Answered(whole, began)
 		p.RepliedLate() // A shorter wait would miss the next refusal, and leave a debt.
 	case errors.Is(err, line.ErrMayBeOld): // The time that it took was ours.
 		o.answeredAt = time.Now()
 	case !errors.Is(err, line.ErrLate):
 		o.answeredAt = time.Now()
+		if err == nil { // The wait for an ignored marker does not make it a slow part.
+			began = o.answeredAt.Add(-got.takes)
+		}
 		o.parts.Answered(p, began)
+		o.groups.Answered(groups, began)
 		o.wholes.Answered(whole, began)
 	default:
 		if o.rtus.byCommon[asdu.CommonAddr(object.Common)].missedMarker() {
 			o.wholes.Failed(whole, err, began)
 		} else {
-			o.parts.Failed(p, err, began)
+			failed(err)
 		}
 		if time.Since(o.answeredAt) > (interrogationWaits+1)*o.network.Options.Wait {
 			err = line.Broken{Cause: err}

@@ -49,7 +49,7 @@ func TestIgnoredGroupTakesLittleOfTheLine(t *testing.T) {
 			}
 			return frames
 		}
-		expectOthersAreRead(t, g.open(t, line.Options{}, "/1/1?group=1", "/2/1", "/1/2?group=2"), removed)
+		expectOthersAreRead(t, g.open(t, line.Options{}, "/1/1?group=1", "/2/1", "/1/2?group=2"), 2, removed)
 	})
 }
 
@@ -65,18 +65,18 @@ func TestRTUThatItsGatewaySlowlyRefusesTakesLittleOfTheLine(t *testing.T) {
 			}
 			return frames
 		}
-		expectOthersAreRead(t, g.open(t, line.Options{}, "/1/1", "/2/1"), dies)
+		expectOthersAreRead(t, g.open(t, line.Options{}, "/1/1", "/2/1"), 1, dies)
 	})
 }
 
 const outage = 10 * time.Minute
 
-// expectOthersAreRead takes a site whose values are all 7, and whose last sensor has an outage.
-func expectOthersAreRead(t *testing.T, s *devicetest.Site, from time.Time) {
+// expectOthersAreRead takes a site whose values are all 7, and whose sensors have an outage, apart from the first few sound ones.
+func expectOthersAreRead(t *testing.T, s *devicetest.Site, sound int, from time.Time) {
 	t.Helper()
 	sevens, samples := slices.Repeat([]any{7.0}, len(s.Read())), 0
 	for time.Sleep(time.Until(from)); time.Since(from) < outage; time.Sleep(time.Second) {
-		devicetest.Expect(t, s.Read()[:len(sevens)-1], sevens[1:]...)
+		devicetest.Expect(t, s.Read()[:sound], sevens[:sound]...)
 		samples++
 	}
 	if samples < 450 {
@@ -101,6 +101,54 @@ func TestPointsOnDemandLeaveRoomForMarkers(t *testing.T) {
 		network.Requests.Store(0)
 		if s.Read(); network.Requests.Load() != 2 {
 			t.Error("an idle line had no room for a marker")
+		}
+	})
+}
+
+func TestDeadRTUTakesLittleOfTheLineHoweverManyGroupsItHas(t *testing.T) {
+	for _, groups := range []int{2, 8, 15} {
+		for _, livesFor := range []time.Duration{0, 5 * time.Minute} {
+			t.Run(fmt.Sprint(groups, livesFor), func(t *testing.T) {
+				withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+					dies := time.Now().Add(livesFor)
+					g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+						frames := replyTo(request, request.Originator, float(1, 7))
+						f, _ := frameOf(frames[0])
+						if dead := time.Since(dies); request.CommonAddr == 2 && (f.subject == groupOf(lastGroup) || dead >= 0 && dead < outage) {
+							return nil
+						}
+						return frames
+					}
+					expectOthersAreRead(t, g.open(t, line.Options{}, besideGroups(groups)...), 1, dies)
+				})
+			})
+		}
+	}
+}
+
+// besideGroups is a point of one RTU, and one in each of the first groups of another.
+func besideGroups(groups int) []string {
+	points := []string{"/1/1"}
+	for i := range groups {
+		points = append(points, fmt.Sprint("/2/1?group=", i+1))
+	}
+	return points
+}
+
+func TestIgnoredGroupsDoNotKeepASoundOneFromReturning(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		mended := time.Now().Add(outage)
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, 7))
+			if f, _ := frameOf(frames[0]); request.CommonAddr == 2 && (time.Now().Before(mended) || f.subject != wholeStation && f.subject != groupOf(8)) {
+				return nil
+			}
+			return frames
+		}
+		for s := g.open(t, line.Options{}, besideGroups(8)...); time.Since(mended) < 2*outage; time.Sleep(time.Second) {
+			if got := s.Read(); time.Since(mended) > outage {
+				devicetest.Expect(t, got[8:], 7.0)
+			}
 		}
 	})
 }

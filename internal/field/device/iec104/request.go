@@ -51,16 +51,17 @@ func (o *outstation) request(ctx context.Context, object source.Object, declared
 	}
 	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), period: period, began: time.Now()}
 	r, s, options := x.rtu, subjectFor(object), o.network.Options
-	r.checksEach = !s.byRead && o.rtus.loadWithChecks() <= r.roomForChecks()
+	r.busy.age()
+	r.checksEach = !s.byRead && r.busy.worthWaiting(period, options.Wait) && o.rtus.loadWithChecks() <= r.roomForChecks()
 	if r.begin(s, declared, x.began); !r.owesForGood(s) || options.Visitor {
-		return x.run(ctx)
+		return x.runPatiently(ctx)
 	}
 	if err := r.silence.allow(x.began, interrogationWaits*options.Wait); err != nil {
 		r.reading.state = none
 		return reply{}, err
 	}
 	owed := r.owed(s)
-	got, err := x.run(ctx)
+	got, err := x.runPatiently(ctx)
 	if !r.reading.replied && r.owed(s) > owed && err != nil && !errors.Is(err, line.ErrMayBeOld) {
 		r.silence = silence{r.silence.Losses + 1, time.Now()}
 	}
@@ -130,6 +131,9 @@ func (x *exchange) replyDue() time.Time {
 	}
 	if x.part.Failure != nil && !x.confirmed {
 		within = min(within, x.parts.WaitFor(x.part))
+	}
+	if x.part.Failure == nil && !x.confirmed && !r.byRead && errors.Is(x.groups.Get(int(x.rtu.common)).Failure, line.ErrLate) {
+		within = min(within, x.parts.ShortWaitFor(x.part)) // Another of its groups has just had the whole wait.
 	}
 	if x.whole.Failure != nil && r.last.subject != r.subject { // A gateway may confirm for a dead RTU.
 		within = min(within, x.wholes.WaitFor(x.whole))

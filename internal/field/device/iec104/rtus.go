@@ -21,6 +21,7 @@ type rtu struct {
 	slowest [2]time.Duration
 	// markerTook is how long its quickest marker of a group took.
 	markerTook time.Duration
+	busy       busy
 	uses       map[subject]use
 	// unsureSince is the last time at which a request that no ledger lists may have been made.
 	unsureSince time.Time

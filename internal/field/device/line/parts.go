@@ -53,6 +53,11 @@ func (s *Parts[K]) WaitFor(p *Part) time.Duration {
 	if p.slow || (len(s.ByID) == 1 || s.answeredAt.IsZero()) && (!s.IsShared() || p.Failure == nil) {
 		return s.longestWait
 	}
+	return s.ShortWaitFor(p)
+}
+
+// ShortWaitFor is enough for a part that answers as quickly as it, or its line, last did.
+func (s *Parts[K]) ShortWaitFor(p *Part) time.Duration {
 	return min(max(LeastWait, 4*max(p.Took, s.took)), s.longestWait)
 }
 
@@ -66,16 +71,25 @@ func (s *Parts[K]) Answered(p *Part, began time.Time) {
 func (s *Parts[K]) Failed(p *Part, cause error, began time.Time) (rests bool) {
 	now := time.Now()
 	if rests = !p.failedAt.IsZero() && (s.answeredAt.After(p.failedAt) || s.sharedAt.After(p.failedAt)); rests {
-		var rest time.Duration
-		for _, other := range s.ByID {
-			if other.Failure != nil {
-				rest += RestPerFailure * now.Sub(began)
-			}
-		}
-		p.RestUntil = now.Add(min(rest, LongestRest))
+		p.RestUntil = now.Add(min(s.forEachFailing(RestPerFailure*now.Sub(began)), LongestRest))
 	}
 	p.Failure, p.failedAt = cause, now
 	return rests
+}
+
+func (s *Parts[K]) forEachFailing(each time.Duration) (total time.Duration) {
+	for _, p := range s.ByID {
+		if p.Failure != nil {
+			total += each
+		}
+	}
+	return total
+}
+
+// MayShareARest reports whether p can be left out for another part's failure. It cannot if it answers,
+// or has waited for so long that every failing part could have had a turn.
+func (s *Parts[K]) MayShareARest(p *Part) bool {
+	return p.Failure != nil && time.Since(p.failedAt) < s.forEachFailing(LongestRest)
 }
 
 // Resting returns the cause of a rest that is not over.
