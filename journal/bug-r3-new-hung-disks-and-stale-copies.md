@@ -4,8 +4,9 @@
 A write that has taken 20 s is now told of as a fault, so the change ends and names the servers. The log itself still waits for the write. A disk that needs over 20 s for one write now fails changes that it once made.
 See `TestWriteThatHangsIsToldOfUntilItEnds`.
 
-**`backup --allow-stale` took the first copy that came.** This was found by reading. The status now has `log_rank`, and the command asks the servers in that order.
-The rank puts a rollback first, then confirmed changes, and then the end of the log. A server of an earlier release gives none, and is asked last. See `TestNewestOfTheStaleCopiesIsTaken`.
+**`backup --allow-stale` took the first copy that came.** This was found by reading. It is still open. We had each server give its log's rank, and asked them in that order, but undid that.
+The tester of the fix showed that ranks mean nothing across clusters, so a superseded cluster's copy beat the restored one's confirmed changes. A server of an earlier release gave no rank, and lost to an older copy.
+The next try should save no copy when the servers' copies differ, and name them.
 
 **`member remove` named every healthy server as unconfirmed.** This was a tester's lead. The code does just that if the leadership ends between a change and its confirmation, and moving partitions can end it.
 The group's next leader is now asked to confirm. Another group's may not, since it could lack the change. See `TestNextLeaderOfTheSameGroupConfirmsARemoval`.

@@ -85,6 +85,8 @@ Suspected wrong answers come first.
 - The Modbus driver makes four requests for a first read on demand, where the manual says two.
 - An RTU with 12 groups that its gateway slowly refuses costs its neighbour half its answers. So does a slow refusal of group 16, for short deadlines. Many dead units may fill a line, since a rest is at most a minute.
 - With `GOMEMLIMIT=256MiB`, a site of 100,000 sensors runs, but empty servers refuse its backup. A paused server adds 1 s to each whole file that is applied.
+- On a very busy machine, five runs of random restarts each had one round that was not ready within 25 s. It did not repeat. The limit of 20 s for a hung write spans several syncs, so it may fail a disk that is only slow.
+- `tail -seed 6113 --plain` and `trip` are valid in replays. Their bad refusals under `bracket bench` have not been traced.
 - `member remove` sometimes takes 5 to 11 s.
 - With only a balancer's address, clients give some `no_server` refusals for 5 s after a server pauses. Python refuses a request of 7 MB, where it should raise an error.
 - A pause that a station shares with one server of several may still mark a sound rate.

@@ -35,8 +35,6 @@ type Status struct {
 	Conflict string `json:"-"`
 	// Witness is for the field to keep. It is zero unless this server is ready.
 	Witness lineage.Witness `json:"-"`
-	// LogRank is lineage.History.Rank for this server's disk.
-	LogRank []uint64 `json:"-"`
 	// DiskFault, unless empty, is why this server's log cannot be written.
 	DiskFault string `json:"-"`
 }
@@ -84,7 +82,6 @@ func (m *Member) Status() Status {
 		h = &m.ownSummary().History
 	}
 	status.Supersedes, status.MayBeUnnamed = slices.Clone(h.Supersedes), h.MayBeUnnamed()
-	status.LogRank = h.Rank(m.stored.Stamp())
 	if s := m.seat; s != nil {
 		status.Epoch, status.Ballot, status.Applied = s.term, s.ballot, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()

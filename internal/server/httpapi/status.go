@@ -24,8 +24,6 @@ type Status struct {
 	// Cluster is the identity on its disk. Conflict says what to do if other servers' disks do not go with it.
 	Cluster  string `json:"cluster,omitempty"`
 	Conflict string `json:"conflict,omitempty"`
-	// LogRank says how new its own copy of the registry is. The first number that differs is higher for the newer.
-	LogRank []uint64 `json:"log_rank,omitempty"`
 
 	// Leader is 0, and other servers show as unreachable, while no leader answers.
 	Leader           int      `json:"leader"`
@@ -109,7 +107,7 @@ func (h *Handler) status(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 		m.Centre, m.HTTP = h.Centre(m.Server), h.HTTP(m.Server)
 	}
 	own := h.Cluster.Status()
-	status.Cluster, status.Conflict, status.LogRank = own.Cluster, cmp.Or(own.Conflict, status.Conflict), own.LogRank
+	status.Cluster, status.Conflict = own.Cluster, cmp.Or(own.Conflict, status.Conflict)
 	status.Server, status.Ready, status.Phase, status.Sandbox = h.Self, h.unready() == nil, own.Phase, h.Sandbox != nil
 	writeJSON(w, status)
 	return nil

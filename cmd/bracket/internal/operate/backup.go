@@ -7,20 +7,13 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/durable"
 	"halden.example/bracket/internal/server/admin"
-	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/registry"
 )
-
-// rankWait is how long a server has to say how new its copy is.
-const rankWait = 5 * time.Second
 
 // staleFlag is embedded by the commands that save the replicated state.
 type staleFlag struct {
@@ -33,32 +26,10 @@ func (f staleFlag) download(ctx context.Context, from *cli.ConnectionFlags, path
 	if err == nil || !f.AllowStale {
 		return data, err
 	}
-	for _, server := range newestFirst(ctx, from) {
-		if data, err = server.Call(ctx, http.MethodGet, path+"?allow_stale=true", nil); err == nil {
-			fmt.Fprintln(os.Stderr, "No server gave a current copy, so this one may be behind.")
-			break
-		}
+	if data, err = from.Call(ctx, http.MethodGet, path+"?allow_stale=true", nil); err == nil {
+		fmt.Fprintln(os.Stderr, "No server gave a current copy, so this one may be behind.")
 	}
 	return data, err
-}
-
-// newestFirst has a connection for each server that says how new its copy is. The last is for all, since earlier releases do not say.
-func newestFirst(ctx context.Context, all *cli.ConnectionFlags) []*cli.ConnectionFlags {
-	ctx, cancel := context.WithTimeout(ctx, rankWait)
-	defer cancel()
-	var servers []*cli.ConnectionFlags
-	var asking sync.WaitGroup
-	statuses := map[*cli.ConnectionFlags]*httpapi.Status{}
-	for _, address := range all.Server {
-		server, status := new(*all), new(httpapi.Status)
-		server.Server, server.Near = []string{address}, nil
-		servers, statuses[server] = append(servers, server), status
-		asking.Go(func() { _ = server.CallJSON(ctx, http.MethodGet, "/v1/status", nil, status) }) // One that is lost has no rank.
-	}
-	asking.Wait()
-	servers = slices.DeleteFunc(servers, func(s *cli.ConnectionFlags) bool { return statuses[s].LogRank == nil })
-	slices.SortStableFunc(servers, func(a, b *cli.ConnectionFlags) int { return slices.Compare(statuses[b].LogRank, statuses[a].LogRank) })
-	return append(servers, all)
 }
 
 type backupCommand struct {

@@ -40,24 +40,3 @@ func TestStaleCopyIsTakenOnlyIfNoServerHasACurrentOne(t *testing.T) {
 		t.Errorf("of one: %q, %v", got, err)
 	}
 }
-
-func TestNewestOfTheStaleCopiesIsTaken(t *testing.T) {
-	var servers []string
-	for _, rank := range []string{"0,4,9", "0,7,2", "0,7,1"} {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			switch {
-			case r.URL.Path == "/v1/status":
-				_, _ = fmt.Fprintf(w, `{"log_rank": [%s]}`, rank)
-			case r.URL.Query().Has("allow_stale"):
-				_, _ = fmt.Fprint(w, rank)
-			default:
-				http.Error(w, `{"error": "not_ready", "message": "it may be behind"}`, http.StatusServiceUnavailable)
-			}
-		}))
-		t.Cleanup(server.Close)
-		servers = append(servers, server.URL)
-	}
-	if got, err := (staleFlag{AllowStale: true}).download(t.Context(), &cli.ConnectionFlags{Server: servers}, "/v1/backup"); string(got) != "0,7,2" {
-		t.Errorf("got %q, %v", got, err)
-	}
-}
