@@ -87,6 +87,8 @@ Suspected wrong answers come first.
 - With `GOMEMLIMIT=256MiB`, a site of 100,000 sensors runs, but empty servers refuse its backup. A paused server adds 1 s to each whole file that is applied.
 - On a very busy machine, five runs of random restarts each had one round that was not ready within 25 s. It did not repeat. The limit of 20 s for a hung write spans several syncs, so it may fail a disk that is only slow.
 - `tail -seed 6113 --plain` and `trip` are valid in replays. Their bad refusals under `bracket bench` have not been traced.
+  On 16 cores each, for 100 s, neither was valid in three runs of 35baba72. At 8a76d5be, only one run of `tail` was. Four of the six pairs were starved of CPU, so this does not show or rule out a regression.
+  The bad refusals of `tail` gather at 42 to 45 s, with nothing probed even in 5 s. Those of `trip` gather at 32 s.
 - `member remove` sometimes takes 5 to 11 s.
 - With only a balancer's address, clients give some `no_server` refusals for 5 s after a server pauses. Python refuses a request of 7 MB, where it should raise an error.
 - A pause that a station shares with one server of several may still mark a sound rate.
