@@ -28,7 +28,7 @@ import (
 // so a reply's bounds tell which sample it showed.
 
 func TestBreachThatWasShownIsNeverForgotten(t *testing.T) {
-	runBreachTrials(t, *firstSeed, max(1, *seeds/5))
+	runBreachTrials(t, *firstSeed, max(1, *seeds/3))
 }
 
 func TestPartitionsForgetNoBreach(t *testing.T) {

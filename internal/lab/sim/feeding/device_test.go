@@ -19,12 +19,14 @@ func TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample(t *testing.T) {
 	try(t, newWorldThatStopsBeforeSamples)
 }
 
-// Few seeds ask about a sample at whose very start the clock stood. This one does.
+// Few seeds ask about a sample at whose very start the clock stood. These do, though a change of timing can move some.
 func TestStopWithinATickJustBeforeASampleVoidsIt(t *testing.T) {
-	w := newWorldThatStopsBeforeSamples(709)
-	w.suffer(30 * time.Second)
-	if w.examine(); len(w.faults) > 0 {
-		t.Error(w.faults[0])
+	for _, seed := range []uint64{199, 493, 547, 629, 709, 891, 941, 1519} {
+		w := newWorldThatStopsBeforeSamples(seed)
+		w.suffer(30 * time.Second)
+		if w.examine(); len(w.faults) > 0 {
+			t.Errorf("seed %d: %v", seed, w.faults[0])
+		}
 	}
 }
 
