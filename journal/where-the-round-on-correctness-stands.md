@@ -91,7 +91,7 @@ Suspected wrong answers come first.
   The bad refusals of `tail` gather at 42 to 45 s, with nothing probed even in 5 s. Those of `trip` gather at 32 s.
 - `member remove` sometimes takes 5 to 11 s.
 - With only a balancer's address, clients give some `no_server` refusals for 5 s after a server pauses. Python refuses a request of 7 MB, where it should raise an error.
-- A pause that a station shares with one server of several may still mark a sound rate.
+- A pause that a station shares with one server of several may still mark a sound rate. `ClockStopsJustBeforeASample` marks a sound sensor in seed 2065, alone among its first 4,200. That is not traced.
 - The replay of `failover` costs 4.5% more than at 8a76d5be, for an untraced cause.
 - One `GET /v1/questions/NAME` had no `parts` under heavy load, and did not repeat.
 
