@@ -39,7 +39,7 @@ func TestPatchMayBeAsLargeAsItsSiteCallsFor(t *testing.T) {
 	if limit < 2*int64(export.Len()) || limit > 20<<20 {
 		t.Errorf("a site of two sensors takes patches of %d bytes", limit)
 	}
-	for _, method := range []string{http.MethodPut, http.MethodPatch} {
+	for method, pastAPatch := range map[string]string{http.MethodPut: "bad_body", http.MethodPatch: "body_too_large"} {
 		for _, c := range []struct {
 			start string
 			size  int64
@@ -47,8 +47,10 @@ func TestPatchMayBeAsLargeAsItsSiteCallsFor(t *testing.T) {
 		}{
 			{export.String(), -1, `"sensors"`},
 			{export.String(), limit, "bad_body"}, // It is read, and ends early.
+			{export.String(), admin.MaxInventoryBytes + 1, pastAPatch},
 			{export.String(), maxExportBytes + 1, "body_too_large"},
-			{"id,quantity,min,max\n", limit + 1, map[string]string{http.MethodPut: "bad_body", http.MethodPatch: "body_too_large"}[method]},
+			{"id,quantity,min,max\n", limit + 1, pastAPatch},
+			{"id,quantity,min,max\n", admin.MaxInventoryBytes + 1, pastAPatch},
 		} {
 			request, response := httptest.NewRequestWithContext(t.Context(), method, "http://localhost/v1/inventory", strings.NewReader(c.start)), patientRecorder{httptest.NewRecorder()}
 			request.ContentLength = c.size

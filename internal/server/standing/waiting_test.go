@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -36,7 +37,10 @@ func TestRunBeginsNoEarlierThanASlowNoEnded(t *testing.T) {
 }
 
 func TestGroupThatLosesItsSensorsStaysOnlyIfItsAlarmWasOn(t *testing.T) {
-	for firstYes, parts := range map[time.Duration]int{3 * time.Second: 1, 8 * time.Second: 2} {
+	for firstYes, want := range map[time.Duration]map[string]api.State{
+		3 * time.Second: {"b": api.StateNo},
+		8 * time.Second: {"a": api.StateUnknown, "b": api.StateNo},
+	} {
 		r := newRoom(t, 1)
 		say := func(d time.Duration, group string, like *api.Reply) {
 			r.reply = &api.Reply{Groups: []api.Group{{Value: group, Status: like.Status, Verdict: like.Verdict}}}
@@ -47,7 +51,11 @@ func TestGroupThatLosesItsSensorsStaysOnlyIfItsAlarmWasOn(t *testing.T) {
 		say(2*time.Second, "a", yes)
 		r.want(api.StatePending, 1, 2, 3)
 		say(2*time.Second, "b", no)
-		if got := r.schedulers[1].Statuses(r.clock(1))[0].Parts; len(got) != parts {
+		got := map[string]api.State{}
+		for _, part := range r.schedulers[1].Statuses(r.clock(1))[0].Parts {
+			got[part.Group] += part.State
+		}
+		if !maps.Equal(got, want) {
 			t.Errorf("after a yes of %v, the groups are %+v", firstYes, got)
 		}
 	}
