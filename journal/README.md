@@ -454,6 +454,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Two planted bugs slipped past the default seeds](bug-r3-39-planted-bugs-slipped-past-their-seeds.md)
 - [The random trials could not see a late reply during faults](bug-r3-39-trials-dropped-late-replies.md)
 - [Seven seeds of the feeders' simulation had not been traced](bug-r3-39-untraced-seeds-of-the-feeders.md)
+- [The manual's pages contradicted each other](bug-r3-40-pages-disagree.md)
 - [A station's lists of breaches queued without limit](bug-r3-41-breach-lists-queue.md)
 - [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
