@@ -35,6 +35,17 @@ It now covers every step of the path. That includes the chosen entry itself, whe
 Four rows of `TestFieldGivesOnlyItsOwnGoodValue` failed before the fix, and four show that sound sources are still read.
 The cost is that renaming a device above a chosen tag makes its sensor unknown until the source is changed.
 
+## A quality that was always 0
+
+The second reader rejected the proof for `quality-that-was-always-zero`. Each source learnt alone, and took a first 0 for good.
+A tester also found the opposite fault, `quality-in-percent-is-called-bad`: 85% was read as an uncertain code.
+
+Lessons are now shared among a broker's topics, by the mark's name (`codes.go`). A 0 needs a sign that it is good. That is any value other than 0, or a move of the source's own value if the broker also has marks for which 0 is bad.
+Eleven rows of `TestNumericQualityIsJudgedByAllThatItsBrokerHasShown` failed before.
+
+The cost falls on two kinds of sound source, until they move or say `good=0`: a 0 at a broker that has shown no other value, and a steady value beside a classic gateway.
+A lone percentage that has only ever looked like a classic code is still refused.
+
 ## Options that we rejected for the backlog
 
 We built none of these. Sending an unsubscription in place of a ping would satisfy the mock, but we expect a broker that answers pings ahead of its queue to answer that so too.
@@ -43,6 +54,6 @@ Stopping the date while messages follow each answer closely would blind any busy
 ## What remains
 
 - The first name seen at a place may be the wrong one. A list with no names cannot be checked, nor can a bare `id` outside a list, which often numbers messages.
-- A numeric quality that has always been 0 is taken as good, since OPC UA means that. Classic OPC means the opposite, with the same bytes.
+- A quality of 0 is believed beside a value other than 0, until that mark has said good in another way at that broker. A sound OPC UA gateway sends the same bytes.
 - A bridge's copy that comes within a heartbeat of the last message is believed. A steady publisher sends the same bytes.
 - A backlog shows only once a sampled message is overdue, and not at all if payloads repeat.

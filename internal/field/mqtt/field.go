@@ -27,6 +27,8 @@ type field struct {
 	// number is the last that was given to the sampler. It stands until a bad value follows. withdrawn says that one with this stamp was taken back.
 	number            float64
 	stands, withdrawn bool
+	// besideZero has the last number for each quality mark that is 0.
+	besideZero map[string]float64
 	// waits says that it has yet to be given its topic's suspect.
 	waits bool
 	pace  pace
@@ -68,7 +70,7 @@ func (f *field) takeEntry(m *message, value, when, quality trail) (skipped error
 	}
 	number, bad := value.end().number(len(value) == 1)
 	stamp, undated := f.stampOf(m, when)
-	return f.takeValue(m, number, cmp.Or(bad, f.checkQuality(value, quality), undated), stamp)
+	return f.takeValue(m, number, cmp.Or(bad, f.checkQuality(value, quality, number, bad == nil), undated), stamp)
 }
 
 func (f *field) stampOf(m *message, when trail) (stamp time.Time, undated error) {

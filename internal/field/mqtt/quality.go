@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -15,91 +16,72 @@ var (
 )
 
 // checkQuality fails if the publisher says that a value is not to be trusted.
-func (f *field) checkQuality(value, stated trail) error {
-	m := marks{f, f.recall(someGoodCode) != ""}
+func (f *field) checkQuality(value, stated trail, number float64, isNumber bool) error {
+	m := marks{field: f, hadGoodCode: f.recall(someGoodCode) != "", value: number, isNumber: isNumber}
 	switch {
 	case f.QualityField == "none":
 		return nil
 	case f.QualityField == "":
 		return m.checkUsual(value)
-	case stated == nil, f.Good != "" && stated.end().word() != f.Good, f.Good == "" && m.saysBad("quality", len(stated)-2, stated.end()):
+	case stated == nil, f.Good != "" && stated.end().word() != f.Good:
 		return errNotGood
+	case f.Good == "":
+		return m.checkMark("quality", len(stated)-2, stated.end())
 	}
 	return nil
 }
-
-const someGoodCode = "whether some mark has had a code for good"
 
 // marks judges the quality marks of one message.
 type marks struct {
 	*field
 	hadGoodCode bool // In an earlier message.
+	value       float64
+	isNumber    bool
 }
 
-// checkUsual looks beside the value, and beside each object that holds it. No good mark outweighs a bad one.
-func (f marks) checkUsual(value trail) error {
+// checkUsual looks beside the value, and beside each object that holds it. No good mark outweighs a bad one, but each is learnt from.
+func (f marks) checkUsual(value trail) (first error) {
 	own := plainName(f.Field[strings.LastIndex(f.Field, ".")+1:])
 	for i, holder := range value[:len(value)-1] {
 		for _, name := range qualityNames {
 			for _, q := range slices.Concat(holder.allUsual(own+name), holder.allUsual(name)) {
-				if q != value[i+1].document && f.saysBad(name, i, q) {
-					return fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
+				if q == value[i+1].document {
+					continue
 				}
+				err := f.checkMark(name, i, q)
+				if errors.Is(err, errNotGood) {
+					err = fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
+				}
+				first = cmp.Or(first, err)
 			}
 		}
 	}
-	return nil
+	return first
 }
 
-// saysBad allows for a q that is reactive power, and for a status that is the state of a switch.
-func (f marks) saysBad(name string, depth int, q *document) bool {
-	spelt := q.name
+// checkMark allows for a q that is reactive power, and for a status that is the state of a switch.
+func (f marks) checkMark(name string, depth int, q *document) error {
+	spelt, isBad := q.name, false
 	if parts := slices.Concat(q.allUsual("code"), q.allUsual("symbol"), q.allUsual("validity"), q.allUsual("value")); len(parts) > 0 {
 		if q = parts[0]; slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }) {
-			return true
+			return errNotGood
 		}
 	}
-	code, err := decimal(q.word())
-	switch {
+	switch code, err := decimal(q.word()); {
 	case err != nil:
-		return badWord.MatchString(q.word()) || name != "status" && strings.EqualFold(q.word(), "false")
+		isBad = badWord.MatchString(q.word()) || name != "status" && strings.EqualFold(q.word(), "false")
 	case name == "q":
-		return false
 	case code >= 1<<30 || code <= -1<<30: // OPC UA's codes for uncertain and bad.
-		return true
+		isBad = true
 	case strings.Contains(name, "qual"):
-		return f.isBadCode(fmt.Sprint(spelt, " at ", depth), code)
+		return codes{f, spelt, depth}.check(code)
 	case name == "validity":
-		return code != 0
+		isBad = code != 0
 	default:
-		return code == 0 && !strings.HasPrefix(name, "status")
+		isBad = code == 0 && !strings.HasPrefix(name, "status")
 	}
-}
-
-// A code of classic OPC has two limit bits below its status, and a vendor's byte above.
-const classicStatusBits = 0xfc
-
-var (
-	classicGood = []int{192, 196, 200, 204, 208, 212, 216}
-	classicBad  = []int{4, 8, 12, 16, 20, 24, 28, 32, 64, 68, 80, 84, 88}
-)
-
-// isBadCode goes by how this mark has said good before, since 0 and 1 are bad in classic OPC, and either may be good elsewhere.
-// So a 0 that first comes after any code for good is bad.
-func (f marks) isBadCode(mark string, code float64) bool {
-	goodCode, status := "the code for good in "+mark, int(code)&classicStatusBits
-	switch {
-	case slices.Contains(classicGood, status):
-		f.learn(goodCode, "192")
-		f.learn(someGoodCode, "yes")
-		return false
-	case f.recall(goodCode) == "192":
-		return true
-	case code == 1:
-		f.learn(goodCode, "1")
-		f.learn(someGoodCode, "yes")
-	case code == 0 && !f.hadGoodCode && f.recall(goodCode) == "":
-		f.learn(goodCode, "0")
+	if isBad {
+		return errNotGood
 	}
-	return code == 0 && f.recall(goodCode) != "0" || slices.Contains(classicBad, status)
+	return nil
 }
