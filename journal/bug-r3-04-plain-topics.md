@@ -46,6 +46,11 @@ Eleven rows of `TestNumericQualityIsJudgedByAllThatItsBrokerHasShown` failed bef
 The cost falls on two kinds of sound source, until they move or say `good=0`: a 0 at a broker that has shown no other value, and a steady value beside a classic gateway.
 A lone percentage that has only ever looked like a classic code is still refused.
 
+## Two paths to one entry
+
+The second reader saw that in `first-list-is-partial`, a place and a name lead to one entry. Twins were found only by the text of their paths.
+Each message now shows which sources choose each value (`rivals.go`), and only the path with the most names gets it. `TestTwoPathsToOneEntryDoNotBothGiveItsValue` failed four rows before.
+
 ## Options that we rejected for the backlog
 
 We built none of these. Sending an unsubscription in place of a ping would satisfy the mock, but we expect a broker that answers pings ahead of its queue to answer that so too.

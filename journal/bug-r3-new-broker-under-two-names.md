@@ -14,3 +14,13 @@ A row that was copied by mistake has the same inventory and the same lines. So a
 
 **The second reader** agrees about the shared key. In the sound site the sum that counts it twice is the true one, and that is promised.
 The argument for TLS is rejected, since it shows only that an address is no proof. Where two names reach one address and port, one more read is left to try: connect to each with the same spare client id. One broker must then end the first connection, and two will not.
+
+## The roll call
+
+That fix works (`rollcall.go`). It covers any names or ports at one IP address that have a topic in common, so also a broker's plain port beside its TLS port.
+All connect at once with one spare id. Each that is ousted then connects again, which shows whom it ousts in turn. So one chance failure merges nothing, and a third broker there stays apart.
+
+The tests are in `mqtt/identity_test.go`. On Mosquitto with TLS, a total of 112 was answered as 212 before, and is now refused.
+
+Such brokers get one more connection for about a second at each reconnection, and subscribe only after it. One that allows a user a single connection loses the main one twice, and is then left out for an hour.
+Names that lead to different IP addresses are still not compared, nor is a broker that refuses the spare connection.

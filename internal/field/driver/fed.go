@@ -52,7 +52,7 @@ func (f *fedSensors) useBrokers(deviceDir string, wait time.Duration) {
 	connected, failed, unused := sparingly(slog.Info), sparingly(slog.Warn), sparingly(slog.Warn)
 	f.sockets = mqttsocket.New(deviceDir, wait)
 	f.brokers = mqtt.New(mqtt.Config{
-		Out: f.sockets, Memory: f.sockets, Put: f.Put, Wait: wait, Seed: rand.Uint64(),
+		Out: f.sockets, Memory: f.sockets, Put: f.Put, Identified: f.Identified, Wait: wait, Seed: rand.Uint64(),
 		Unused: func(topic string, cause error) { unused("a topic gave no value", "topic", topic, "cause", cause) },
 		Changed: func(broker source.Broker, cause error) {
 			if cause == nil {
@@ -71,17 +71,10 @@ func (f *fedSensors) askAgain(from source.Fed) {
 }
 
 func (f *fedSensors) takeFromBrokers(first *mqtt.Event) {
-	f.takeFromBroker(first)
+	f.brokers.Take(clock.Now(), first)
 	for range len(f.sockets.Events()) {
-		f.takeFromBroker(<-f.sockets.Events())
+		f.brokers.Take(clock.Now(), <-f.sockets.Events())
 	}
-}
-
-func (f *fedSensors) takeFromBroker(e *mqtt.Event) {
-	if e.Peer != "" {
-		f.Reached(e.To, e.Peer)
-	}
-	f.brokers.Take(clock.Now(), e)
 }
 
 func (f *fedSensors) tick(now clock.Time) (next clock.Time) {

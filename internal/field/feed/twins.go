@@ -19,16 +19,13 @@ type twins struct {
 
 func newTwins() twins { return twins{map[string]*place{}, map[string]string{}} }
 
-// Reached says where a connection to a broker has led. It must come before any value from there.
-func (s *Sampler) Reached(broker source.Broker, peer string) {
-	if !broker.Plain {
-		return // With TLS, one address can serve a different broker for each name.
-	}
-	name, address := source.PlainAddress(broker.Address), source.PlainAddress(strings.Replace(peer, "[::1]", "127.0.0.1", 1))
-	if cmp.Or(s.twins.peers[name], name) == address {
+// Identified gives a broker the address by which all its names are known. It must come before any value from there.
+func (s *Sampler) Identified(broker source.Broker, as string) {
+	name := source.PlainAddress(broker.Address)
+	if cmp.Or(s.twins.peers[name], name) == as {
 		return
 	}
-	s.twins.peers[name] = address
+	s.twins.peers[name] = as
 	for _, own := range s.stations {
 		for _, c := range own.channels {
 			if c != nil && c.place != nil && source.PlainAddress(c.source.(source.Published).Via().Address) == name {

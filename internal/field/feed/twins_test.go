@@ -40,12 +40,12 @@ func TestTwoNamesOfABrokerAreOneWhileTheyLeadToOneAddress(t *testing.T) {
 	for i, name := range []string{"a", "b"} {
 		s.Enrol(0, i, []wire.Spec{{ID: name, Max: 500, Period: time.Second, Source: "mqtt://" + name + ":1883/yard"}}, []int{-1})
 	}
-	s.Reached(source.Broker{Address: "a:1883", Plain: true}, "127.0.0.1:1883")
+	s.Identified(source.Broker{Address: "a:1883"}, "127.0.0.1:1883")
 	for _, c := range []struct {
-		peer         string
-		plain, known bool
-	}{{"127.0.0.1:1883", false, true}, {"127.0.0.1:1883", true, false}, {"192.0.2.1:1883", true, true}, {"[::1]:1883", true, false}} {
-		s.Reached(source.Broker{Address: "b:1883", Plain: c.plain}, c.peer)
+		peer  string
+		known bool
+	}{{"b:1883", true}, {"127.0.0.1:1883", false}, {"192.0.2.1:1883", true}} {
+		s.Identified(source.Broker{Address: "b:1883"}, c.peer)
 		if got := s.reading(s.stations[0].channels[0], 100, ""); math.IsNaN(got) == c.known {
 			t.Errorf("%+v gave %v", c, got)
 		}

@@ -79,6 +79,8 @@ const (
 // broker is what is wanted of one, and outlasts its connections.
 type broker struct {
 	source.Broker
+	identity
+	client *Client
 	config *Config
 	// subscriptions is by filter. nodes has those that are Sparkplug's, in the order in which they are asked for births.
 	subscriptions map[string]*subscription
@@ -93,10 +95,9 @@ type broker struct {
 	// leaving says that messages may still come for a filter that has been removed.
 	leaving bool
 
-	lookout        lookout
-	trial          trial
-	errand         errand
-	lastConnection *uint64
+	lookout lookout
+	trial   trial
+	errand  errand
 	// session is nil until retryAt. failure is what ended the last, until another is accepted.
 	session *session
 	failure error
@@ -104,11 +105,12 @@ type broker struct {
 	retryIn time.Duration
 }
 
-func newBroker(config *Config, at source.Broker, lastConnection *uint64) *broker {
+func newBroker(c *Client, at source.Broker) *broker {
 	return &broker{
-		Broker: at, config: config, subscriptions: map[string]*subscription{}, dotted: map[string]string{}, pingEvery: longestPingGap,
+		Broker: at, identity: identity{name: source.PlainAddress(at.Address)}, client: c, config: &c.Config,
+		subscriptions: map[string]*subscription{}, dotted: map[string]string{}, pingEvery: longestPingGap,
 		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, errand: errand{aside: newAside()},
-		lastConnection: lastConnection, retryAt: -clock.Never, retryIn: firstRetry,
+		retryAt: -clock.Never, retryIn: firstRetry,
 	}
 }
 
@@ -129,7 +131,7 @@ func (b *broker) add(from source.Published, address string, heartbeat time.Durat
 			s.listener = &topic{config: b.config, retainedDue: true, heardAt: clock.Never, subscribeAgain: func() {
 				s.grantedAt = clock.Never
 				b.noteChange(filter)
-			}}
+			}, everywhere: func() []*topic { return b.client.topicsLike(b, filter) }}
 		}
 		if b.subscriptions[filter] = s; strings.Contains(filter, ".") {
 			b.dotted[withoutDots(filter)] = filter
@@ -156,8 +158,8 @@ func (b *broker) noteChange(filter string) {
 }
 
 func (b *broker) dial() *session {
-	*b.lastConnection++
-	id := *b.lastConnection
+	b.client.lastConnection++
+	id := b.client.lastConnection
 	b.config.Out.Open(id, b.Broker)
 	return &session{id: id, out: b.config.Out, name: fmt.Sprintf("bracket%016x", b.config.Seed+id), user: b.User, wait: b.config.Wait, requests: map[uint16][]string{}}
 }
@@ -185,7 +187,9 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	if settled := b.session.acceptedAt.Add(subscribeAfter); now < settled {
 		return min(settled, b.session.ping(now))
 	}
-	b.session.sendChanges(b.wants)
+	if !b.uncalled {
+		b.session.sendChanges(b.wants)
+	}
 	b.errand.tick(now, b.dial, nil)
 	b.lookout.tick(now, b.dial, b.lookout.wants)
 	if b.tryNext(now); !b.birthWouldCount(now) || len(b.session.settling) > 0 {
@@ -209,6 +213,9 @@ func (b *broker) take(now clock.Time, e *Event) {
 	case is(b.errand.session):
 		b.errand.take(now, e)
 	case is(b.session):
+		if e.Peer != "" {
+			b.reach(e.Peer)
+		}
 		if err := b.session.take(now, e, func(p packets.ControlPacket, whole bool) error { return b.takePacket(now, e, p, whole) }); err != nil {
 			b.fail(now, err)
 		}
@@ -220,6 +227,7 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 	case *packets.ConnackPacket:
 		b.failure, b.session.changed = nil, slices.DeleteFunc(slices.Sorted(maps.Keys(b.subscriptions)), func(filter string) bool { return !b.wants(filter) })
 		b.lookout.marks, b.lookout.proven = nil, b.session.dating.after
+		b.client.rearranged = true
 		b.config.Changed(b.Broker, nil)
 	case *packets.SubackPacket:
 		return b.takeGrants(b.arrivalOf(now, e), b.session.answered(p.MessageID), p.ReturnCodes)

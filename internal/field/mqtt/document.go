@@ -37,6 +37,8 @@ type document struct {
 	// members is nil unless it is an object or an array. list is nil unless it is an array.
 	members map[string]*document
 	list    []*document
+	// choosers are the fields that lead to it by a name.
+	choosers []*field
 	// These are made when they are first needed.
 	spellings map[string][]*document
 	indexes   map[string]map[string][]*document

@@ -70,7 +70,7 @@ func (f *field) takeEntry(m *message, value, when, quality trail) (skipped error
 	}
 	number, bad := value.end().number(len(value) == 1)
 	stamp, undated := f.stampOf(m, when)
-	return f.takeValue(m, number, cmp.Or(bad, f.checkQuality(value, quality, number, bad == nil), undated), stamp)
+	return f.takeValue(m, number, cmp.Or(bad, f.checkRivals(value.end()), f.checkQuality(value, quality, number, bad == nil), undated), stamp)
 }
 
 func (f *field) stampOf(m *message, when trail) (stamp time.Time, undated error) {

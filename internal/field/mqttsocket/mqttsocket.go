@@ -118,7 +118,7 @@ func (s *Sockets) serve(ctx context.Context, c *connection, to source.Broker) er
 		}
 		conn = secured
 	}
-	c.tell(mqtt.Event{Kind: mqtt.Opened, Data: []byte(secrets.password), To: to, Peer: tcp.RemoteAddr().String()})
+	c.tell(mqtt.Event{Kind: mqtt.Opened, Data: []byte(secrets.password), Peer: tcp.RemoteAddr().String()})
 	watched.Drained = func(at clock.Time) { c.tell(mqtt.Event{Kind: mqtt.Drained, At: at}) }
 	s.running.Go(func() { c.write(ctx, conn) })
 	spoke, err := c.read(conn)

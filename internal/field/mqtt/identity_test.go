@@ -1,0 +1,168 @@
+package mqtt
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.mqtt.golang/packets"
+
+	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/wire"
+)
+
+// host has several brokers at one IP address. The first letter of a name says which it leads to.
+// Broker o keeps only its newest connection, and r refuses a second.
+type host struct {
+	*yard
+	guests []*guest
+	// names is what each source's broker is known as, and subscribedAs what it was when the source last subscribed.
+	names, subscribedAs map[string]string
+	dialled             int
+}
+
+type guest struct {
+	yard
+	address, client string
+}
+
+func newHost() *host {
+	h := &host{yard: newYard(), names: map[string]string{}, subscribedAs: map[string]string{}}
+	h.Out, h.Identified = h, func(b source.Broker, as string) { h.names[b.Address] = as }
+	return h
+}
+
+func (h *host) Open(id uint64, to source.Broker) {
+	h.guests, h.dialled = append(h.guests, &guest{yard: yard{Client: h.Client, connection: id, filters: map[string]bool{}}, address: to.Address}), h.dialled+1
+}
+
+func (h *host) Close(id uint64) {
+	h.guests = slices.DeleteFunc(h.guests, func(g *guest) bool { return g.connection == id })
+}
+
+func (h *host) Send(id uint64, data []byte) {
+	g := h.guests[slices.IndexFunc(h.guests, func(g *guest) bool { return g.connection == id })]
+	g.sent = append(g.sent, testtool.MustGet(packets.ReadPacket(bytes.NewReader(data))))
+}
+
+func (h *host) end(g *guest) {
+	h.Take(h.now, &Event{Kind: Closed, Connection: g.connection, Err: io.EOF})
+}
+
+func (h *host) read(sources string) {
+	var specs []wire.Spec
+	for text := range strings.FieldsSeq(sources) {
+		specs = append(specs, wire.Spec{Source: "mqtt://" + text, Period: time.Second})
+	}
+	h.Enrol(h.now, 0, specs)
+}
+
+func (h *host) run(d time.Duration) {
+	for range d / oddStep {
+		h.now = h.now.Add(oddStep)
+		h.Tick(h.now)
+		for _, g := range slices.Clone(h.guests) {
+			if g.now = h.now; !g.opened {
+				name, port, _ := strings.Cut(g.address, ":")
+				g.opened = true
+				h.Take(h.now, &Event{Kind: Opened, Connection: g.connection, Peer: []string{"127.0.0.1:", "[::1]:"}[len(name)%2] + port})
+			}
+			for ; len(g.sent) > 0; g.sent = g.sent[1:] {
+				h.serve(g, g.sent[0])
+			}
+		}
+	}
+}
+
+func (h *host) serve(g *guest, request packets.ControlPacket) {
+	switch r := request.(type) {
+	case *packets.ConnectPacket:
+		for _, other := range slices.Clone(h.guests) {
+			switch broker := g.address[0]; {
+			case other.client == "" || other.address[0] != broker:
+			case broker == 'r':
+				h.end(g)
+			case broker == 'o' || other.client == r.ClientIdentifier:
+				h.end(other)
+			}
+		}
+		g.client = r.ClientIdentifier
+	case *packets.SubscribePacket:
+		h.subscribedAs[g.address] = h.names[g.address]
+	}
+	g.tell(Received, g.answer(request))
+}
+
+// count is how many connections read topic t, and how many brokers those are taken for.
+func (h *host) count() string {
+	readers, brokers := 0, map[string]bool{}
+	for _, g := range h.guests {
+		if g.filters["t"] {
+			readers, brokers[h.names[g.address]] = readers+1, true
+		}
+	}
+	return fmt.Sprint(readers, " at ", len(brokers))
+}
+
+func TestNamesOfOneBrokerAreFoundBeforeTheySubscribe(t *testing.T) {
+	for sources, want := range map[string]string{
+		"a/t a2/t":                             "2 at 1",
+		"a/t b/t":                              "2 at 2",
+		"a/t a/t?security=none":                "2 at 1",
+		"a/t?security=none a2/t?security=none": "2 at 1",
+		"a/t a2/t?user=u a2/t?user=v":          "3 at 1",
+		"a/t b/t a2/t c/t b2/t a3:1/t":         "6 at 3",
+		"a/t r/t a2/t":                         "3 at 2",
+		"a/t o/t a2/t":                         "3 at 2",
+	} {
+		h := newHost()
+		h.read(sources)
+		if h.run(5 * time.Second); h.count() != want || fmt.Sprint(h.subscribedAs) != fmt.Sprint(h.names) {
+			t.Errorf("%s are %s, want %s; they subscribed as %v", sources, h.count(), want, h.subscribedAs)
+		}
+		h.dialled = 0
+		if h.run(time.Minute); h.dialled > 0 || len(h.guests) != len(strings.Fields(sources)) {
+			t.Errorf("%s made %d more connections, and keep %d", sources, h.dialled, len(h.guests))
+		}
+	}
+}
+
+func TestRollIsCalledOnlyOnceBrokersShareATopic(t *testing.T) {
+	h := newHost()
+	h.read("a/t a2/u")
+	if h.run(5 * time.Second); h.dialled != 2 {
+		t.Errorf("%d connections were made", h.dialled)
+	}
+	h.read("a/t a2/u a2/t")
+	if h.run(2 * time.Second); h.count() != "2 at 1" {
+		t.Errorf("they are %s", h.count())
+	}
+	h.read("a/t a2/t a/x?user=u a2/y?user=u")
+	if h.run(2 * time.Second); h.count() != "2 at 1" {
+		t.Errorf("with another user, they are %s", h.count())
+	}
+}
+
+func TestRestartDuringARollCallChangesNoVerdict(t *testing.T) {
+	for at := oddStep; at < 2*time.Second; at += 7 * oddStep {
+		for _, restarted := range []byte("ab") {
+			h := newHost()
+			h.read("a/t b/t a2/t")
+			h.run(at)
+			for _, g := range slices.Backward(slices.Clone(h.guests)) {
+				if g.address[0] == restarted {
+					h.end(g)
+					h.run(oddStep)
+				}
+			}
+			if h.run(5 * time.Second); h.count() != "3 at 2" {
+				t.Fatalf("after a restart of %c at %v, they are %s", restarted, at, h.count())
+			}
+		}
+	}
+}
