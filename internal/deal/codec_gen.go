@@ -1791,8 +1791,8 @@ func (z *Ranking) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Reply == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1807,6 +1807,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Final)
 	o = msgp.AppendInt64(o, int64(z.Instant))
 	o = msgp.AppendInt64(o, int64(z.Sent))
+	o = msgp.AppendInt64(o, int64(z.Asked))
 	return
 }
 
@@ -1879,6 +1880,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Asked")
+				return
+			}
+			z.Asked = clock.Time(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1901,7 +1914,7 @@ func (z *Reply) Msgsize() (s int) {
 		_ = *z.Reply
 		s += msgp.StringPrefixSize + len(zb0001)
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -260,6 +260,8 @@ type Reply struct {
 	Final bool
 	// Both are on the replica's clock. Instant is Never if the reply rests on no evidence.
 	Instant, Sent clock.Time
+	// Asked is when the Ask arrived, on the same clock, or zero if that is not told.
+	Asked clock.Time
 }
 
 // Roll lists the numbers of queries that were passed on. The replica sends back those that it does not have in hand.

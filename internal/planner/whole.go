@@ -10,6 +10,7 @@ import (
 type whole struct {
 	inHand map[deal.Round]clock.Time
 	name   deal.Round
+	asked  clock.Time
 	send   func(*deal.Message)
 }
 
@@ -18,7 +19,7 @@ func (p *Planner) askWhole(now clock.Time, m Letter) {
 		return
 	}
 	ask, floor := m.ask(now, m.Ask.Request, m.Ask.Caller, m.Ask.Left, m.Ask.Overtime), clock.Never
-	if ask.replies = (&whole{p.wholes, m.Round, m.Answer}); ask.Request.SampledAfter != "" {
+	if ask.replies = (&whole{p.wholes, m.Round, m.Arrived, m.Answer}); ask.Request.SampledAfter != "" {
 		floor = min(m.Arrived, clock.NoLater(m.Arrived, -m.Ask.Floor))
 	}
 	p.wholes[m.Round] = now.Add(ask.Left + ask.Overtime)
@@ -49,11 +50,11 @@ func (p *Planner) forget(w *waiter) {
 
 func (w *whole) Reply(_ uint64, r *api.Reply, instant clock.Time) {
 	delete(w.inHand, w.name)
-	w.send(&deal.Message{Reply: &deal.Reply{Reply: r, Instant: instant, Final: true}})
+	w.send(&deal.Message{Reply: &deal.Reply{Reply: r, Instant: instant, Asked: w.asked, Final: true}})
 }
 
 func (w *whole) Fallback(_ uint64, r *api.Reply, instant clock.Time) {
-	w.send(&deal.Message{Reply: &deal.Reply{Reply: r, Instant: instant}})
+	w.send(&deal.Message{Reply: &deal.Reply{Reply: r, Instant: instant, Asked: w.asked}})
 }
 
 // Vantage has what the planner knew at its last tick. The node fills in the rest.

@@ -145,14 +145,14 @@ func (s *site) valueAt(id string, at clock.Time) float64 {
 	return series.At(series.SampleAt(time.Duration(at), period))
 }
 
-// leastAge is that of the newest sample at an instant, less a reply's time on the way.
+// leastAge is that of the newest sample at an instant, less the ticks that a reply spends within its servers.
 func (s *site) leastAge(q *query.Question, instant, now clock.Time) time.Duration {
 	var newest time.Duration
 	for _, id := range slices.Concat(membersOf(q)...) {
 		series := s.truth[id]
 		newest = max(newest, series.Phase+period*time.Duration(series.SampleAt(time.Duration(instant), period)))
 	}
-	return time.Duration(now) - newest - time.Duration(3+s.longestDelay)*tick
+	return time.Duration(now) - newest - 3*tick
 }
 
 func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) string {

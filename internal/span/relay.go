@@ -27,13 +27,21 @@ type relayed struct {
 	*Query
 	partition, number uint64
 	sentAt            clock.Time
-	// news is nil unless it is held. It came at cameAt, and its instant was no later than newsAt.
+	// news is nil unless it is held. It left no earlier than leftAt, and its instant was no later than newsAt.
 	news           *deal.Reply
-	newsAt, cameAt clock.Time
+	newsAt, leftAt clock.Time
 	done           bool
 }
 
 func (q *relayed) answered() bool { return q.done || q.news != nil && q.news.Final }
+
+// earliestLeaving takes a reply to have used the whole round trip, since its samples age on the way.
+func (q *relayed) earliestLeaving(now clock.Time, m *deal.Reply) clock.Time {
+	if m.Asked == 0 {
+		return now
+	}
+	return min(now, q.sentAt.Add(m.Sent.Sub(m.Asked)))
+}
 
 // line is the queries that one replica has been sent, oldest first. Some may have been answered since the last tick.
 type line struct {
@@ -125,7 +133,7 @@ func (r *Relay) takeReply(now clock.Time, from int, q *relayed, m *deal.Reply) {
 		return
 	}
 	wasHeld := q.news != nil
-	if q.news, q.newsAt, q.cameAt, q.noted = m, m.Instant, now, true; from != r.self {
+	if q.news, q.newsAt, q.leftAt, q.noted = m, m.Instant, q.earliestLeaving(now, m), true; from != r.self {
 		q.newsAt = min(now, clock.NoLater(now, m.Instant.Sub(m.Sent)))
 	}
 	if !r.release(now, q) && !wasHeld {
@@ -164,7 +172,7 @@ func (q *relayed) isWhole() bool {
 func (q *relayed) forSite(now clock.Time) *api.Reply {
 	reply := q.news.Reply
 	reply.Skipped = q.Question.SkippedIDs()
-	tally.Age(reply, now.Sub(q.cameAt))
+	tally.Age(reply, now.Sub(q.leftAt))
 	return reply
 }
 

@@ -41,8 +41,8 @@ type site struct {
 	partitions []*partition
 	due        map[clock.Time][]func()
 	// A front's message between servers is lost, and also repeated, by the chance loss. It takes up to delay ticks more than one.
-	loss                float64
-	delay, longestDelay int
+	loss  float64
+	delay int
 	// slowBeats is how many ticks more the site's beats take, which adds to the doubt about an instant. While it is barred they are lost.
 	slowBeats int
 	barred    bool
@@ -229,7 +229,6 @@ func (v *server) send(to int, m *deal.Message) {
 			if testtool.MustGet(read.UnmarshalMsg(data)); v.tap != nil {
 				v.tap(read)
 			}
-			v.longestDelay = max(v.longestDelay, v.delay)
 			v.after(1+v.IntN(1+v.delay), func() { peer.front.FromPeer(peer.clock(), v.number, read) })
 		}
 	}
