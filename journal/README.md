@@ -401,6 +401,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A jump went unnoticed when its station restarted](bug-r3-14-jump-across-a-restart.md)
 - [Jumps went unnoticed in the field](bug-r3-14-jumps-that-went-unnoticed.md)
 - [A feed program's backlog seemed new after a stop of the clock](bug-r3-15-backlog-after-a-stop.md)
+- [A relayed reply did not age on its way](bug-r3-15-relayed-reply-does-not-age.md)
 - [Samples were dated too late](bug-r3-15-samples-dated-too-late.md)
 - [After limits were narrowed or restored, a reading that replies had shown was denied](bug-r3-16-narrowed-limits-deny-a-reading.md)
 - [One point was counted twice](bug-r3-17-twins.md)

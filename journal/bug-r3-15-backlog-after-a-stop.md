@@ -14,3 +14,11 @@ A broker's backlog had the same gap, by reading, so its messages are dated back 
 ## Test and cost
 
 `TestBacklogIsDatedBeforeAProvenStop`. Values that are written in the first 100 ms after a proof seem as old as the stop, or in the first second if the program never rests.
+
+## A station that never learns of its stop
+
+Only a server that the station had used can prove a stop to it. One that wakes to a spare dated its backlog as new, as was found by reading.
+
+But every server knows of the stop, since they share the frames. So they now add a stop of over 100 ms to each fed value that is dated in the second after it.
+`TestValueFromJustAfterAStopMayBeOfABacklog` failed before. After a real stop, fed sensors are unknown for about a second longer.
+The station keeps its own rule, which `bracket sensor` and older servers need.

@@ -10,3 +10,9 @@ The sensor fell silent, and its interval missed the truth by 4 ms of its rate.
 **Test.** That seed failed before, and is now named.
 
 **Cost.** Four searches of 400 new seeds each gave the same numbers of answers before and after.
+
+## A stop after the last sample
+
+A reader of that fix suspected that it ran only as a sample was recorded. `TestSilentFedSensorAllowsForAShortStopAfterItsLastSample` showed it: a stop of 90 ms left the interval 80 ms of its rate too narrow.
+
+The special case is gone. A fed sensor's step now always allows for the 100 ms that void no sample. With the defaults and a period of 1 s, a silent one widens 2% faster.

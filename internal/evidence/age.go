@@ -79,8 +79,13 @@ func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
 
 // datedMeasurement takes the station's clock to have run until its first frame.
 func (v *View) datedMeasurement(sensor int32, sample int64) clock.Time {
-	if v.store.Sensors[sensor].isFed {
-		return v.whenRead(v.store.measuredFrom(v.sampleGroup, sensor, sample))
+	f := v.store.fedOf(sensor)
+	if f == nil {
+		return v.whenRead(clock.StartOf(sample, v.sampleGroup.SampleLength).Add(-v.store.timingOf(sensor).lateness.Early))
 	}
-	return v.whenRead(clock.StartOf(sample, v.sampleGroup.SampleLength).Add(-v.store.timingOf(sensor).lateness.Early))
+	measured := v.store.measuredFrom(v.sampleGroup, sensor, sample)
+	if f.OwnClock || v.sampleGroup.Kind != wire.Periodic {
+		return v.whenRead(measured)
+	}
+	return v.ifItRan(measured).Add(-v.store.Stations[v.sampleGroup.Station].leads.stoodSinceFed(measured))
 }

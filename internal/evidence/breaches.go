@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"math"
+	"time"
 
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
@@ -61,8 +62,8 @@ func (s *Store) place(index int32) breach.Place {
 	return breach.Place{Station: c.Name, Inventory: s.InventoryVersion, Incarnation: c.Incarnation, Process: c.Process.Key, Frame: c.Seq}
 }
 
-// takeValue takes a sensor's latest.
-func (s *Store) takeValue(index int32, v float64) {
+// takeValue takes a sensor's latest. Its age matters only if the sensor is live.
+func (s *Store) takeValue(index int32, v float64, age time.Duration) {
 	sensor := &s.Sensors[index]
 	if sensor.last, sensor.lastAdopted = interval.Point(v), false; !sensor.OutOfRange && sensor.Limits.Contains(v) {
 		sensor.side = inside
@@ -71,7 +72,7 @@ func (s *Store) takeValue(index int32, v float64) {
 	if b := s.breachesOf(index); s.declared(index).Contains(v) {
 		b.seen.Stretch, sensor.side = nil, inside
 	} else {
-		b.seen.Stretch, sensor.side = s.excursionTo(index, v), outside
+		b.seen.Stretch, sensor.side = s.excursionTo(index, v, age), outside
 	}
 	s.stretch(index)
 }
@@ -82,15 +83,15 @@ func (s *Store) takeWord(index int32, v float64) {
 		return
 	}
 	b, sensor := s.breachesOf(index), &s.Sensors[index]
-	if b.seen.Stretch = s.excursionTo(index, v).Join(b.seen.Stretch); sensor.side != outside {
+	if b.seen.Stretch = s.excursionTo(index, v, 0).Join(b.seen.Stretch); sensor.side != outside {
 		sensor.side = toldOutside
 	}
 	s.stretch(index)
 }
 
 // excursionTo goes on with the sensor's excursion, or begins another if that may have ended.
-func (s *Store) excursionTo(index int32, v float64) *breach.Stretch {
-	truth := s.Sensors[index].around(v)
+func (s *Store) excursionTo(index int32, v float64, age time.Duration) *breach.Stretch {
+	truth := s.carriedOutwards(index, s.Sensors[index].around(v), age)
 	if last := s.breaches[index].seen.Stretch; last != nil && s.Sensors[index].side >= outside {
 		return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: last.At}
 	}

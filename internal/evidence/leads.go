@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -73,6 +74,15 @@ func (l *leads) stoodSince(reading clock.Time) time.Duration {
 	return 0
 }
 
+// stoodSinceFed is stoodSince for a fed value's date. One from just after a stop may be of a backlog, and its station need not know of that stop.
+func (l *leads) stoodSinceFed(measured clock.Time) time.Duration {
+	stood := l.stoodSince(measured)
+	if before := l.stoodSince(measured.Add(-source.LongestCatchUp)); before > stood+leadNoise {
+		return before
+	}
+	return stood
+}
+
 // export ends with the latest.
 func (l *leads) export() []Lead {
 	if len(l.all) == 0 {
@@ -137,26 +147,15 @@ func (s *Store) outlived(index int32, k int64) bool {
 		// The device went on to later samples while the station's clock stood still. It may have stood at the very reading that showed that, which the link rounds down.
 		return clock.StartOf(k, sampleGroup.Period) < s.Stations[sampleGroup.Station].leads.stoppedBy.Add(wire.Tick)
 	}
-	stood, over := s.overHeartbeat(sampleGroup, index, k)
-	return stood > leadNoise && over > 0
-}
-
-// overHeartbeat is how long the clock may have stood since a fed sample's value was measured, and how far beyond its heartbeat that puts it.
-func (s *Store) overHeartbeat(sampleGroup *SampleGroup, index int32, k int64) (stood, over time.Duration) {
 	measured := s.measuredFrom(sampleGroup, index, k)
-	stood = s.Stations[sampleGroup.Station].leads.stoodSince(measured)
-	return stood, clock.StartOf(k, sampleGroup.Period).Sub(measured) + stood - s.feds[index].Heartbeat
+	stood := s.Stations[sampleGroup.Station].leads.stoodSinceFed(measured)
+	return stood > leadNoise && clock.StartOf(k, sampleGroup.Period).Sub(measured)+stood > s.feds[index].Heartbeat
 }
 
-// allowForShortStop widens what a sensor's rate carries on from. Its step allows for a value that was a heartbeat old,
-// but a stop that is too short to void the latest sample can have made it older.
-func (s *Store) allowForShortStop(index int32) {
-	sensor := &s.Sensors[index]
-	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
-	if !sensor.isFed || sampleGroup.Kind != wire.Periodic || s.feds[index].OwnClock || !sensor.TrustsRate() {
-		return
+// stepOf allows for a stop that is too short to void a fed sample, but has put its value beyond its heartbeat.
+func stepOf(spec wire.Spec, feeding source.Feeding) float64 {
+	if feeding.IsFed() && !feeding.OwnClock {
+		feeding.Heartbeat += leadNoise
 	}
-	if stood, over := s.overHeartbeat(sampleGroup, index, sensor.LatestSample); stood > 0 && over > 0 {
-		sensor.Latest = sensor.Latest.Hull(widenedWithin(sensor.Limits, sensor.Latest, s.Inventory.Numbers(index).MaxRate*min(stood, over).Seconds()))
-	}
+	return feeding.MaxStep(spec)
 }

@@ -49,6 +49,32 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	s.ageRead(index, s.Stations[sampleGroup.Station].stoodSince(arrived, asked))
 }
 
+// ageOfRead is how long before its frame left a live sensor's read may have been true. It is zero for other sensors.
+func (s *Store) ageOfRead(index int32, r *wire.Report, left clock.Time) time.Duration {
+	if s.Layout.RequestOf(index) == nil {
+		return 0
+	}
+	return max(0, left.Sub(clock.StartOf(r.Sample, wire.LiveSample)))
+}
+
+// carriedOutwards widens a live sensor's read on the side where it has passed a limit, since its truth moves on until the next read.
+// It allows for as long as a rate may stand in for a silent sensor. Whole periods keep a steady reading's limits steady.
+func (s *Store) carriedOutwards(index int32, read interval.Interval, age time.Duration) interval.Interval {
+	sampleGroup, declared := &s.SampleGroups[s.Sensors[index].SampleGroup], s.Inventory.Numbers(index)
+	if sampleGroup.Kind != wire.Live {
+		return read
+	}
+	span := age.Truncate(sampleGroup.Period) + 2*sampleGroup.Period + Overdue
+	moved := widenedWithin(interval.Interval{Lo: -open, Hi: open}, read, declared.MaxRate*span.Seconds())
+	if read.Lo < declared.Limits.Lo {
+		read.Lo = moved.Lo
+	}
+	if read.Hi > declared.Limits.Hi {
+		read.Hi = moved.Hi
+	}
+	return read
+}
+
 // ageReads allows for time that has passed since a station's live sensors were read, and that its clock may not have counted.
 func (s *Store) ageReads(station int32, by time.Duration) {
 	state := &s.Stations[station]

@@ -5,14 +5,11 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
 )
 
-const (
-	// LookEvery is how often an idle pipe must be looked at. A value is dated up to so much too early.
-	LookEvery = 40 * time.Millisecond
-	// longestCatchUp is how long a program that never rests is given to write what a stall has held up.
-	longestCatchUp = time.Second
-)
+// LookEvery is how often an idle pipe must be looked at. A value is dated up to so much too early.
+const LookEvery = 40 * time.Millisecond
 
 // pipe cuts one program's bytes into lines, and dates them.
 //
@@ -38,7 +35,7 @@ func newPipe(after clock.Time) *pipe {
 // looked says that all that the pipe held at a time has been taken.
 func (p *pipe) looked(at clock.Time, wasEmpty bool) {
 	if stall := at.Sub(p.heard); stall > Prompt && p.quietSince == clock.Never {
-		p.catchUpUntil = max(p.catchUpUntil, at.Add(min(stall, longestCatchUp)))
+		p.catchUpUntil = max(p.catchUpUntil, at.Add(min(stall, source.LongestCatchUp)))
 	}
 	if p.heard = at; !wasEmpty {
 		return
@@ -52,7 +49,7 @@ func (p *pipe) looked(at clock.Time, wasEmpty bool) {
 // What comes until the program has caught up is dated before now, so that the stop is added to its age.
 func (p *pipe) stopped(now clock.Time) {
 	p.emptyAt = min(p.emptyAt, now.Add(-LookEvery))
-	p.quietSince, p.catchUpUntil = clock.Never, now.Add(longestCatchUp)
+	p.quietSince, p.catchUpUntil = clock.Never, now.Add(source.LongestCatchUp)
 }
 
 // cut visits each line that data ends, and one that is too long as soon as that shows.

@@ -65,6 +65,9 @@ func FeedingOf(spec wire.Spec) Feeding {
 	return f
 }
 
+// LongestCatchUp is how long a feeder that never rests is given to send what a stall has held up.
+const LongestCatchUp = time.Second
+
 // IsFed is for a result of FeedingOf.
 func (f Feeding) IsFed() bool { return f.Heartbeat > 0 }
 
