@@ -56,3 +56,9 @@ They must now be earned, by a stamp that moves in 20 reads in a row. `TestValueT
 The narrower meaning of flicker was a wrong guess: counting returns within six moves gained only 0.1%.
 
 The cost is that a noisy, unevenly polled value is again unlearnt by one hiccup before those 20 reads. If its meter dies before it is learnt again, it is answered: 85 of 100 seeds in `TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue`.
+
+## A lone early hiccup
+
+A stamp's first pause now asks for nothing if ten moves came before it. `TestEarlyHiccupDoesNotHideTheDeathOfANoisyValue` had 83 dead values of 100 answered, and has none of 1,000.
+The cost is that 8.9% of the values that flicker slowly and briefly stay unknown, where 6.8% did. Excusing every first pause left 10.04%, which is over that test's limit.
+A pause in the first ten reads, or two before a run of 20, still hides a death: `TestKnownBugRepeatedEarlyHiccupsHideTheDeathOfANoisyValue`.

@@ -119,6 +119,8 @@ func (p *polling) move(value any, sameStatus bool, step, elapsed, period time.Du
 	}
 	if p.moves.unbroken >= steadyMoves && p.Dither <= 0 {
 		p.Dither = min(p.Dither, -hiccups)
+	} else if p.moves.unbroken >= max(steadyMoves/2, p.moves.count) && p.Dither <= 0 { // It has never paused, so it may once.
+		p.Dither = min(p.Dither, -runPerDither)
 	}
 	if value != p.value || !sameStatus { // By the standard, either moves the stamp.
 		if p.prompt, p.even = 0, 0; p.paused && value != p.value {

@@ -221,9 +221,9 @@ func TestValueThatFlickersSlowlyAndBrieflyIsKnownOnceItSettles(t *testing.T) {
 	}
 }
 
-// Before its stamp has kept moving for long, a noisy value's hiccup passes for the pause of a flicker.
-func TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue(t *testing.T) {
-	answered := func(seed uint64, hiccup int) bool {
+// hiddenByEarlyHiccups counts the noisy values whose death goes unnoticed only because their polls had paused so often.
+func hiddenByEarlyHiccups(hiccups int) (hidden int) {
+	answered := func(seed uint64, hiccups int) bool {
 		s, due := newCachingServer("", seed), time.Duration(0)
 		poll := func() {
 			if s.now >= due {
@@ -234,18 +234,30 @@ func TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue(t *testing.T) {
 		var last line.Reading
 		keep := func(r line.Reading) { last = r }
 		s.run(15, poll, keep)
-		s.run(hiccup, func() {}, keep)
-		s.run(2, poll, keep)
+		for range hiccups {
+			s.run(2, func() {}, keep)
+			s.run(2, poll, keep)
+		}
 		s.run(10, func() {}, keep)
 		return last.Err == nil
 	}
-	hidden := 0
-	for seed := range uint64(100) {
-		if answered(seed, 2) && !answered(seed, 0) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		if answered(seed, hiccups) && !answered(seed, 0) {
 			hidden++
 		}
 	}
-	if t.Log(hidden); hidden == 0 {
+	return hidden
+}
+
+func TestEarlyHiccupDoesNotHideTheDeathOfANoisyValue(t *testing.T) {
+	if hidden := hiddenByEarlyHiccups(1); hidden > 0 {
+		t.Errorf("%d dead values were answered", hidden)
+	}
+}
+
+// Before its stamp has kept moving for long, a noisy value's hiccups pass for the pauses of a flicker.
+func TestKnownBugRepeatedEarlyHiccupsHideTheDeathOfANoisyValue(t *testing.T) {
+	if hiddenByEarlyHiccups(2) == 0 {
 		t.Error("no seed shows the bug any longer")
 	}
 }
