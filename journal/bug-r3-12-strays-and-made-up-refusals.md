@@ -36,3 +36,11 @@ What is left to try is to read a restless value twice and give the interval that
 
 The search's allowance is accepted, since it covers only unknown values behind the new kind of gateway. But that kind had taken a third of the seeds from the other two, and the limit of 15 followed a constant of the driver's.
 The old search now runs as it was, beside `TestNoGatewayCrossesAValueHoweverLongItKeepsAReply`, and the limit is a number.
+
+## Strays within the noise
+
+A line that has outvoted a stray now takes the middle of three for every moving value, for an hour, if all of that fits in nine tenths of its time. The middle lies between two true values, and is dated from the first request.
+`TestLineThatHasShownAStrayOutvotesSmallOnes` shows it. `stray-reply-within-the-noise` holds only because its control sends a large stray first.
+With no such sign the bug remains: `TestKnownBugStrayWithinTheNoiseIsBelievedUntilOneStandsOut`.
+
+Bounding two replies was not built. A periodic sample is one number, and an interval in its place would refuse every exact question about a restless value for good.

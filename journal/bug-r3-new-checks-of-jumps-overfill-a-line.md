@@ -15,3 +15,12 @@ Trusting `masters=one` outright would again give a second master's reply as the 
 
 **Left.** Once the share is used up, a jump outvotes only one stray, or none with `masters=one` (`TestKnownBugFullLineBelievesAStrayThatJumps`).
 A busy line still overfills for a few seconds each time that a dead unit is asked for its values, which becomes ever rarer. Time in which another process has the line counts as spare.
+
+## A full line believed a stray that jumped
+
+Having no time for a check was taken as leave to believe the reply. Now a reply that looks like another block's waits for the votes of later periods (`ballot.go`), which cost the line nothing.
+It looks so if more of its values jump than stay near a value other than 0. Values that keep jumping, and reads on demand, are checked at once instead.
+`TestFullLineBelievesNoStrayThatJumpsAndSoonBelievesAStep` replaces the expected failure. The cost is one unknown period for such a step on a full line, or up to four beside a dead unit.
+
+A stray in which most values are like the true ones is still believed there (`TestKnownBugFullLineBelievesAStrayThatIsMostlyAlike`).
+Holding those back too was argued, not run: the tester's line switches four loads a second, so their sum would seldom be answered.

@@ -28,6 +28,7 @@
 // moves faster than its line, so the third is taken unless it stands out. Its next 30 are read once, unless they jump.
 // A jump takes up to five equal replies, or the middle of nine, while another unit owes some.
 // No period allows for that, or for checking a jump under one master, so both need spare time unless a reply has just been missed.
+// With none, a jump of most of a block waits for the votes of later periods.
 //
 // A unit that is new to the process gets one marker. After a lost or slow reply, it gets one if it answers markers,
 // or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.
@@ -60,6 +61,8 @@ type modbus struct {
 	units  map[uint8]*served
 	rests  *line.Parts[uint8]
 	spare  spare
+	// strayAt is when a reply that looked like a stray was last outvoted.
+	strayAt time.Time
 	// heldUp is how long the latest read spent on pauses and markers before it first asked for its block.
 	heldUp time.Duration
 }

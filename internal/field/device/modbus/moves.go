@@ -32,12 +32,16 @@ func (m *moves) add(r line.Reading) {
 // isKnown holds from the fourth value.
 func (m *moves) isKnown() bool { return m.values > 3 }
 
-// jumpsTo goes by the second largest move, so that one jump does not excuse the next.
 func (m *moves) jumpsTo(r line.Reading) bool {
-	if m.values == 0 || r.Err != nil || m.last.Err != nil {
-		return r.Err == nil
+	return m.values == 0 && r.Err == nil || m.isJump(m.last, r)
+}
+
+// isJump goes by the second largest move, so that one jump does not excuse the next.
+func (m *moves) isJump(from, to line.Reading) bool {
+	if from.Err != nil || to.Err != nil {
+		return to.Err == nil
 	}
 	sizes := m.sizes
 	slices.Sort(sizes[:])
-	return math.Abs(r.Value-m.last.Value) > jumpFactor*sizes[movesKept-2]
+	return math.Abs(to.Value-from.Value) > jumpFactor*sizes[movesKept-2]
 }

@@ -21,7 +21,8 @@ type modbusRequest struct {
 	registers []source.Register
 	onDemand  bool
 	// moves is in the order of registers.
-	moves []moves
+	moves      []moves
+	candidates map[source.Span]candidate
 	// refusals has the spans that are asked for in halves, and failing those that cannot be halved.
 	refusals map[source.Span]line.Refusal
 	failing  map[source.Span]bool
@@ -46,7 +47,7 @@ type modbusRequest struct {
 func (m *modbus) Prepare(request *source.Request) line.Asker {
 	q := &modbusRequest{
 		modbus: m, registers: line.SourcesOf[source.Register](request), onDemand: request.Kind == wire.Live,
-		refusals: map[source.Span]line.Refusal{}, failing: map[source.Span]bool{},
+		refusals: map[source.Span]line.Refusal{}, failing: map[source.Span]bool{}, candidates: map[source.Span]candidate{},
 	}
 	q.moves = make([]moves, len(q.registers))
 	q.counts = !q.registers[0].Heartbeat.Toggles
@@ -188,24 +189,11 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []li
 	}
 	if !divisible || !q.refusals[span].Stands() {
 		id, want := registers[0].Unit, block{registers[0].Table, span}
-		replies, err := q.read(ctx, id, want, registers[0].Path, q.doubtAbout(want, from, len(registers)))
+		b := q.ballotOn(want, from, len(registers))
+		replies, err := q.read(ctx, id, want, registers[0].Path, b.doubt)
 		switch {
 		case err == nil:
-			q.takes += time.Duration(q.requestsFor(registers[0])) * q.tripTo(id)
-			_, lately := q.othersOwe(id, want)
-			untidy := q.units[id].isUntidy()
-			for i, r := range registers {
-				var words []uint16
-				readings[i], words = choose(r, span, replies, lately)
-				q.moves[from+i].add(readings[i])
-				readings[i].Untidy = untidy
-				if q.cache == nil { // Otherwise the heartbeat's read dates it.
-					readings[i].HeldUp = q.heldUp
-				} else if q.cache[from+i].see(r, span, words, q.seen.asked) {
-					q.turnedBlank = true
-				}
-			}
-			q.blank = q.blank || slices.ContainsFunc(replies, func(words []uint16) bool { return isBlank(want.table, words...) })
+			q.take(b, replies, from, readings)
 			if q.failing[span] {
 				// What was refused along with it has probably passed too.
 				clear(q.failing)
@@ -231,4 +219,26 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, from int, readings []li
 		return err
 	}
 	return q.readOrHalve(ctx, from+half, readings[half:])
+}
+
+// take fills in the readings of a block's registers, which begin at that index.
+func (q *modbusRequest) take(b *ballot, replies [][]uint16, from int, readings []line.Reading) {
+	id := b.registers[0].Unit
+	q.takes += time.Duration(q.requestsFor(b.registers[0])) * q.tripTo(id)
+	q.blank = q.blank || slices.ContainsFunc(replies, func(words []uint16) bool { return isBlank(b.want.table, words...) })
+	chosen, words, err := b.count(replies)
+	untidy := q.units[id].isUntidy()
+	for i, r := range b.registers {
+		if err != nil {
+			readings[i] = line.Unknown(err)
+			continue
+		}
+		readings[i] = chosen[i]
+		readings[i].Untidy = untidy
+		if q.cache == nil { // Otherwise the heartbeat's read dates it.
+			readings[i].HeldUp = q.heldUp
+		} else if q.cache[from+i].see(r, b.want.span, words[i], q.seen.asked) {
+			q.turnedBlank = true
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package modbus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -147,21 +148,87 @@ func TestSwitchedLoadsDoNotOverfillALine(t *testing.T) {
 	}
 }
 
-// A line with no spare time checks no jump under masters=one. This fails once that is fixed.
-func TestKnownBugFullLineBelievesAStrayThatJumps(t *testing.T) {
-	withGateway(t, func(t *testing.T, g *gateway) {
-		stray := 0
+// Reads follow each other with no pause, so the line has no spare time.
+func TestFullLineBelievesNoStrayThatJumpsAndSoonBelievesAStep(t *testing.T) {
+	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+		noise, level, stray := oneOf(random, 1, 20), 0, 0
 		g.serve = func(q query) []byte {
 			time.Sleep(100 * time.Millisecond)
 			defer func() { stray = 0 }()
-			return q.give(stray)
+			return q.give(level + stray + random.IntN(noise))
 		}
-		s := g.open(t, "100?masters=one")
-		for round := range 30 {
-			if round%10 == 9 {
-				stray = 5000
+		s, unknown := g.open(t, "100?masters=one"), 0
+		for round := range 200 {
+			switch {
+			case round%10 == 9:
+				stray = 40000
+			case round%50 == 23, round > 181 && round < 187:
+				level += 1000
 			}
-			if s.Read()[0].Value == 5100 {
+			r := s.Read()[0]
+			if unknown++; r.Err == nil {
+				unknown = 0
+			}
+			if off := r.Value - float64(100+level); unknown > 1 || off < 0 || off >= float64(noise) {
+				t.Fatalf("round %d gave %v, %v at a level of %d", round, r.Value, r.Err, level)
+			}
+		}
+	})
+}
+
+// strayWithinTheNoise counts how often one is believed, after a first stray of that value.
+func strayWithinTheNoise(t *testing.T, first int) (believed int) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		random, stray := rand.New(rand.NewPCG(1, 2)), 0
+		g.serve = func(q query) []byte {
+			time.Sleep(20 * time.Millisecond)
+			defer func() { stray = 0 }()
+			return q.give(cmp.Or(stray, 1000+random.IntN(600)))
+		}
+		s := g.open(t, "0?masters=any")
+		for round := range 200 {
+			if round%10 == 9 {
+				stray, first = first, 990
+			}
+			if r := s.Read()[0]; r.Err != nil {
+				t.Fatal(r.Err)
+			} else if r.Value < 1000 {
+				believed++
+			}
+			time.Sleep(time.Second)
+		}
+	})
+	return believed
+}
+
+func TestLineThatHasShownAStrayOutvotesSmallOnes(t *testing.T) {
+	if n := strayWithinTheNoise(t, 30000); n > 0 {
+		t.Errorf("%d strays were believed", n)
+	}
+}
+
+func TestKnownBugStrayWithinTheNoiseIsBelievedUntilOneStandsOut(t *testing.T) {
+	if strayWithinTheNoise(t, 990) == 0 {
+		t.Error("no stray was believed, so the known issue can go")
+	}
+}
+
+// The stray is from a meter of the same kind, so it looks like a load that was switched.
+func TestKnownBugFullLineBelievesAStrayThatIsMostlyAlike(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		stray := false
+		g.serve = func(q query) []byte {
+			time.Sleep(100 * time.Millisecond)
+			pdu := q.give(0)
+			if stray {
+				binary.BigEndian.PutUint16(pdu[2:], 5000)
+			}
+			stray = false
+			return pdu
+		}
+		s := g.open(t, "100?masters=one", "101?masters=one", "102?masters=one")
+		for round := range 30 {
+			if stray = round%10 == 9; s.Read()[0].Value == 5000 {
 				return
 			}
 		}

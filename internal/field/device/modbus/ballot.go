@@ -1,0 +1,122 @@
+package modbus
+
+import (
+	"errors"
+	"time"
+
+	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/inventory/source"
+)
+
+// A check delays the samples behind it, so those that no period allows for get only a share of the line's spare time.
+const shareForStrays, shareForSteps = 0.5, 0.1
+
+// waryFor is how long one stray makes others likely on its line.
+const waryFor = time.Hour
+
+var errUnconfirmed = errors.New("it has jumped, and its line has no time to confirm that before the next period")
+
+// ballot decides how many strays one read of a block must outvote, and takes the readings from its replies.
+type ballot struct {
+	q    *modbusRequest
+	want block
+	// registers are those in the block, and moves is in their order.
+	registers []source.Register
+	moves     []moves
+	// sawForeign says that some reply looked like another block's. unchecked is how many strays it had no time to outvote.
+	sawForeign bool
+	unchecked  int
+	// strict says that a stray is likely enough to be ruled out however small it is.
+	strict bool
+}
+
+// candidate is a foreign reply that waits for the votes of later periods.
+type candidate struct {
+	readings []line.Reading
+	votes    int
+}
+
+func (q *modbusRequest) ballotOn(want block, from, count int) *ballot {
+	return &ballot{q: q, want: want, registers: q.registers[from:][:count], moves: q.moves[from:][:count]}
+}
+
+func (b *ballot) doubt(words []uint16, restless bool) int {
+	first, readings := b.registers[0], make([]line.Reading, len(b.registers))
+	for i, r := range b.registers {
+		readings[i] = line.ReadingOf(r.Decode(b.want.span.First, words))
+	}
+	owed, lately := b.q.othersOwe(first.Unit, b.want)
+	strays, foreign, share := max(1, owed), b.isForeign(readings), shareForSteps
+	if foreign || !b.moves[0].isKnown() {
+		share = shareForStrays
+	}
+	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary()
+	allowedFor := owed <= 1 && !first.Path.OneMaster
+	switch jumps, _ := b.compare(readings); {
+	case jumps == 0 || owed == 0 && !b.moves[0].isKnown():
+	case lately || allowedFor || b.q.spare.take(share) || foreign && !b.canWait(readings):
+		return strays
+	case foreign:
+		b.unchecked, restless = strays, false
+	default:
+		restless = false
+	}
+	if (first.Path.OneMaster || restless) && !b.strict {
+		return 0
+	}
+	return 1
+}
+
+// compare counts the readings that jump, and those that vouch for their reply. A zero does not, since most blocks have some.
+func (b *ballot) compare(readings []line.Reading) (jumps, vouch int) {
+	for i, r := range readings {
+		if b.moves[i].jumpsTo(r) {
+			jumps++
+		} else if r.Err == nil && r.Value != 0 {
+			vouch++
+		}
+	}
+	return jumps, vouch
+}
+
+// isForeign tells a stray, which replaces a whole block, from a load that was switched.
+func (b *ballot) isForeign(readings []line.Reading) bool {
+	jumps, vouch := b.compare(readings)
+	return jumps > vouch && b.moves[0].isKnown()
+}
+
+// isWary reports whether the line has shown a stray, and has time to read everything three times.
+func (b *ballot) isWary() bool {
+	return time.Since(b.q.strayAt) < waryFor && b.q.spare.fits(restlessAfter) && b.q.units[b.registers[0].Unit].pace.gap == 0
+}
+
+// canWait reports whether later periods can confirm these readings. They cannot if the values keep jumping.
+func (b *ballot) canWait(readings []line.Reading) bool {
+	for i, earlier := range b.q.candidates[b.want.span].readings {
+		if b.moves[i].isJump(earlier, readings[i]) {
+			return false
+		}
+	}
+	return !b.q.onDemand
+}
+
+// count returns each register's reading, and the reply that it is from.
+func (b *ballot) count(replies [][]uint16) ([]line.Reading, [][]uint16, error) {
+	readings, words := make([]line.Reading, len(b.registers)), make([][]uint16, len(b.registers))
+	for i, r := range b.registers {
+		readings[i], words[i] = choose(r, b.want.span, replies, b.strict)
+	}
+	switch votes := b.q.candidates[b.want.span].votes + 1; {
+	case !b.sawForeign:
+	case !b.isForeign(readings):
+		b.q.strayAt = time.Now()
+	case votes <= b.unchecked:
+		b.q.candidates[b.want.span] = candidate{readings, votes}
+		return nil, nil, errUnconfirmed
+	}
+	delete(b.q.candidates, b.want.span)
+	for i, r := range readings {
+		b.moves[i].add(r)
+	}
+	return readings, words, nil
+}
