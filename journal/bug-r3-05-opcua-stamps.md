@@ -61,4 +61,4 @@ The cost is that a noisy, unevenly polled value is again unlearnt by one hiccup 
 
 A stamp's first pause now asks for nothing if ten moves came before it. `TestEarlyHiccupDoesNotHideTheDeathOfANoisyValue` had 83 dead values of 100 answered, and has none of 1,000.
 The cost is that 8.9% of the values that flicker slowly and briefly stay unknown, where 6.8% did. Excusing every first pause left 10.04%, which is over that test's limit.
-A pause in the first ten reads, or two before a run of 20, still hides a death: `TestKnownBugRepeatedEarlyHiccupsHideTheDeathOfANoisyValue`.
+A pause in the first ten reads, or two before a run of 20, still hides a death: `TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue`.

@@ -22,5 +22,5 @@ Having no time for a check was taken as leave to believe the reply. Now a reply 
 It looks so if more of its values jump than stay near a value other than 0. Values that keep jumping, and reads on demand, are checked at once instead.
 `TestFullLineBelievesNoStrayThatJumpsAndSoonBelievesAStep` replaces the expected failure. The cost is one unknown period for such a step on a full line, or up to four beside a dead unit.
 
-A stray in which most values are like the true ones is still believed there (`TestKnownBugFullLineBelievesAStrayThatIsMostlyAlike`).
+A stray in which most values are like the true ones is still believed there (`TestKnownBugFullLineBelievesAStrayThatJumps`).
 Holding those back too was argued, not run: the tester's line switches four loads a second, so their sum would seldom be answered.

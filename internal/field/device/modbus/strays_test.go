@@ -214,7 +214,7 @@ func TestKnownBugStrayWithinTheNoiseIsBelievedUntilOneStandsOut(t *testing.T) {
 }
 
 // The stray is from a meter of the same kind, so it looks like a load that was switched.
-func TestKnownBugFullLineBelievesAStrayThatIsMostlyAlike(t *testing.T) {
+func TestKnownBugFullLineBelievesAStrayThatJumps(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
 		stray := false
 		g.serve = func(q query) []byte {

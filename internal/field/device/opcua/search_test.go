@@ -256,7 +256,7 @@ func TestEarlyHiccupDoesNotHideTheDeathOfANoisyValue(t *testing.T) {
 }
 
 // Before its stamp has kept moving for long, a noisy value's hiccups pass for the pauses of a flicker.
-func TestKnownBugRepeatedEarlyHiccupsHideTheDeathOfANoisyValue(t *testing.T) {
+func TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue(t *testing.T) {
 	if hiddenByEarlyHiccups(2) == 0 {
 		t.Error("no seed shows the bug any longer")
 	}
