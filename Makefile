@@ -43,6 +43,11 @@ docs:
 known: build
 	known/run.py $(OUT)/bracket
 
+# Cases of bugs that are fixed. They judge real deadlines, so run them on a quiet machine.
+.PHONY: mended
+mended: build
+	known/run.py $(OUT)/bracket known/mended/*.case
+
 # nfpm is run at a named version, which keeps its modules out of go.mod.
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 .PHONY: deb

@@ -2,6 +2,7 @@
 """Runs the cases that show open bugs. Each is expected to fail, so one that holds fails this run.
 
 From the project's root: known/run.py dist/bracket [CASE...]
+A case in known/mended must hold instead, every time that it is tried.
 """
 
 import argparse
@@ -37,13 +38,15 @@ def outcome(case: Path, binary: Path, port: int) -> str:
     return output.strip().rpartition("\n")[2]
 
 
-def seems_fixed(case: Path, binary: Path, port: int) -> bool:
+def surprise(case: Path, binary: Path, port: int) -> str | None:
+    """Returns how the case differs from what is expected of it, if it does."""
+    mended = case.resolve().parent == HERE / "mended"
     for _ in range(TRIES):
         said = outcome(case, binary, port)
         print(f"{case.stem}: {said}", flush=True)
         if not said.startswith("HELD") or SOMETIMES in case.read_text():
-            return False
-    return True
+            return f"{case.stem} no longer holds." if mended else None
+    return None if mended else f"{case.stem} now holds. Remove it, and its known issue."
 
 
 def main() -> None:
@@ -54,12 +57,11 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
     args = parser.parse_intermixed_args()
     with ThreadPoolExecutor(args.jobs) as pool:
-        runs = {
-            case.stem: pool.submit(seems_fixed, case, args.binary.resolve(), args.port + i * PORTS_EACH)
-            for i, case in enumerate(args.cases)
-        }
-    if fixed := [name for name, run in runs.items() if run.result()]:
-        sys.exit(f"These cases now hold. Remove them, and their known issues: {', '.join(fixed)}")
+        runs = [
+            pool.submit(surprise, case, args.binary.resolve(), args.port + i * PORTS_EACH) for i, case in enumerate(args.cases)
+        ]
+    if surprises := [text for run in runs if (text := run.result())]:
+        sys.exit("\n".join(surprises))
 
 
 if __name__ == "__main__":
