@@ -4,12 +4,13 @@
 
 **How it showed.** Just after some links slowed to 758 ms, several `min` queries with a deadline of 1 s were refused with time left, for one sensor.
 
-**Wrong guess.** That a later change had cured it, since the replay had become valid again. It turns on the random delays. Over the replay's seeds 1 to 5, 8a76d5be failed once, and today's code twice. 2807d74 was not run again.
+**Wrong guess.** That a later change had cured it, since the replay had become valid again. It turns on the random delays. Over the replay's seeds 1 to 5, 8a76d5be failed once, and the code before this fix twice. 2807d74 was not run again.
 
 **Cause.** The station said that a sensor was silent 500 ms into its sample. The signal came at 760 ms, and a station keeps the news of a return for 200 ms, unless it is asked.
-The rounds gave the sensor up at 885 ms. They ask the station before giving up on a late signal, but not once it has been called silent.
+The rounds gave the sensor up at 885 ms. They ask the station before giving up on a late signal, but did not once it had been called silent.
 
-**Still open.** We tried having `silentSensor` ask then too, with `askedAfter`, unless the sensor is already unreachable. With its first form, `--seed 6 --until 40s` went from 6 bad refusals to none, at the same field cost.
-It was left out only because the deterministic simulation had not finished on it in time.
+**Fix.** They now ask then too, unless the sensor is already unreachable. That costs at most one request for each sensor that falls silent, and the refusal waits for its reply.
 
-**A second cause.** One signal on seed 4 took 1,007 ms, which is 3.5 times as long as usual, and came after the round had to reply. Three such refusals fail a class of 175. That is [known](bug-44-refusals-beside-faults.md#what-is-left).
+**Test.** `TestStationIsAskedBeforeASensorThatHasJustFallenSilentIsGivenUp`. With `--seed 6 --until 40s`, the replay went from 6 bad refusals to none, at the same field cost.
+
+**Left.** One signal on seed 4 took 1,007 ms, which is 3.5 times as long as usual, and came after the round had to reply. Three such refusals fail a class of 175. That is [known](bug-44-refusals-beside-faults.md#what-is-left).

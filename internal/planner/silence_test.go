@@ -54,3 +54,25 @@ func TestLongDeadlineWaitsForASignalThatTakesOverFiveSeconds(t *testing.T) {
 		t.Errorf("with no return, it was refused as %s after %v", b.replies[0].Reason, took)
 	}
 }
+
+// A station keeps the news of a return for wire.NoticeDelay, unless it is asked.
+func TestStationIsAskedBeforeASensorThatHasJustFallenSilentIsGivenUp(t *testing.T) {
+	for _, back := range []bool{true, false} {
+		b := newBench(t, within(1))
+		b.stride, b.deaf = 1000, true
+		b.runUntil(2500 * ms)
+		b.hear(0, wire.Frame{Health: []wire.Health{{Lag: 10 * ms, SilentFor: 500 * ms}}})
+		b.send(2510*ms, request("sum(load)", 10, 1000))
+		for b.Pending() > 0 && b.asked == 0 {
+			b.step()
+		}
+		news, want := wire.Frame{}, api.Refusal
+		if back {
+			news, want = wire.Frame{Vouch: &wire.Vouch{Through: b.now}, Health: []wire.Health{{Lag: 10 * ms}}}, api.Answer
+		}
+		b.after(2*doubt, func() { b.hear(0, news) })
+		if reply := b.await(); reply.Status != want || b.asked != 1 || b.now > clock.Time(3*time.Second) {
+			t.Errorf("back is %v: %s at %v, after %d requests", back, reply.Status, time.Duration(b.now), b.asked)
+		}
+	}
+}

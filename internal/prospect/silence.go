@@ -37,6 +37,10 @@ func (s *Setting) hoping(o Status, state *evidence.Sensor, last *evidence.Probe)
 // sensors some probe is always on its way, and every refusal would be kept, and read over and over, until its deadline.
 func (s *Setting) silentSensor(state *evidence.Sensor, last *evidence.Probe) Status {
 	o := s.missedSignal(state.SilentSince)
+	givenUp := state.SilentSince.Add(s.signalPatience())
+	if s.SampleGroup.Kind == wire.Periodic && !s.SampleGroup.Timed() && s.Instant.At < givenUp && givenUp <= s.Now && !o.Unreachable(s.Now) {
+		o = s.askedAfter(givenUp, o) // Its station may be keeping the news of its return.
+	}
 	if s.SampleGroup.Kind == wire.Periodic && s.Instant.At.Sub(max(s.View.Began, last.EarlierAt)) < recoveryTime {
 		return s.untilSignalIsMissed(o, state, last)
 	}
