@@ -40,6 +40,9 @@ func (d *detour) reconnect() {
 	d.posts.reconnect()
 }
 
+// doubt leaves the stream alone, since its health checks go where its queries do.
+func (d *detour) doubt() { d.posts.doubt() }
+
 func (d *detour) check(ctx context.Context) error {
 	if d.taken.Load() {
 		return d.posts.check(ctx)

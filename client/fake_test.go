@@ -39,6 +39,9 @@ type fake struct {
 	last    atomic.Pointer[api.Request]
 	running sync.RWMutex
 	paused  bool
+	// Once it is refusing, only newer connections than the old ones have their queries answered.
+	refusing atomic.Bool
+	old      sync.Map
 }
 
 func (f *fake) pause() {
@@ -125,6 +128,11 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/readyz", "/v1/query":
 		request, _ := io.ReadAll(r.Body)
 		status, body := f.respond(request)
+		if !f.refusing.Load() {
+			f.old.Store(r.RemoteAddr, true)
+		} else if _, old := f.old.Load(r.RemoteAddr); old && len(request) > 0 {
+			body, _ = json.Marshal(refusal(api.NoQuorum, 9))
+		}
 		w.WriteHeader(status)
 		_, _ = w.Write(body)
 	case "/v1/stream":

@@ -30,6 +30,7 @@ func (c farCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
 }
 
 func (farCarrier) reconnect() {}
+func (farCarrier) doubt()     {}
 
 func (c farCarrier) check(ctx context.Context) error {
 	select {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -22,12 +23,17 @@ type posts struct {
 	ctx    context.Context
 	route  *route
 	server *server
+	// doubtedSince is when one of its connections first failed a query. A success on another says nothing about that one.
+	doubtedSince atomic.Pointer[clock.Time]
 }
 
 // errOverdue ends a request whose query has returned. It says nothing about the server.
 var errOverdue = errors.New("the deadline has passed")
 
 func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+	if since := p.doubtedSince.Load(); since != nil && clock.Now().Sub(*since) >= reconnectEvery && p.doubtedSince.CompareAndSwap(since, nil) {
+		p.route.replace()
+	}
 	go func() {
 		ctx, cancel := context.WithDeadlineCause(p.ctx, deadline, errOverdue)
 		defer cancel()
@@ -65,7 +71,12 @@ func (p *posts) cover(ctx context.Context, request []byte, deadline time.Time, d
 	}
 }
 
-func (p *posts) reconnect() { p.route.replace() }
+func (p *posts) doubt() { p.doubtedSince.CompareAndSwap(nil, new(clock.Now())) }
+
+func (p *posts) reconnect() {
+	p.doubtedSince.Store(nil)
+	p.route.replace()
+}
 
 func (p *posts) check(ctx context.Context) error {
 	_, err := p.route.caller().call(ctx, p.server.url+"/readyz", http.MethodGet, nil)

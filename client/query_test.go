@@ -484,6 +484,7 @@ func (c *countingCarrier) ask(request []byte, deadline time.Time, done func([]by
 type cannedCarrier string
 
 func (cannedCarrier) reconnect() {}
+func (cannedCarrier) doubt()     {}
 
 func (cannedCarrier) check(context.Context) error { return nil }
 

@@ -41,6 +41,8 @@ type carrier interface {
 	check(ctx context.Context) error
 	// reconnect sends later queries on new connections. It spoils none that is under way.
 	reconnect()
+	// doubt says that a query has found the server not ready.
+	doubt()
 }
 
 // server is what the client knows about one server.
@@ -89,6 +91,9 @@ func (s *server) ask(request *api.Request, deadline time.Time, interim func([]by
 			return
 		} else if err == nil {
 			reply, err = decodeReply(data)
+		}
+		if isUnready(err) || err == nil && reply.Reason == api.NoQuorum {
+			s.carrier.doubt()
 		}
 		switch {
 		case err != nil:

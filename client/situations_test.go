@@ -26,6 +26,7 @@ func TestSituationsThatEveryClientMeets(t *testing.T) {
 		t.Run(situation.Name, func(t *testing.T) {
 			t.Parallel()
 			c, fakes := cluster(t, len(situation.Servers))
+			request := aQuestion
 			for i, s := range situation.Servers {
 				switch s.Fault {
 				case "dead":
@@ -38,8 +39,12 @@ func TestSituationsThatEveryClientMeets(t *testing.T) {
 					fakes[i].delay.Store(s.AfterMs * int64(time.Millisecond))
 					c.streamed.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
 				}
+				if s.Fault == "old connections refuse" {
+					request.List = true // It goes by itself. A stream carries its own health checks.
+					testtool.MustGet(c.Ask(t.Context(), request))
+					fakes[i].refusing.Store(true)
+				}
 			}
-			request := aQuestion
 			request.DeadlineMs = 3000
 			if reply, err := c.Ask(t.Context(), request); err != nil || reply.ID != situation.Returns {
 				t.Errorf("want the reply %q, got %+v, %v", situation.Returns, reply, err)

@@ -464,6 +464,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
 - [Checks of jumps overfilled a Modbus line](bug-r3-new-checks-of-jumps-overfill-a-line.md)
 - [A cleared scale register multiplied a dead meter's value](bug-r3-new-cleared-scale-register.md)
+- [A client kept a balancer's connection to a server that was cut off](bug-r3-new-client-keeps-a-refusing-connection.md)
 - [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
 - [One edit ended an alarm wrongly, and another failed to end it](bug-r3-new-edits-and-the-end-of-an-alarm.md)
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
@@ -480,6 +481,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [A proxy's refusal blinded each client](bug-r3-new-proxies-that-refuse.md)
+- [Python gave a refusal for a request that was too large](bug-r3-new-python-refuses-a-huge-request.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A device that restarted in mid-handshake was locked out](bug-r3-new-restart-in-mid-handshake.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)

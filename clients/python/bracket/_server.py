@@ -72,6 +72,8 @@ class Server:
         self.fault = "no reply in time"
         self._name.start_afresh()
         self._unready_since = math.inf
+        # When each connection began to fail queries. A success on another says nothing about that one.
+        self._doubted: dict[http.client.HTTPConnection, float] = {}
         self._checking = threading.Lock()
         self._check_began = math.inf
         self._check_time = 0.0
@@ -89,20 +91,25 @@ class Server:
         return hashlib.sha256((self._url + query).encode(errors="replace")).digest()
 
     def close(self) -> None:
+        self._doubted.clear()
         self._kept.close()
 
     def query(self, request: dict[str, Any], timeout: float) -> Answer | Refusal | RequestError | None:
         """Returns None if the server failed. After AskAgainError, ask again with the time left."""
+        if time.monotonic() - min(self._doubted.copy().values(), default=math.inf) >= RECONNECT_EVERY:
+            self.close()
         try:
             began = time.monotonic()
-            status, body, _ = self._exchange("POST", "/v1/query", json.dumps(request).encode(), timeout)
+            status, body, _, connection = self._exchange(
+                "POST", "/v1/query", json.dumps(request).encode(), timeout
+            )
             # No round trip is longer than a reply takes, and a quick one brings on no health check.
             took = time.monotonic() - began
             self._round_trips = [min(trip, took) for trip in self._round_trips]
             self._least_trip = min(self._least_trip, took)
             data = json.loads(body, object_hook=_let_others_run)
             if status >= 500:
-                self._seek_another()
+                self._doubt(connection)
                 raise ConnectionError(data["error"])
             if status != 200:
                 return RequestError(data["code"], data["error"])
@@ -122,9 +129,10 @@ class Server:
             return None
         if isinstance(reply, Refusal) and reply.reason == "no_quorum":
             self.health = Health.UNREADY
-            self._seek_another()
+            self._doubt(connection)
         else:
             self._unready_since = math.inf
+            self._doubted.pop(connection, None)
             if self._unchecked:
                 self.health = Health.READY
         return reply
@@ -147,7 +155,9 @@ class Server:
         self._check_began = began = time.monotonic()
         try:
             timeout = self._check_timeout + 2 * self._patience()
-            status, _, trip = self._exchange("GET", "/readyz", None, timeout)
+            status, _, trip, connection = self._exchange("GET", "/readyz", None, timeout)
+            if status == 200:
+                self._doubted.pop(connection, None)
             self._checked(status, time.monotonic() - began, trip)
         except AskAgainError:
             pass  # the next check opens a new one
@@ -174,6 +184,10 @@ class Server:
             self.health = Health.UNREADY
             self._seek_another()
 
+    def _doubt(self, connection: http.client.HTTPConnection) -> None:
+        self._doubted.setdefault(connection, time.monotonic())
+        self._seek_another()
+
     def _seek_another(self) -> None:
         self._unready_since = min(self._unready_since, time.monotonic())
         if time.monotonic() - self._unready_since >= RECONNECT_EVERY:
@@ -197,8 +211,8 @@ class Server:
 
     def _exchange(
         self, method: str, path: str, body: bytes | None, timeout: float
-    ) -> tuple[int, bytes, float]:
-        """Also returns the time for each of the round trips that it took."""
+    ) -> tuple[int, bytes, float, http.client.HTTPConnection]:
+        """Also returns the time for each of the round trips that it took, and the connection."""
         tls = self._trust.context() if self._trust else None
         kept = self._kept_for(tls)
         connection = kept.take(math.inf if body else CHECK_IDLE) or self._unopened(tls, timeout)
@@ -232,7 +246,7 @@ class Server:
             raise
         self._raise_if_turned_away(connection, *result, "Expect" in headers)
         kept.put(connection)
-        return *result, (time.monotonic() - began) / (1 if reused else 1 + handshakes)
+        return *result, (time.monotonic() - began) / (1 if reused else 1 + handshakes), connection
 
     def _raise_if_turned_away(
         self, connection: http.client.HTTPConnection, status: int, body: bytes, asked_receipt: bool

@@ -17,6 +17,7 @@ from .replies import Answer, Refusal, RequestError
 
 MIN_DEADLINE_MS = 20
 MAX_DEADLINE_MS = 60_000
+MAX_REQUEST_BYTES = 64 << 10
 SANDBOX_SERVERS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
 
@@ -88,9 +89,11 @@ class Client:
         }
         request = {"query": query} | {name: value for name, value in options.items() if value is not None}
         try:
-            json.dumps(request)
+            size = len(json.dumps(request))
         except TypeError as error:  # later, it would pass for a failure of each server
             raise RequestError("wrong_type", f"{error}: give a float or a str") from None
+        if size > MAX_REQUEST_BYTES:  # a server may hang up before it is all sent
+            raise RequestError("body_too_large", f"the request is larger than {MAX_REQUEST_BYTES} bytes")
         if self._process != _forks.process():
             for server in self._servers:
                 server.start_afresh()

@@ -26,6 +26,7 @@ class Fake(ThreadingHTTPServer):
         self.ports: set[int] = set()
         self.forgotten: set[int] = set()
         self.cut_off: set[int] = set()
+        self.cut_off_methods = {"GET", "POST"}
         self.running = threading.Event()
         self.running.set()
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
@@ -68,7 +69,7 @@ class Handler(BaseHTTPRequestHandler):
     def respond(self, status: int) -> None:
         self.server.running.wait()
         reply = self.server.reply
-        if self.client_address[1] in self.server.cut_off:
+        if self.client_address[1] in self.server.cut_off and self.command in self.server.cut_off_methods:
             status = 503 if self.command == "GET" else 200
             reply = {"status": "refusal", "reason": "no_quorum", "low": 0, "high": 9}
         self.send_response(status)
