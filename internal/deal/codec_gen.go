@@ -1451,8 +1451,8 @@ func (z Offers) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendString(o, z.Query)
 	o = msgp.AppendBool(o, z.SkipOutOfService)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1484,6 +1484,7 @@ func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Decides)
 	o = msgp.AppendFloat64(o, z.Within)
 	o = msgp.AppendFloat64(o, z.Percent)
+	o = msgp.AppendBool(o, z.Respelt)
 	return
 }
 
@@ -1669,6 +1670,14 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Respelt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Respelt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1683,7 +1692,7 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Open) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize)) + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size
+	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize)) + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize
 	return
 }
 
@@ -1921,8 +1930,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.Aim)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1950,6 +1959,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Strain)
 	o = msgp.AppendBool(o, z.Shed)
 	o = msgp.AppendBool(o, z.Cold)
+	o = msgp.AppendBool(o, z.Respelt)
 	return
 }
 
@@ -2124,6 +2134,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Respelt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Respelt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2146,7 +2164,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.OutOfRange {
 		s += msgp.StringPrefixSize + len(z.OutOfRange[za0002])
 	}
-	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -87,6 +87,8 @@ type Open struct {
 	Decides bool
 	// Within and Percent are the strictest accuracies of the two kinds, or else NoAccuracy.
 	Within, Percent float64
+	// Respelt is the question's. A coordinator and a replica that differ in it mean different sensors.
+	Respelt bool
 }
 
 // Dating is a past reading of the coordinator's clock, with what a replica needs to find that moment on its own.
@@ -133,6 +135,8 @@ type Report struct {
 	Shed bool
 	// Cold says that most of the sensors had to be read one by one, as they must while few have promises.
 	Cold bool
+	// Respelt is as in Open.
+	Respelt bool
 }
 
 // Group is a partition's share of one set. The lists are empty unless they were asked for.

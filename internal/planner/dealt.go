@@ -164,7 +164,8 @@ func (p *Planner) void(w *waiter) {
 func (p *Planner) beginDealt(now clock.Time, l *lane, w *waiter) {
 	open, at := w.dealt.open, w.dealt.instant
 	steadyFrom := min(at.Earliest, open.Instant.Echo)
-	if steadyFrom < p.steadySince || at.Earliest < now.Add(-evidence.Memory) || w.question.InventoryVersion != open.InventoryVersion {
+	sameSensors := w.question.InventoryVersion == open.InventoryVersion && w.question.Respelt == open.Respelt
+	if steadyFrom < p.steadySince || at.Earliest < now.Add(-evidence.Memory) || !sameSensors {
 		p.void(w)
 		return
 	}

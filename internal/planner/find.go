@@ -27,6 +27,8 @@ func (p *Planner) findOrSetAside(w *waiter) bool {
 	switch err := p.find(&w.Ask, p.catalog); {
 	case !w.inLetter && p.catalog.Site().IsSplit():
 		p.forget(w) // The site has been split under it, and this slice may have only some of its sensors.
+	case err == nil && w.inLetter && w.dealt == nil && w.question.Respelt:
+		p.forget(w) // Its server may mean other sensors, and only a round would show that.
 	case err == nil:
 		return true
 	case errors.Is(err, query.ErrLengthy):

@@ -179,7 +179,9 @@ func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q
 			return nil, nil, mistake(CodeNoMatch, "the sums cancel out, so no sensor is left")
 		}
 	}
-	q, err = c.questionOf(base.selection, sums, st, unit, &meter{pause: pause})
+	if q, err = c.questionOf(base.selection, sums, st, unit, &meter{pause: pause}); err == nil {
+		q.Respelt, err = st.respells(c.site, &meter{pause: pause})
+	}
 	return q, base, err
 }
 

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"math"
 	"regexp/syntax"
 	"slices"
 	"strings"
@@ -94,8 +93,6 @@ func (f *filter) list(values []string, m *meter) error {
 		}
 		if meant, ok := f.meantBy(value); ok && !f.lists(meant) {
 			f.nearMisses = append(f.nearMisses, nearMiss{value, meant})
-		} else if inventory.IsNumberColumn(f.column.Name()) && strings.ContainsAny(value, "0123456789") && math.IsNaN(inventory.NumberIn(value)) {
-			return misspelt("%s cannot be %.80q; write a plain number, such as 2.5", f.column.Name(), value)
 		} else {
 			unexplained = append(unexplained, []rune(value)...)
 		}
@@ -123,6 +120,9 @@ func stepsToLookUp(value string) int {
 
 // meantBy also knows UTF-8 that was read as Windows-1252, as PowerShell reads a script with no byte-order mark.
 func (f *filter) meantBy(value string) (string, bool) {
+	if inventory.IsNumberColumn(f.column.Name()) {
+		return numberMeantBy(f.column, value)
+	}
 	if meant, ok := f.column.LookAlike(value); ok || utf8.RuneCountInString(value) == len(value) {
 		return meant, ok
 	}

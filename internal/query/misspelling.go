@@ -2,6 +2,8 @@ package query
 
 import (
 	"slices"
+	"strings"
+	"unicode"
 
 	"halden.example/bracket/internal/inventory"
 )
@@ -17,6 +19,41 @@ func misspelt(format string, args ...any) error {
 
 // nearMiss is a value that a matcher names and no sensor has, and one that looks like it and some do have.
 type nearMiss struct{ written, meant string }
+
+// numberMeantBy looks up a number that was written with a unit, or with a comma for its point or its thousands.
+func numberMeantBy(column *inventory.SiteColumn, value string) (string, bool) {
+	value = strings.TrimRightFunc(strings.Join(strings.Fields(value), ""), func(r rune) bool { return !unicode.IsDigit(r) })
+	if meant, held := find(column, strings.ReplaceAll(value, ",", ".")); held {
+		return meant, value != ""
+	}
+	return find(column, strings.ReplaceAll(value, ",", ""))
+}
+
+// respells reports whether a matcher names a number by another spelling than the inventory's.
+func (st *statement) respells(site *inventory.Site, m *meter) (bool, error) {
+	for _, o := range st.operands {
+		for _, written := range o.matchers {
+			column, _ := findLabel(site, written.label)
+			if column == nil || !inventory.IsNumberColumn(column.Name()) {
+				continue
+			}
+			values := []string{written.value}
+			if written.isPattern() {
+				tree, err := parsePattern(&written, m)
+				if err != nil {
+					return false, err
+				}
+				values = names(tree)
+			}
+			for _, value := range values {
+				if spelled, held := find(column, value); held && spelled != value {
+					return true, nil
+				}
+			}
+		}
+	}
+	return false, nil
+}
 
 func (f *filter) errNearMiss(miss nearMiss) error {
 	return misspelt("no sensor has %s=%+.80q; did you mean %.80q?", f.column.Name(), miss.written, miss.meant)

@@ -104,6 +104,8 @@ type Question struct {
 	Unit             string
 	InventoryVersion uint64
 	Size             Size
+	// Respelt says that a matcher spells a number otherwise than the inventory does. Older releases take other sensors for it.
+	Respelt bool
 	// Grouped says that the query has a by clause. Without one there is exactly one set.
 	Grouped bool
 	Sets    []*Set

@@ -72,7 +72,7 @@ func (r *Relay) lineTo(to address) *line {
 func (r *Relay) Ask(now clock.Time, q *Query) {
 	partition := q.parts()[0].Partition
 	servers := r.rank(now, q.Question.Key, partition, r.server.Servers(partition))
-	if len(servers) == 0 {
+	if len(servers) == 0 || q.Question.Respelt { // Only a round shows whether the replica takes the same sensors.
 		r.server.Coordinate(q)
 		return
 	}

@@ -87,6 +87,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 		Query: first.Request.Query, SkipOutOfService: first.Request.SkipOutOfService, InventoryVersion: r.Question.InventoryVersion,
 		Caller: first.Caller, Deadline: first.deadline(), Within: deal.NoAccuracy, Percent: deal.NoAccuracy,
 		Explain: first.Request.Explain, List: first.Request.List, SettledByLimits: first.Question.SettledByLimits(first.Request.Accuracy),
+		Respelt: first.Question.Respelt,
 	}
 	if now < l.probedAt.Add(idleLife) {
 		r.open.OffersFor = 1
@@ -109,7 +110,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 	}
 	r.shares, r.groups, r.payer = make([]share, len(l.parts)), make([]group, len(l.places)), first
 	for i := range r.shares {
-		r.shares[i] = share{lanePart: &l.parts[i]}
+		r.shares[i] = share{lanePart: &l.parts[i], respelt: r.open.Respelt}
 		r.shares[i].begin(now, ro, server.Servers(l.parts[i].Partition), r.open.FirstTarget())
 	}
 }

@@ -10,6 +10,8 @@ import (
 // share is a round's talk with one partition.
 type share struct {
 	*lanePart
+	// respelt is that of the round's Open.
+	respelt bool
 	// report is the latest, or nil. source is the replica that gave it, and present the one that is being asked.
 	report          *deal.Report
 	replicas        []replica
@@ -78,7 +80,8 @@ func (s *share) take(now clock.Time, server int, m *deal.Message) bool {
 	if report == nil || report.Number <= from.number {
 		return false
 	}
-	if from.void = report.Void || report.InventoryVersion != s.Question.InventoryVersion || len(report.Groups) != len(s.Groups); from.void {
+	sameSensors := report.InventoryVersion == s.Question.InventoryVersion && report.Respelt == s.respelt && len(report.Groups) == len(s.Groups)
+	if from.void = report.Void || !sameSensors; from.void {
 		from.number, s.shed = report.Number, s.shed || report.Shed && from == s.present
 		return false
 	}

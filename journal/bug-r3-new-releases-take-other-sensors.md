@@ -1,0 +1,15 @@
+# Two releases added up different sensors
+
+**Who found it.** The check of the operator's tools. Both forms came with [our own fix](bug-r3-06-an-edit-changes-a-meaning.md), which made matchers compare numbers as numbers.
+
+**How it showed.** Halfway through the upgrade of a divided site, `sum(load{kv!="0.40"})` was answered as 110 or 120. It is 80 by today's meaning, and 160 by that of 8a76d5be.
+Also, a stored alarm with `kv=~"11|400V"` became unknown for good, although no sensor had 400.
+
+**Cause.** Partitions are sent a query's text, and each resolves it by its own release. Nothing compared their meanings. And any value with a digit that was no plain number had become an error.
+
+**Fix.** A question notes that it has respelt a number. A coordinator and a replica each refuse to work with one that has not, and such a query is never relayed. Until a partition's replicas agree with the coordinator, it stands at its limits.
+A number with a unit or a comma is now an ordinary near miss: it is an error only if a sensor that matters has the value that was meant. The changelog gives the step for both.
+
+**Rejected.** Comparing the counts of sensors would miss two matchers whose differences cancel, and an older coordinator compares nothing.
+
+**Tests.** `TestReleasesThatTakeOtherSensorsDoNotAddThemUp`, `TestReplicaHandsBackARespeltQueryThatAnOlderServerPassedOn`, and rows of `TestNamesAndValuesMeanWhatTheySay`.
