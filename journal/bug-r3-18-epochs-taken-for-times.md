@@ -67,3 +67,14 @@ Each ran as `go test ./internal/cluster -run NAME -seed FIRST -seeds COUNT -time
 | both fixes | the same | 720000 | 2,000 | none |
 | both fixes | `WithWitnesses`, `WithOldDisks` | 740000 | 1,000 each | none |
 | both fixes | `WithOldDisks`, `NeverStopSound` | 730000 | 200 each | none |
+
+## No clock tells a rehearsal any more
+
+**Found by** the second reader of these arguments. A slow clock could put a real restore inside the time for which lost disks had run, and they then served beside the new cluster's station.
+
+**Fix.** A backup names the group that made it, and the restored cluster's witness repeats that name. Only that group ignores the witness. Lost disks always found a new one, so this is a proof, and the times and ages are deleted.
+`restore --rehearsal` supersedes nothing. Stopping for every undeclared restore would have broken the released promise that a running site ignores one.
+
+**Tests.** `TestNoClockTakesARebuildForARehearsal` was the expected failure. See also `TestStationFromARehearsalLeavesTheSiteServing`. The search's rehearsals no longer get right clocks.
+
+**Cost.** The station of an undeclared rehearsal stops a site that was founded again since the backup, or whose backup an earlier release made or restored. A rollback ends that.

@@ -29,7 +29,7 @@ In run B, the disks are lost, and the site is rebuilt at 10:30. The lost disks s
 
 Every reading of a clock, and every byte, is the same. Stopping is right in B, and in A it stops a sound site until an operator comes.
 This is the weakest of these arguments, since a restore could be told that it is a rehearsal. That needs a new option, and today's documented rehearsals would stop their sites without it.
-The test is `TestKnownBugSlowClockTakesARebuildForARehearsal`.
+It has since [been fixed](bug-r3-18-epochs-taken-for-times.md#no-clock-tells-a-rehearsal-any-more).
 
 ## Two logs that no majority holds
 

@@ -124,7 +124,7 @@ func (r *recoveries) rebuild() {
 		forEach(r.world, func(h *host) { h.kill(); h.disk = disk.NewMemory() })
 		r.restart(r.hosts...)
 		check(r.call(time.Second, func(done func(error)) {
-			r.leader().member.Restore(nil, append(status.Supersedes, status.Cluster), done)
+			r.leader().member.Restore(nil, Origin{append(status.Supersedes, status.Cluster), status.Witness.Group}, done)
 		}))
 		r.run(time.Second)
 	}
@@ -156,11 +156,10 @@ func (r *recoveries) diverge() {
 	r.expectKept(id)
 }
 
-// rehearse shows the witness of a spare on which a backup has just been tried. The clocks are right by then.
+// rehearse shows the witness of a spare on which a backup has just been tried.
 func (r *recoveries) rehearse() {
-	forEach(r.world, func(h *host) { h.clockError = 0 })
 	leader, restarted := r.leader(), r.follower()
-	spare := lineage.Witness{Cluster: "spare", Supersedes: leader.member.stored.Identity(), Epoch: leader.epoch + 1, RestoredAtMs: leader.member.unixMs()}
+	spare := lineage.Witness{Cluster: "spare", Supersedes: leader.member.stored.Identity(), Epoch: leader.epoch + 1, SavedBy: leader.member.Witness().Group}
 	r.run(2 * time.Second)
 	restarted.rejoin()
 	forEach(r.world, func(h *host) { h.member.HearWitness(spare) })

@@ -78,23 +78,38 @@ func TestKnownBugClockChoosesBetweenLogsThatNoMajorityHolds(t *testing.T) {
 	}
 }
 
-func TestKnownBugSlowClockTakesARebuildForARehearsal(t *testing.T) {
-	serves := func(clockError time.Duration) bool {
-		w := quietWorld(t, 3)
-		m := w.leader().member
-		rebuilt := lineage.Witness{Cluster: "new", Supersedes: m.stored.Identity(), Epoch: m.unixMs(), RestoredAtMs: m.unixMs() + 5000}
-		w.startOnly(0)
-		w.startOnly(clockError, w.hosts...)
-		forEach(w, func(h *host) { h.member.HearWitness(rebuilt) })
-		w.run(2 * time.Second)
-		return w.leader() != nil
+// servesBesideARestore restarts a cluster after its backup was made, and shows it the witness of the cluster that took that backup.
+func servesBesideARestore(t *testing.T, clockError time.Duration) bool {
+	w := quietWorld(t, 3)
+	m := w.leader().member
+	restored := lineage.Witness{Cluster: "new", Supersedes: m.stored.Identity(), Epoch: m.unixMs() + 5000, SavedBy: m.Witness().Group}
+	w.startOnly(0)
+	w.startOnly(clockError, w.hosts...)
+	forEach(w, func(h *host) { h.member.HearWitness(restored) })
+	w.run(2 * time.Second)
+	return w.leader() != nil
+}
+
+func TestNoClockTakesARebuildForARehearsal(t *testing.T) {
+	for _, clockError := range []time.Duration{0, -12 * time.Second, -time.Hour, time.Hour} {
+		if servesBesideARestore(t, clockError) {
+			t.Errorf("lost disks serve with clocks that are wrong by %v", clockError)
+		}
 	}
-	if serves(0) {
-		t.Error("lost disks serve although their clocks are right")
+}
+
+// The site's group is newer than the backup, and older than a restore that was not declared a rehearsal.
+func TestKnownBugStationFromAnUndeclaredRehearsalStopsARestartedSite(t *testing.T) {
+	w := quietWorld(t, 3)
+	saved := w.leader().member.Witness()
+	w.startOnly(0, w.hosts...)
+	spare := lineage.Witness{Cluster: "spare", Supersedes: saved.Cluster, Epoch: w.leader().member.unixMs(), SavedBy: saved.Group}
+	forEach(w, func(h *host) { h.member.HearWitness(spare) })
+	if w.run(2 * time.Second); w.leader() != nil {
+		t.Error("the site goes on, so update docs/known-issues.md")
 	}
-	if !serves(-12 * time.Second) {
-		t.Error("the lost disks stop, so update docs/known-issues.md")
-	}
+	check(w.call(15*time.Second, w.hosts[0].member.AcceptRollback))
+	w.settle(10 * time.Second)
 }
 
 func TestKnownBugEpochFallsOnceNoDiskRecallsAFastClock(t *testing.T) {

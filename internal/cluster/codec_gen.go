@@ -364,8 +364,8 @@ func (z *snapshotPart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Disk.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disk")
@@ -373,12 +373,6 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendBool(o, z.Listed)
-	o, err = z.Running.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Running")
-		return
-	}
-	o = msgp.AppendUint64(o, z.AgeMs)
 	return
 }
 
@@ -415,22 +409,6 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Running.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Running")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AgeMs, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AgeMs")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -445,6 +423,6 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *welcome) Msgsize() (s int) {
-	s = 1 + z.Disk.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.BoolSize + z.Running.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Disk.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.BoolSize
 	return
 }

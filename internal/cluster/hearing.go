@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
@@ -116,24 +115,15 @@ func (m *Member) onWelcome(from int, msg welcome) {
 }
 
 func (m *Member) onCall(w *lineage.Word, call *welcome) {
-	if call.Running == (lineage.Range{}) { // An earlier release goes by its ballot.
-		founded := call.Disk.Log.Ballot / lineage.BallotsPerMs
-		call.Running, call.AgeMs = lineage.Range{Above: founded, Below: EpochLimit}, m.unixMs()-min(founded, m.unixMs())
-	}
-	if !m.ownSummary().Foreign(w.Disk.Cluster) {
-		m.forgetRehearsals(w.Disk.Cluster, call.Running)
-	}
-	before, address := m.seat, call.Address
-	if m.actOn(w); m.seat != nil && m.seat != before {
-		m.seat.foundedAt = m.caller.Add(-time.Duration(call.AgeMs) * time.Millisecond)
-	}
+	m.forgetRehearsals(w.Disk.Group)
+	m.actOn(w)
 	switch {
 	case m.ownSummary().Foreign(w.Disk.Cluster):
 		m.heard.Of(w.Server, false).ForgetSeek()
 	case m.stored.Barred == disk.Superseded:
 	case !m.hasLeader():
-		m.met[w.Server] = address
+		m.met[w.Server] = call.Address
 	case w.Disk.Group != m.seat.group:
-		m.met[w.Server] = cmp.Or(address, m.met[w.Server])
+		m.met[w.Server] = cmp.Or(call.Address, m.met[w.Server])
 	}
 }

@@ -13,12 +13,20 @@ import (
 
 func (m *Member) drawIdentity() string { return fmt.Sprintf("%016x", m.random.Uint64()) }
 
-// Restore is Propose for the change that restores a backup which names these clusters.
-// They are superseded if and only if it is made, and their servers stop when they hear of that.
-func (m *Member) Restore(data []byte, clusters []string, done func(error)) {
-	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return m.ownSummary().IsNamed(cluster) })
-	rebuilds := len(others) > 0 && m.leading() && len(m.seat.history.Supersedes) == 0
-	m.enqueue(&proposal{kind: disk.EntryRestored, data: data, supersedes: strings.Join(others, " "), rebuilds: rebuilds, done: done})
+// Origin is what a backup says of where it was made.
+type Origin struct {
+	Clusters []string
+	Group    uint64 // zero if it is not told
+}
+
+// Restore is Propose for the change that restores a backup.
+// Its clusters are superseded if and only if the change is made, and their servers stop when they hear of that.
+func (m *Member) Restore(data []byte, from Origin, done func(error)) {
+	others := slices.DeleteFunc(slices.Clone(from.Clusters), func(cluster string) bool { return m.ownSummary().IsNamed(cluster) })
+	if len(others) > 0 && from.Group != 0 {
+		m.remark(disk.Remark{SavedBy: from.Group})
+	}
+	m.enqueue(&proposal{kind: disk.EntryRestored, data: data, supersedes: strings.Join(others, " "), done: done})
 }
 
 func (m *Member) bar(why disk.Bar) {

@@ -32,9 +32,6 @@ type welcome struct {
 	Disk    lineage.Summary
 	Address string // as in lineage.Seek
 	Listed  bool   // the seeker is one of the cluster's servers
-	// Running is as Member.running gives it, and AgeMs is the group's age. Earlier releases tell neither.
-	Running lineage.Range
-	AgeMs   uint64
 }
 
 // fieldNews shares a seat's claims with its group, since a station may reach only one server.

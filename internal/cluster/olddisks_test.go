@@ -298,7 +298,7 @@ func TestUpgradedDisksStopAfterARestoreOfAnEarlierReleasesBackup(t *testing.T) {
 	forEach(w, (*host).start)
 	w.settle(5 * time.Second)
 	// Its own old backup must not make it look like the cluster that took its place.
-	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{Unnamed}, done) }))
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, Origin{Clusters: []string{Unnamed}}, done) }))
 	w.change(w.leader(), true)
 	expectLostDisksToStop(w, Unnamed)
 }
@@ -308,7 +308,7 @@ func expectLostDisksToStop(w *world, nameInBackup string) {
 	forEach(w, func(h *host) { h.kill(); h.disk, h.clockError = disk.NewMemory(), -time.Hour })
 	forEach(w, (*host).start)
 	w.settle(time.Second)
-	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{nameInBackup}, done) }))
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, Origin{Clusters: []string{nameInBackup}}, done) }))
 	w.change(w.leader(), true)
 	restored := copyDisks(w.hosts...)
 	putBack(lost, w.hosts[:2]...)
@@ -325,7 +325,7 @@ func expectLostDisksToStop(w *world, nameInBackup string) {
 // rehearsedDisk is the last of a spare cluster into which a backup of w was restored.
 func rehearsedDisk(t *testing.T, w *world, servers int) *disk.Memory {
 	spare, identity := settledWorld(t, 2, servers), w.leader().member.Status().Cluster
-	check(spare.call(time.Second, func(done func(error)) { spare.leader().member.Restore(nil, []string{identity}, done) }))
+	check(spare.call(time.Second, func(done func(error)) { spare.leader().member.Restore(nil, Origin{Clusters: []string{identity}}, done) }))
 	spare.run(100 * ms)
 	return spare.hosts[servers-1].disk.Copy()
 }

@@ -20,7 +20,6 @@ type proposal struct {
 	kind        disk.EntryKind
 	data        []byte // what is still to be put in the log
 	supersedes  string // the data of a restore's last entry
-	rebuilds    bool   // it is the first restore of another cluster's backup
 	everyMember bool
 	done        func(error)
 	index       uint64           // of its last entry, once committed
@@ -112,9 +111,6 @@ func (m *Member) proposalCommitted(entry *raftpb.Entry) {
 	case disk.EntryWhole, disk.EntryAside, disk.EntryLastPart, disk.EntryMark, disk.EntryRenewal, disk.EntryConfirmed, disk.EntryRestored:
 		p := l.logged[0]
 		p.index, p.confirms, l.logged = entry.GetIndex(), m.seat.history.Last(), l.logged[1:]
-		if p.rebuilds {
-			m.remark(disk.Remark{RestoredAtMs: m.unixMs()})
-		}
 		if p.done != nil {
 			m.afterApplying(func() { m.proposalApplied(l, p) })
 		}

@@ -34,7 +34,9 @@ func TestRestoreSupersedesOnlyIfItIsMade(t *testing.T) {
 	for cutAfter := time.Duration(0); cutAfter < 60*ms; cutAfter += 5 * ms {
 		w, _, identity := afterALoss(t)
 		leader := w.leader()
-		leader.do(func() { leader.member.Restore(restoreOf(40*disk.PartBytes+1), []string{identity}, nil) })
+		leader.do(func() {
+			leader.member.Restore(restoreOf(40*disk.PartBytes+1), Origin{Clusters: []string{identity}}, nil)
+		})
 		w.run(cutAfter)
 		forEach(w, (*host).kill)
 		forEach(w, (*host).start)
@@ -53,7 +55,7 @@ func TestRestoreThatIsNotCommittedStopsNoDiskForGood(t *testing.T) {
 	w, lost, identity := afterALoss(t)
 	leader, old := w.leader(), w.follower()
 	forEach(w, func(h *host) { h.fsync = time.Hour })
-	leader.do(func() { leader.member.Restore(restoreOf(16), []string{identity}, nil) })
+	leader.do(func() { leader.member.Restore(restoreOf(16), Origin{Clusters: []string{identity}}, nil) })
 	putBack(lost, old)
 	old.start()
 	if w.run(3 * time.Second); old.member.stored.Barred != "" {
@@ -63,7 +65,9 @@ func TestRestoreThatIsNotCommittedStopsNoDiskForGood(t *testing.T) {
 
 func TestLostDisksThatFoundedFirstStopWhenTheyHearTheRestoredCluster(t *testing.T) {
 	w, lost, identity := afterALoss(t)
-	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(restoreOf(16), []string{identity}, done) }))
+	check(w.call(time.Second, func(done func(error)) {
+		w.leader().member.Restore(restoreOf(16), Origin{Clusters: []string{identity}}, done)
+	}))
 	w.run(100 * ms)
 	forEach(w, (*host).kill)
 	putBack(lost, w.hosts[:2]...)
@@ -109,7 +113,7 @@ func TestLostDisksThatReachOnlyAFollowerFoundNothing(t *testing.T) {
 		h.startAmong(next...)
 	}
 	w.settle(2 * time.Second)
-	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{identity}, done) }))
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, Origin{Clusters: []string{identity}}, done) }))
 	check(w.call(time.Second, func(done func(error)) { w.leader().member.AddServer(1, "", done) }))
 	leader := w.leader().server
 	w.cut[[2]int{1, leader}], w.cut[[2]int{leader, 1}] = true, true

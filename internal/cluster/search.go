@@ -156,7 +156,7 @@ func (m *Member) welcome(server int) {
 	_, listed := s.memberList[server]
 	disk := *m.ownSummary()
 	disk.History.Supersedes = s.history.Supersedes // A leader's word stops disks for good, so it must be committed.
-	call := welcome{Disk: disk, Address: s.memberList[m.config.Self].Address, Listed: listed, Running: m.running(), AgeMs: uint64(m.age().Milliseconds())}
+	call := welcome{Disk: disk, Address: s.memberList[m.config.Self].Address, Listed: listed}
 	m.config.Network.Send(server, encode(kindWelcome, &call), false)
 }
 

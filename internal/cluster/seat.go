@@ -22,8 +22,6 @@ type seat struct {
 	// invitedAt is when it accepted that, and promiseTook how long its disk then needed.
 	invitedAt   clock.Time
 	promiseTook time.Duration
-	// foundedAt is when its group began, on the caller's clock.
-	foundedAt clock.Time
 
 	node *raft.RawNode
 	log  *raftLog
@@ -71,7 +69,7 @@ func (m *Member) drawSeat(server int) uint64 {
 func (m *Member) takeSeat(group, ballot uint64) {
 	m.leaveSeat()
 	m.seat = &seat{
-		id: m.drawSeat(m.config.Self), group: group, ballot: ballot, foundedAt: m.caller,
+		id: m.drawSeat(m.config.Self), group: group, ballot: ballot,
 		log: &raftLog{MemoryStorage: raft.NewMemoryStorage()},
 	}
 	m.seat.startRaft()

@@ -3,8 +3,6 @@ package cluster
 import (
 	"testing"
 	"time"
-
-	"halden.example/bracket/internal/cluster/lineage"
 )
 
 func TestLaterRestoreDoesNotMakeARebuildARehearsal(t *testing.T) {
@@ -12,19 +10,15 @@ func TestLaterRestoreDoesNotMakeARebuildARehearsal(t *testing.T) {
 		w := newWorld(t, 1, 3)
 		forEach(w, (*host).start)
 		w.settle(10 * time.Second)
-		restore := func(cluster string) (during lineage.Range) {
-			m := w.leader().member
-			began := m.unixMs()
-			check(w.call(time.Second, func(done func(error)) { m.Restore(nil, []string{cluster}, done) }))
-			w.run(2 * time.Second)
-			return lineage.Range{Above: began - 1, Below: m.unixMs()}
+		const saved, turnedUp = 1, 2
+		for _, from := range []Origin{{[]string{"lost"}, saved}, {[]string{second}, turnedUp}} {
+			check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, from, done) }))
 		}
-		first, later := restore("lost"), restore(second)
 		witness := w.leader().member.Witness()
-		if witness.IsOfRehearsal("lost", later) {
+		if witness.IsOfRehearsal(turnedUp) {
 			t.Errorf("after a restore of %q, lost disks that started since the rebuild may serve", second)
 		}
-		if !witness.IsOfRehearsal("lost", lineage.Range{Above: first.Above, Below: later.Below}) {
+		if !witness.IsOfRehearsal(saved) {
 			t.Errorf("after a restore of %q, a site that ran through both rehearsals must stop", second)
 		}
 	}

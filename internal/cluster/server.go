@@ -285,8 +285,8 @@ func (s *Server) Replay(ctx context.Context, reader LogReader) error {
 func (s *Server) Renew(above uint64) { s.calls.Put(func() { s.member.Renew(above) }) }
 
 // Restore is Member.Restore. If ctx ends first, the change may still be made.
-func (s *Server) Restore(ctx context.Context, data []byte, clusters []string) error {
-	return s.await(ctx, func(done func(error)) { s.member.Restore(data, clusters, done) })
+func (s *Server) Restore(ctx context.Context, data []byte, from Origin) error {
+	return s.await(ctx, func(done func(error)) { s.member.Restore(data, from, done) })
 }
 
 // Propose is Member.Propose. If ctx ends first, the change may still be made.

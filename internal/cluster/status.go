@@ -27,6 +27,8 @@ type Status struct {
 	Members []MemberStatus `json:"members"`
 	// Cluster is the identity on this server's disk, and is empty on an empty one.
 	Cluster string `json:"cluster"`
+	// Group is the one whose log is on that disk.
+	Group uint64 `json:"-"`
 	// Supersedes names the clusters whose backups were restored into this one.
 	Supersedes []string `json:"-"`
 	// MayBeUnnamed says that a backup which names no cluster may be this one's.
@@ -74,7 +76,7 @@ func (m *Member) Ready() bool { return m.announced != 0 && !m.lagging() }
 // Status returns this server's view.
 func (m *Member) Status() Status {
 	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Witness: m.Witness()}
-	status.Cluster, status.Conflict = m.stored.Identity(), m.conflict()
+	status.Cluster, status.Group, status.Conflict = m.stored.Identity(), m.ownSummary().Group, m.conflict()
 	var h *lineage.History
 	if s := m.seat; s != nil && s.applied > 0 {
 		h = &s.history

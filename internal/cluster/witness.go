@@ -17,9 +17,6 @@ import (
 // maxWitnesses keeps the list short enough to go in every seek.
 const maxWitnesses = 8
 
-// clockSlackMs is how far apart two wall clocks that are both right may be.
-const clockSlackMs = 1000
-
 // witnessed is what a server has learned from the field since it started, itself or through the other servers' seeks.
 type witnessed struct {
 	witnesses []lineage.Witness // the latest of each epoch
@@ -47,7 +44,7 @@ func (m *Member) Witness() (w lineage.Witness) {
 		h := &s.history
 		w = lineage.Witness{
 			Cluster: m.stored.Identity(), Epoch: s.renewal.Epoch, Last: h.Last(), Confirmed: h.Confirmed, Group: s.group,
-			RolledBack: h.RolledBack, RestoredAtMs: h.RestoredAtMs, Full: true,
+			RolledBack: h.RolledBack, SavedBy: h.SavedBy, Full: true,
 		}
 		if n := len(h.Supersedes); n > 0 {
 			w.Supersedes, w.Earlier = h.Supersedes[n-1], strings.Join(h.Supersedes[:n-1], " ")
@@ -90,7 +87,7 @@ func (m *Member) hearWitnessed(msg *lineage.Seek) {
 		m.HearWitness(w)
 	}
 	if s := m.seat; s != nil && s.applied > 0 && msg.Forsaken == s.group {
-		if m.forgetRehearsals(m.stored.Identity(), m.running()); m.ownSummary().Behind {
+		if m.forgetRehearsals(m.seat.group); m.ownSummary().Behind {
 			m.forsake()
 		}
 	}
@@ -125,24 +122,15 @@ func (m *Member) heedWitnesses() {
 	}
 }
 
-// running is the time for which this seat's group has run, in Unix milliseconds. It is measured back from now,
-// so no earlier reading of a wall clock counts. A clock that is wrong now moves the whole range, and never widens it.
-func (m *Member) running() lineage.Range {
-	now := m.unixMs()
-	return lineage.Range{Above: now - min(now, uint64(m.age().Milliseconds())), Below: now + clockSlackMs}
-}
-
-func (m *Member) age() time.Duration { return m.caller.Sub(m.seat.foundedAt) }
-
-func (m *Member) forgetRehearsals(cluster string, running lineage.Range) {
-	if kept := slices.DeleteFunc(m.witnesses, func(w lineage.Witness) bool { return w.IsOfRehearsal(cluster, running) }); len(kept) < len(m.witnesses) {
+func (m *Member) forgetRehearsals(running uint64) {
+	if kept := slices.DeleteFunc(m.witnesses, func(w lineage.Witness) bool { return w.IsOfRehearsal(running) }); len(kept) < len(m.witnesses) {
 		m.witnesses, m.summary = kept, nil
 	}
 }
 
 func (m *Member) groupIsContradicted() bool {
 	m.noteElsewhere(m.witnessedElsewhere())
-	m.forgetRehearsals(m.stored.Identity(), m.running())
+	m.forgetRehearsals(m.seat.group)
 	own := m.ownSummary()
 	return slices.ContainsFunc(m.witnesses, func(w lineage.Witness) bool {
 		// A change of its own group may be on its way. The leader lacks one only if its machine was put back with its memory.

@@ -90,7 +90,7 @@ func TestLostDisksStopBesideAStationOfTheRestoredCluster(t *testing.T) {
 	p.guards = 0
 	forEach(w, func(h *host) { h.disk = disk.NewMemory(); h.start() })
 	w.settle(time.Second)
-	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{identity}, done) }))
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, Origin{Clusters: []string{identity}}, done) }))
 	w.run(time.Second)
 	putBack(lost, w.hosts...)
 	forEach(w, (*host).start)
@@ -101,7 +101,7 @@ func TestStationFromARehearsedRestoreStopsNoRunningCluster(t *testing.T) {
 	w := quietWorld(t, 3)
 	w.run(time.Minute)
 	leader, restarted := w.leader(), w.follower()
-	rehearsal := lineage.Witness{Cluster: "spare", Supersedes: leader.member.stored.Identity(), Epoch: leader.member.unixMs()}
+	rehearsal := lineage.Witness{Cluster: "spare", Supersedes: leader.member.stored.Identity(), Epoch: leader.member.unixMs(), SavedBy: leader.member.Witness().Group}
 	epoch := leader.epoch
 	restarted.kill()
 	restarted.start()

@@ -2,7 +2,9 @@ package server
 
 import (
 	"bytes"
+	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -22,10 +24,13 @@ import (
 func (s *site) startWitness(first *fieldlink.Witness) *atomic.Pointer[fieldlink.Witness] {
 	kept, done := new(atomic.Pointer[fieldlink.Witness]), make(chan struct{})
 	kept.Store(first)
-	identity := testtool.MustGet(creds.Open(s.t.Context(), s.authority.Folder("field")))
+	var dialing func() *tls.Config
+	if s.authority != nil {
+		dialing = testtool.MustGet(creds.Open(s.t.Context(), s.authority.Folder("field"))).Dialing
+	}
 	config := driver.Config{
 		Stations: []string{"north"}, Servers: len(s.configs), Devices: device.NewNetwork(device.Options{Dir: s.t.TempDir()}),
-		Links: fieldlink.DialAsWitness(s.t.Context(), s.fieldAddresses(), identity.Dialing, first, kept.Store),
+		Links: fieldlink.DialAsWitness(s.t.Context(), s.fieldAddresses(), dialing, first, kept.Store),
 	}
 	go func() { defer close(done); driver.Run(s.t.Context(), config) }()
 	s.t.Cleanup(func() { <-done })
@@ -91,5 +96,22 @@ func TestWitnessWhoseSignerIsRevokedIsSignedAgain(t *testing.T) {
 			testtool.Must(t, s.authority.Issue(creds.Party{Name: signer, Server: true, Hosts: []string{"127.0.0.1"}}))
 		}
 		testtool.Eventually(t, "another key signs", func() bool { return !bytes.Equal(kept.Load().Signer, first.Signer) })
+	}
+}
+
+func TestStationFromARehearsalLeavesTheSiteServing(t *testing.T) {
+	t.Parallel()
+	for _, declared := range []bool{false, true} {
+		s, spare, backup := newSite(t, 1, false), newSite(t, 1, false), ""
+		s.do(1, "GET /v1/backup", "", &backup)
+		if declared { // The backup then proves nothing.
+			s.stopAll()
+			s.startAndAwait(1)
+		}
+		spare.do(1, fmt.Sprint("PUT /v1/backup?if_version=1&rehearsal=", declared), backup, nil)
+		spare.stopAll() // Its first witness is then from after the restore.
+		spare.startAndAwait(1)
+		s.startWitness(spare.startWitness(new(fieldlink.Witness)).Load())
+		s.awaitReady(1)
 	}
 }

@@ -17,8 +17,9 @@ type Remark struct {
 	// Unasked says that the next entry is a change that the servers make by themselves.
 	Unasked bool `json:"unasked,omitempty"`
 	// Fleeting says that the next entry is an aside which means nothing after its group has ended.
-	Fleeting     bool   `json:"fleeting,omitempty"`
-	RestoredAtMs uint64 `json:"restored_at_ms,omitempty"`
+	Fleeting bool `json:"fleeting,omitempty"`
+	// SavedBy is as in History, and comes before the restore.
+	SavedBy uint64 `json:"saved_by,omitempty"`
 }
 
 // Encode gives the entry's data.
@@ -44,7 +45,7 @@ func (r Remark) addTo(h *lineage.History, at lineage.Position) {
 		h.AskedBefore = h.Asked()
 		h.Unasked = lineage.Position{Group: at.Group, Term: at.Term, Index: at.Index + 1}
 	}
-	if h.RestoredAtMs == 0 {
-		h.RestoredAtMs = r.RestoredAtMs
+	if r.SavedBy != 0 && len(h.Supersedes) == 0 {
+		h.SavedBy = r.SavedBy
 	}
 }

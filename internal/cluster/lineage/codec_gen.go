@@ -944,7 +944,7 @@ func (z *Witness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Group)
 	o = msgp.AppendString(o, z.Earlier)
 	o = msgp.AppendUint64(o, z.RolledBack)
-	o = msgp.AppendUint64(o, z.RestoredAtMs)
+	o = msgp.AppendUint64(o, z.SavedBy)
 	o = msgp.AppendBool(o, z.Full)
 	return
 }
@@ -1090,9 +1090,9 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RestoredAtMs, bts, err = msgp.ReadUint64Bytes(bts)
+		z.SavedBy, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RestoredAtMs")
+			err = msgp.WrapError(err, "SavedBy")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -74,9 +74,9 @@ type History struct {
 	// Unasked is the last change that the servers made by themselves, and AskedBefore the last before it that they did not.
 	Unasked     Position `json:"unasked,omitzero" msg:"-"`
 	AskedBefore Position `json:"asked_before,omitzero" msg:"-"`
-	// RestoredAtMs is when another cluster's backup was first restored, by the leader's wall clock.
-	// A later time would look like a rehearsal to lost disks that had started in between.
-	RestoredAtMs uint64 `json:"restored_at_ms,omitempty" msg:"-"`
+	// SavedBy is the group that made the first backup of another cluster to be restored, if the backup says.
+	// A later one may come from lost disks that had started in between.
+	SavedBy uint64 `json:"saved_by,omitempty" msg:"-"`
 }
 
 // Range is the numbers between two, without those.
@@ -112,7 +112,7 @@ type Witness struct {
 	Group           uint64 // the one that had the epoch
 	// Earlier has the other clusters that this one has superseded, with spaces between.
 	Earlier string
-	// RolledBack and RestoredAtMs are as in History. Earlier releases tell neither, and leave Full false.
-	RolledBack, RestoredAtMs uint64
-	Full                     bool
+	// RolledBack and SavedBy are as in History. Earlier releases tell neither, and leave Full false.
+	RolledBack, SavedBy uint64
+	Full                bool
 }

@@ -1,7 +1,6 @@
 package lineage
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -58,8 +57,6 @@ func (w *Witness) supersedes(cluster string) bool {
 	return w.Supersedes == cluster || slices.Contains(strings.Fields(w.Earlier), cluster)
 }
 
-// IsOfRehearsal reports whether the witness's cluster was restored while a group of another was running, so that no disks had been lost.
-// The time for which it has run is in Unix milliseconds.
-func (w *Witness) IsOfRehearsal(cluster string, running Range) bool {
-	return w.Cluster != cluster && running.Has(cmp.Or(w.RestoredAtMs, w.Epoch))
-}
+// IsOfRehearsal reports whether the witness's cluster was restored from a backup that was made by a group which still runs.
+// Lost disks that turn up found a new group, so they can never pass for that one.
+func (w *Witness) IsOfRehearsal(running uint64) bool { return w.SavedBy != 0 && w.SavedBy == running }

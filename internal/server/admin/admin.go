@@ -23,7 +23,7 @@ type Cluster interface {
 	ProposeUnasked(ctx context.Context, data []byte) error
 	Settle(ctx context.Context) error
 	Replay(ctx context.Context, reader cluster.LogReader) error
-	Restore(ctx context.Context, data []byte, clusters []string) error
+	Restore(ctx context.Context, data []byte, from cluster.Origin) error
 	AddServer(ctx context.Context, n int, address string) error
 	RemoveServer(ctx context.Context, n int) error
 }

@@ -50,7 +50,7 @@ func (a *Admin) Backup(state *registry.State) (*registry.BackupFile, error) {
 		return nil, rpc.Conflict("this cluster has no inventory to back up")
 	}
 	status := a.Cluster.Status()
-	return state.BackupFile(append(slices.Clone(status.Supersedes), status.Cluster))
+	return state.BackupFile(cluster.Origin{Clusters: append(slices.Clone(status.Supersedes), status.Cluster), Group: status.Group})
 }
 
 // StateOnDisk is all that this server has stored. A server that has restarted applies none of that until it has a leader.
@@ -74,7 +74,9 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	if given, _ := url.ParseQuery(call.Parameters); given.Has("trust_tokens") { // read reports a query that cannot be parsed.
 		return nil, rpc.Mistake("unknown_parameter", "trust_tokens %s", NoTrustInTokens)
 	}
-	if err := r.parameters().Read(call.Parameters); err != nil {
+	parameters, rehearsal := r.parameters(), false
+	parameters["rehearsal"] = &rehearsal
+	if err := parameters.Read(call.Parameters); err != nil {
 		return nil, err
 	}
 	_, now := a.Peers.siteClocks(ctx)
@@ -84,7 +86,10 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		change.Restore, change.Revoked = &registry.Restore{Clusters: saved.Clusters, Breaches: saved.Breaches}, state.NotYetRevoked(saved.Revoked)
+		change.Restore, change.Revoked = &registry.Restore{Breaches: saved.Breaches}, state.NotYetRevoked(saved.Revoked)
+		if !rehearsal {
+			change.Restore.Clusters, change.Restore.Group = saved.Clusters, saved.Group
+		}
 		if err := r.restoreQuestions(state, saved.Questions, change); err != nil {
 			return nil, err
 		}

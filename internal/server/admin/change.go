@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -119,7 +120,7 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 		defer ended()
 		switch {
 		case change.Restore != nil:
-			failure = c.Cluster.Restore(proposing, entry, change.Restore.Clusters)
+			failure = c.Cluster.Restore(proposing, entry, cluster.Origin{Clusters: change.Restore.Clusters, Group: change.Restore.Group})
 		case call.Operation == revokeOperation || call.Operation == splitOperation:
 			failure = c.Cluster.ProposeUnasked(proposing, entry)
 		default:

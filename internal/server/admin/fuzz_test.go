@@ -7,12 +7,13 @@ import (
 	"os"
 	"testing"
 
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
 
-func (c soloCluster) Restore(ctx context.Context, data []byte, _ []string) error {
+func (c soloCluster) Restore(ctx context.Context, data []byte, _ cluster.Origin) error {
 	return c.Propose(ctx, data, false)
 }
 

@@ -27,7 +27,10 @@ type Backup struct {
 	// Checksum covers the values of the other fields, so the file may be indented or have its line endings changed.
 	Checksum Hash `json:"checksum"`
 	// Clusters is the identity of the cluster that wrote it, after those that it had taken the place of.
-	Clusters  []string        `json:"clusters,omitempty"`
+	Clusters []string `json:"clusters,omitempty"`
+	// Group is the one whose log it was made from. It is outside the checksum, so that earlier releases can read the file.
+	// It is quoted, since tools that indent JSON may round long numbers.
+	Group     uint64          `json:"group,omitempty,string"`
 	Tokens    []Token         `json:"tokens"`
 	Revoked   []string        `json:"revoked,omitempty"`
 	Questions []api.Standing  `json:"questions,omitempty"`
@@ -46,14 +49,17 @@ type BackupFile struct {
 }
 
 // BackupFile reads the whole inventory, for the checksum.
-func (s *State) BackupFile(clusters []string) (_ *BackupFile, err error) {
-	b := Backup{Format: backupFormat, Clusters: clusters, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions}
+func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
+	b := Backup{Format: backupFormat, Clusters: from.Clusters, Group: from.Group, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions}
 	if b.Edits = s.editsToSave(); s.Breaches != nil {
 		b.Breaches = s.Breaches.Breaches
 	}
 	f := &BackupFile{head: b, site: s.Site}
 	f.head.Checksum, f.Size, err = b.sum(f.writeRows)
 	f.Size += len("\n")
+	if b.Group != 0 {
+		f.Size += len(fmt.Sprintf(`"group":"%d",`, b.Group))
+	}
 	return f, err
 }
 
@@ -70,7 +76,7 @@ func (f *BackupFile) Save(w io.Writer) error {
 
 // Backup returns the content of a backup file.
 func (s *State) Backup(clusters []string) ([]byte, error) {
-	f, err := s.BackupFile(clusters)
+	f, err := s.BackupFile(cluster.Origin{Clusters: clusters})
 	if err != nil {
 		return nil, err
 	}
@@ -89,9 +95,9 @@ func (b Backup) writeRows(w io.Writer) (err error) {
 	return err
 }
 
-// sum also returns the length of the encoding.
+// sum also returns the length of what it covers.
 func (b Backup) sum(rows func(io.Writer) error) (Hash, int, error) {
-	b.Checksum = Hash{}
+	b.Checksum, b.Group = Hash{}, 0
 	out := &hashing{Hash: sha256.New()}
 	err := b.encode(out, rows)
 	return Hash(out.Sum(nil)), out.size, err

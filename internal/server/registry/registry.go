@@ -113,6 +113,7 @@ type Change struct {
 // Restore says that a change comes from a backup, which names these clusters. Edits is its history, if it is another cluster's.
 type Restore struct {
 	Clusters []string
+	Group    uint64
 	Edits    History
 	Breaches []breach.Breach
 }

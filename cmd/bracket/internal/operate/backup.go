@@ -58,6 +58,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 
 type restoreCommand struct {
 	replaceFlags
+	Rehearsal bool `help:"Try the backup out on spare servers, which do not take the place of the cluster that made it."`
 	// TrustTokens is taken only to say what to do in its place.
 	TrustTokens *string `hidden:""`
 }
@@ -66,7 +67,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if c.TrustTokens != nil {
 		return errors.New("--trust-tokens " + admin.NoTrustInTokens)
 	}
-	return c.send(ctx, http.MethodPut, "/v1/backup", url.Values{})
+	parameters := url.Values{}
+	if c.Rehearsal {
+		parameters.Set("rehearsal", "true")
+	}
+	return c.send(ctx, http.MethodPut, "/v1/backup", parameters)
 }
 
 // printNames prints nothing if there are none.
