@@ -10,7 +10,8 @@
 
 **Cost.** One round trip, which requests share. The list is refused if a stored change takes over a second to apply.
 
-**Left open.** `GET /v1/questions/NAME` makes that round trip only for a name that it lacks. Scripts poll it, and a slow disk must not refuse them.
+**One question.** `GET /v1/questions/NAME` at first made that round trip only for a name that it lacked, and so could show a removed question. It now shares the list's rule, and its cost.
+See `TestQuestionIsNotShownIfAMajorityHasRemovedIt`, which failed first.
 
 **What failed.** The first fix also waited for changes that were stored but undecided, as a backup does. A tester of the operator's tools showed that, with one server down and a full disk,
 one failed change then hid every alarm from the console (`waiting-change-hides-the-alarms`). The list now waits only for what a majority has applied. The row "unsettled" of that test failed before.

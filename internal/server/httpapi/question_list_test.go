@@ -15,6 +15,25 @@ import (
 )
 
 // By its own clock the server has never been away. Server 3 never answers.
+func TestQuestionIsNotShownIfAMajorityHasRemovedIt(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	h.Cluster = threeVoters{h.Cluster}
+	apply := func(change registry.Change) {
+		change.Base = h.Registry.State().Revision
+		h.Registry.Apply(testtool.MustGet(change.Encode()))
+	}
+	apply(registry.Change{PutQuestions: []api.Standing{{Name: "old", EveryMs: 1000, Request: api.Request{Query: "sum(load) > 5", DeadlineMs: 1000}}}})
+	theirs := applied{h.Registry.State().Revision + 1}
+	h.CallPeer = func(context.Context, int, *rpc.Call) (*rpc.Outcome, error) { return rpc.OutcomeOf(theirs, nil), nil }
+	inVirtualTime(t, func(t *testing.T) {
+		time.AfterFunc(30*ms, func() { apply(registry.Change{RemoveQuestion: "old"}) })
+		w := patientRecorder{httptest.NewRecorder()}
+		if h.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost/v1/questions/old", nil)); w.Code != http.StatusNotFound {
+			t.Errorf("got %d %s", w.Code, w.Body)
+		}
+	})
+}
+
 func TestQuestionsAreListedOnlyIfAMajorityHasNothingNewer(t *testing.T) {
 	for _, c := range []struct{ second, want string }{
 		{"level", `"questions"`},

@@ -47,12 +47,18 @@ func (h *Handler) scheduler() *standing.Scheduler {
 	return h.Standing
 }
 
-func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+// keepUp fails unless this server has every question as a majority has it, or the request allows a stale one.
+func (h *Handler) keepUp(r *http.Request) error {
 	unready := h.unready()
 	if unready == nil { // Its readiness may be from before a pause.
 		unready = h.Admin.Peers.KeepUp(r.Context())
 	}
-	if _, err := h.stateUnless(r, unready); err != nil {
+	_, err := h.stateUnless(r, unready)
+	return err
+}
+
+func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+	if err := h.keepUp(r); err != nil {
 		return err
 	}
 	writeJSON(w, QuestionList{h.scheduler().Statuses(clock.Now())})
@@ -60,11 +66,7 @@ func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *regis
 }
 
 func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-	unready := h.unready()
-	if _, found := h.Registry.State().Question(r.PathValue("name")); !found && unready == nil {
-		unready = h.Admin.Peers.KeepUp(r.Context())
-	}
-	if _, err := h.stateUnless(r, unready); err != nil {
+	if err := h.keepUp(r); err != nil {
 		return err
 	}
 	status, found := h.scheduler().Status(clock.Now(), r.PathValue("name"))
