@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -14,23 +13,6 @@ import (
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 )
-
-// staleFlag is embedded by the commands that save the replicated state.
-type staleFlag struct {
-	AllowStale bool `help:"If no server is known to be current, as when the cluster has lost its majority, take a copy that may be behind."`
-}
-
-// download first asks every server for a current copy, since the quickest to answer may be one that is cut off.
-func (f staleFlag) download(ctx context.Context, from *cli.ConnectionFlags, path string) ([]byte, error) {
-	data, err := from.Call(ctx, http.MethodGet, path, nil)
-	if err == nil || !f.AllowStale {
-		return data, err
-	}
-	if data, err = from.Call(ctx, http.MethodGet, path+"?allow_stale=true", nil); err == nil {
-		fmt.Fprintln(os.Stderr, "No server gave a current copy, so this one may be behind.")
-	}
-	return data, err
-}
 
 type backupCommand struct {
 	cli.ConnectionFlags

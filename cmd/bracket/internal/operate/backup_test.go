@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -38,5 +39,29 @@ func TestStaleCopyIsTakenOnlyIfNoServerHasACurrentOne(t *testing.T) {
 	}
 	if got, err := flag.download(t.Context(), &cli.ConnectionFlags{Server: []string{stale.URL}}, "/second"); string(got) != "stale" {
 		t.Errorf("of one: %q, %v", got, err)
+	}
+}
+
+func TestStaleCopiesThatDifferAreNamedAndNoneIsTaken(t *testing.T) {
+	serving := func(status int, content string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Get("allow_stale") == "true" {
+				http.Error(w, content, status)
+			} else {
+				http.Error(w, "it may be behind", http.StatusServiceUnavailable)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	download := func(servers ...string) ([]byte, error) {
+		return staleFlag{AllowStale: true}.download(t.Context(), &cli.ConnectionFlags{Server: servers}, "/copy")
+	}
+	older, newer, empty := serving(http.StatusOK, "older"), serving(http.StatusOK, "newer"), serving(http.StatusServiceUnavailable, "none")
+	if got, err := download(older, newer); err == nil || !strings.Contains(err.Error(), older) || !strings.Contains(err.Error(), newer) {
+		t.Errorf("of two copies: %q, %v", got, err)
+	}
+	if got, err := download(empty, newer, serving(http.StatusOK, "newer")); string(got) != "newer\n" {
+		t.Errorf("of one copy on two servers: %q, %v", got, err)
 	}
 }
