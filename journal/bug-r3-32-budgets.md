@@ -29,3 +29,12 @@ No band was under 22 wide, there was no push, and there were 248 probes of the 2
 
 A second reader agreed that exact rows are no narrow bands, but found the successor too loose. It allowed a second whole budget of 200 pushes, and had lost the grouped question.
 It now has both questions and allows 80. Nine runs gave from 0 to 27 pushes, and the last release gave over 500.
+
+## A regression: one distant server refused a budgeted query
+
+**Found by** the tester of these fixes (`distant-third-server-refuses-a-budget`). A claim waited for every peer in touch, so a slow server was worse than a dead one.
+
+**Fix.** Two claims that majorities have heard of must meet, so the rest can spend only their even shares unseen. A claim that leaves those shares is now granted once a majority has it.
+The shares are reckoned on the highest balance of the last 2 s at least, since a distant server may not know of later spending. See `TestDistantServerHoldsUpNoClaimThatLeavesItsShare`, which failed first.
+
+**Left.** A query that needs the distant server's share too must still wait for it. Granting that early would let the savings be spent twice.

@@ -34,6 +34,7 @@ type Account struct {
 	at              clock.Time
 	// unheard is what this server has spent with no claim, and the others may not know of.
 	unheard float64
+	peak    peak
 	shaping
 }
 
@@ -63,6 +64,7 @@ func (b *Accounts) of(now clock.Time, client string, budget float64) *Account {
 func (a *Account) topUp(now clock.Time) {
 	now = max(now, a.at) // Another planner's tick may have begun later.
 	a.balance, a.at = min(burstSeconds*a.budget, a.balance+a.budget*now.Sub(a.at).Seconds()), now
+	a.peak.note(now, a.balance)
 }
 
 // Affords reports whether the client could pay a cost now.

@@ -98,7 +98,7 @@ func (c *Claim) settle(now clock.Time) (ended bool) {
 	a := c.account
 	a.topUp(now)
 	heard := c.outcome == Pending && c.notice.heard
-	if heard && a.balance >= 0 {
+	if heard && a.balance >= 0 || c.outcome == Pending && c.needsOnlyAMajority() {
 		c.outcome, c.until = Granted, now.Add(grantLife)
 		return false
 	}
@@ -112,4 +112,13 @@ func (c *Claim) settle(now clock.Time) (ended bool) {
 		c.outcome = Denied
 	}
 	return true
+}
+
+// needsOnlyAMajority reports whether a majority has heard of the claim, and it leaves the other servers their shares.
+// Any claim of theirs must then meet it, and they can spend no more than that without one.
+func (c *Claim) needsOnlyAMajority() bool {
+	a, standing := c.account, c.account.all.standing
+	minority := (standing.Servers - 1) / 2
+	return c.notice.entry != 0 && c.notice.entry <= standing.WithMajority &&
+		a.balance >= max(0, a.peak.highest())*float64(minority)/float64(standing.Servers)
 }

@@ -10,9 +10,10 @@ import (
 
 // Standing is how far this server's stream has been exchanged with the others', as in replica.Spread.
 type Standing struct {
-	Exchanged uint64
-	Servers   int
-	Whole     bool
+	Exchanged    uint64
+	WithMajority uint64
+	Servers      int
+	Whole        bool
 }
 
 // standingLife is how soon the others may go on without a server that has stalled.

@@ -11,6 +11,8 @@ type Spread struct {
 	// Every peer in touch, and so a majority, has said that it holds the entries up to Exchanged.
 	// This server holds all that those peers then held, of any stream.
 	Exchanged uint64
+	// WithMajority is the same for the quickest peers that make a majority with this server.
+	WithMajority uint64
 	// Servers counts those that are listed, and Whole says that all of them are in touch.
 	Servers int
 	Whole   bool
@@ -23,6 +25,7 @@ func (r *Replica) Appended() uint64 { return r.stream(r.self).held() }
 func (r *Replica) Spread(now clock.Time) Spread {
 	s := Spread{Exchanged: r.Appended(), Servers: 1, Whole: true}
 	inTouch := func(p *peer) bool { return p.live() && p.heardWithin(now, SuspectAfter) }
+	each := append(make([]uint64, 0, 8), s.Exchanged)
 	for _, p := range r.peers {
 		if !r.listed(p.Server) {
 			continue
@@ -33,11 +36,15 @@ func (r *Replica) Spread(now clock.Time) Spread {
 		case slices.ContainsFunc(p.latest.Positions, r.lacks):
 			s.Exchanged = 0
 		default:
-			s.Exchanged = min(s.Exchanged, p.latest.position(r.self).Held)
+			held := p.latest.position(r.self).Held
+			s.Exchanged, each = min(s.Exchanged, held), append(each, held)
 		}
 	}
+	if slices.Sort(each); len(each) > s.Servers/2 {
+		s.WithMajority = each[len(each)-1-s.Servers/2]
+	}
 	if !r.majority(r.live, inTouch) {
-		s.Exchanged = 0
+		s.Exchanged, s.WithMajority = 0, 0
 	}
 	return s
 }

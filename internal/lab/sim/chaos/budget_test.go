@@ -13,12 +13,16 @@ import (
 
 // budgetScene has six stations of 30 meters, and three servers that are so far apart. An exact sum of a station costs 30.
 func budgetScene(t *testing.T, seed uint64, apart time.Duration, partitions int) scene {
+	return budgetSceneIn(t, seed, Centres{OfServer: []int{0, 1, 2}, RoundTrip: apart}, partitions)
+}
+
+func budgetSceneIn(t *testing.T, seed uint64, centres Centres, partitions int) scene {
 	var meters []meter
 	for i := range 180 {
 		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i/30), reads: func(second int) float64 { return float64((i + 37*second) % 100) }})
 	}
 	return sceneWith(t, seed, 3, 2, meters, func(site *Site) {
-		if site.Centres = (Centres{OfServer: []int{0, 1, 2}, RoundTrip: apart}); partitions > 1 {
+		if site.Centres = centres; partitions > 1 {
 			site.Split = inventory.SiteOf(site.Inventory).Split(partitions)
 		}
 	})
@@ -86,5 +90,34 @@ func TestRestartedServerKnowsWhatWasSpent(t *testing.T) {
 	s.wait(3.4)
 	if second, _ := s.askEachServer(client, `sum(load{station="s%d"})`, 2); first != 1 || second != 0 {
 		t.Errorf("savings for one sum gave %d answers, and then %d", first, second)
+	}
+}
+
+func TestKnownBugRestartOfAllTheServersRefillsABudget(t *testing.T) {
+	s, client := budgetScene(t, 1, 0, 1), Client{Name: "c", Budget: 3.1}
+	s.wait(3.3)
+	first, _ := s.askEachServer(client, `sum(load{station="s%d"})`, 1)
+	for server := 1; server <= 3; server++ {
+		s.strike(0.4, workload.Fault{Kind: workload.Kill, Server: server})
+	}
+	s.wait(5.4)
+	if second, _ := s.askEachServer(client, `sum(load{station="s%d"})`, 2); first != 1 || second != 1 {
+		t.Errorf("savings for one sum gave %d answers, and then %d, so update docs/known-issues.md", first, second)
+	}
+}
+
+func TestDistantServerHoldsUpNoClaimThatLeavesItsShare(t *testing.T) {
+	const sum = `sum(load{station="s%d"})`
+	for seed := range uint64(4) {
+		s := budgetSceneIn(t, seed, Centres{OfServer: []int{0, 0, 1}, RoundTrip: 100 * time.Millisecond}, 1)
+		s.wait(5.3)
+		request := api.Request{Query: fmt.Sprintf(sum, 0), Accuracy: api.Within(0), DeadlineMs: 200}
+		ticket := s.SendAs(Client{Name: "near", Budget: 5}, 1, request)
+		if s.wait(2); s.Record(ticket).Reply.Reason == api.Overloaded {
+			t.Errorf("seed %d: got %+v", seed, s.Record(ticket).Reply)
+		}
+		if _, cost := s.askEachServer(Client{Name: "all", Budget: 9.5}, sum, 3, 1, 1, 1, 2); cost > 100 {
+			t.Errorf("seed %d: savings of 95 paid for %g", seed, cost)
+		}
 	}
 }
