@@ -19,7 +19,9 @@ A disk that takes no new file at all still forgets.
 
 **A shown reading was denied later.** The fixer showed this on real servers. Server 1 has the entry, and founds with server 2, which is full. Then 2 and 3 found, and answered 0 to 100 for a reading of 150.
 Leaving the entry out would drop committed readings, so the full server now marks each logged breach that its own log lacks. It also used to delete its marks once the cluster's log had them, and now keeps them until its own log can be written.
-The mark of an excursion that ends is removed. See `TestBreachThatAFullDiskDidWithoutIsMarkedUntilItEnds`. The mark is made by a poll, so a full server that crashes within 0.2 s of such a founding still forgets.
+The mark of an excursion that ends is removed. See `TestBreachThatAFullDiskDidWithoutIsMarkedUntilItEnds`.
+The mark was at first made only by a poll, so a full server that crashed within 0.2 s of such a founding still forgot. A full disk now marks a snapshot's breaches before it acknowledges that snapshot.
+See `TestFullDiskAcknowledgesASnapshotOnlyOnceItHasBeenCopiedFrom`. It costs a full server two more replays at a founding, and its vote if it lacks a breach and cannot mark it.
 
 **A disk that has run out of files.** A mark is now a link to one empty file that is made at the start, so it needs no inode. `TestMarkNeedsNoNewFile` checks that. It was not tried on a file system that had really run out.
 

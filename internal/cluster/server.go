@@ -43,6 +43,8 @@ type Options struct {
 	Preview func(replay func(LogReader)) error
 	// BeforeLeaving, if set, must return nil before another group's log replaces the disk's. replay is nil if it or Preview has had that log.
 	BeforeLeaving func(replay func(LogReader)) error
+	// BeforeDoingWithout, if set, must return nil before a full disk acknowledges a snapshot that it has not stored. It can replay the disk's log, and that snapshot.
+	BeforeDoingWithout func(stored, next func(LogReader)) error
 	// Salvage, if set, is given each log that has been set aside because the cluster lacks some of its changes, and the names for a backup of it.
 	Salvage func(path string, clusters []string, replay func(LogReader)) error
 	// Covers, if set, reports whether State has all that is in such a log. It is asked of one from before logs had histories, which is then deleted.
@@ -96,7 +98,7 @@ func Open(o Options) (*Server, error) {
 		})
 	}
 	if o.Preview != nil {
-		if err := o.Preview(func(reader LogReader) { disk.Replay(s.member.stored, reader) }); err != nil {
+		if err := o.Preview(replayOf(s.member.stored)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
@@ -106,8 +108,11 @@ func Open(o Options) (*Server, error) {
 				return o.BeforeLeaving(nil)
 			}
 			shown = log.Stamp()
-			return o.BeforeLeaving(func(reader LogReader) { disk.Replay(log, reader) })
+			return o.BeforeLeaving(replayOf(log))
 		}
+	}
+	if o.BeforeDoingWithout != nil {
+		file.BeforeDoingWithout = func(log, next disk.Stored) error { return o.BeforeDoingWithout(replayOf(log), replayOf(next)) }
 	}
 	s.faults.open(o.Mesh)
 	s.publish()
@@ -115,6 +120,10 @@ func Open(o Options) (*Server, error) {
 	s.control.OnStray(func(from int, msg []byte) { s.queue(msg, func() { s.member.ReceiveStray(clock.Now(), from, msg) }) })
 	s.control.OnHangUp(func(from int) { s.calls.Put(func() { s.member.Lost(from) }) })
 	return s, nil
+}
+
+func replayOf(log disk.Stored) func(LogReader) {
+	return func(reader LogReader) { disk.Replay(log, reader) }
 }
 
 func (s *Server) receive(from int, msg []byte) {

@@ -122,6 +122,13 @@ func (r *recalled) keepMissed(logged, stored *breach.Ledger) error {
 	return r.keepUnlogged(logged, missed)
 }
 
+// keepForgone is keepMissed for a snapshot, before this server's vote can put that in force.
+func (r *recalled) keepForgone(replayStored, replayNext func(cluster.LogReader)) error {
+	stored, _ := stateOf(replayStored)
+	next, _ := stateOf(replayNext)
+	return r.keepMissed(next.Breaches, stored.Breaches)
+}
+
 // watchUnlogged keeps the breaches that wait while the log takes none, or that this server's log has missed, so that a restart does not go back to denying them.
 func (s *server) watchUnlogged(ctx context.Context) {
 	var waitedFor *breach.Ledger

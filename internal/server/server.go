@@ -209,7 +209,8 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.registry.OnLevel(s.enforceLevel)
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry, NeedsPermit: c.Credentials != "",
-		Preview: preview, BeforeLeaving: s.recalled.keepLog, Salvage: guards.salvage, Covers: s.covers,
+		Preview: preview, BeforeLeaving: s.recalled.keepLog, BeforeDoingWithout: s.recalled.keepForgone,
+		Salvage: guards.salvage, Covers: s.covers,
 	})
 	if err != nil {
 		return err

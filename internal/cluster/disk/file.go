@@ -24,7 +24,7 @@ const (
 	LogName    = "log.db"
 	fileMode   = 0o600
 	writeAgain = time.Second
-	// hungAfter allows for the several syncs of a snapshot on a very slow disk.
+	// hungAfter allows for the three syncs of one step on a very slow disk.
 	hungAfter = 20 * time.Second
 )
 
@@ -33,6 +33,8 @@ const (
 type File struct {
 	// BeforeLeaving, if set, is given the log before another group's replaces it. That waits until it has returned nil.
 	BeforeLeaving func(Stored) error
+	// BeforeDoingWithout, if set, is given the log, and a snapshot for which there is no room. That is acknowledged only once it has returned nil.
+	BeforeDoingWithout func(log, next Stored) error
 
 	path    string
 	server  int
@@ -45,7 +47,9 @@ type File struct {
 	log     *slog.Logger
 	// fault is why the last write failed, if it did. The file's content is then in doubt, and is written afresh.
 	fault atomic.Pointer[error]
-	// storingSince is nil between writes.
+	// forgone is the last snapshot that BeforeDoingWithout has allowed.
+	forgone *Snapshot
+	// storingSince is when the present step of a write began. It is nil between writes.
 	storingSince atomic.Pointer[time.Time]
 }
 
@@ -213,11 +217,13 @@ func (d *File) store(writes []Write) (err error) {
 		if err := d.BeforeLeaving(d.stored.Clone()); err != nil {
 			return err
 		}
+		d.noteProgress()
 	}
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.KeepOld }) {
 		if err := d.keepAside(); err != nil {
 			return err
 		}
+		d.noteProgress()
 	}
 	before := d.stored
 	defer func() {
@@ -242,16 +248,25 @@ func (d *File) store(writes []Write) (err error) {
 	})
 }
 
+// noteProgress tells a slow disk from one that hangs.
+func (d *File) noteProgress() {
+	if d.storingSince.Load() != nil {
+		d.storingSince.Store(new(time.Now()))
+	}
+}
+
 func (d *File) replaceFile() error {
 	next := d.path + ".next"
 	if err := errors.Join(d.markLog(), os.RemoveAll(next)); err != nil {
 		return err
 	}
+	d.noteProgress()
 	// The file's free list is not stored, because no later process writes to it.
 	db, err := bbolt.Open(next, fileMode, &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
 	if err != nil {
 		return err
 	}
+	d.noteProgress()
 	err = commit(db, func(tx *bbolt.Tx) error {
 		return errors.Join(putHeader(tx, d.server, &d.stored), putSnapshot(tx, d.stored.Snapshot), putEntries(tx, d.stored.Entries))
 	})
@@ -261,7 +276,8 @@ func (d *File) replaceFile() error {
 	if err != nil {
 		return errors.Join(err, db.Close(), os.Remove(next))
 	}
-	err, d.db = d.closeFile(), db
+	d.noteProgress()
+	err, d.db, d.forgone = d.closeFile(), db, nil
 	if err := errors.Join(err, durable.SyncName(d.path)); err != nil {
 		return err
 	}

@@ -54,6 +54,14 @@ func (d *File) doWithout(writes []Write) bool {
 	if !can || !isFull(*d.fault.Load()) {
 		return false
 	}
+	for _, w := range writes {
+		if w.Snapshot != nil && w.Snapshot != d.forgone && d.BeforeDoingWithout != nil {
+			if d.BeforeDoingWithout(d.stored.Clone(), Stored{Snapshot: w.Snapshot}) != nil {
+				return false
+			}
+			d.forgone = w.Snapshot
+		}
+	}
 	d.stored.take(n)
 	return d.keepNote(note{d.stored.Promised, d.stored.Reached, d.stored.ReachedTerm}) == nil
 }

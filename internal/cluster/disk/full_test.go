@@ -82,3 +82,40 @@ func TestWriteThatHangsIsToldOfUntilItEnds(t *testing.T) {
 		check(d.Trouble())
 	})
 }
+
+func TestSlowDiskThatGetsOnIsNotCalledHung(t *testing.T) {
+	dir := t.TempDir()
+	writeSample(dir)
+	synctest.Test(t, func(t *testing.T) {
+		d := must(Open(dir, 1, noLog))
+		defer func() { check(d.Close()) }()
+		d.storingSince.Store(new(time.Now()))
+		for range 2 {
+			time.Sleep(15 * time.Second)
+			if check(d.replaceFile()); d.Trouble() != nil {
+				t.Error(d.Trouble())
+			}
+		}
+	})
+}
+
+func TestFullDiskAcknowledgesASnapshotOnlyOnceItHasBeenCopiedFrom(t *testing.T) {
+	dir := t.TempDir()
+	writeSample(dir)
+	d := must(Open(dir, 1, noLog))
+	defer func() { check(d.Close()) }()
+	next, copies := *d.stored.Snapshot, 0
+	next.Group, next.History = next.Group+1, d.stored.History()
+	d.noteFault(syscall.ENOSPC)
+	for _, failure := range []error{syscall.ENOSPC, nil, nil} {
+		d.BeforeDoingWithout = func(_, shown Stored) error {
+			if shown.Snapshot == &next && failure == nil {
+				copies++
+			}
+			return failure
+		}
+		if acknowledged := d.doWithout([]Write{{Snapshot: &next}}); acknowledged != (failure == nil) || acknowledged != (copies == 1) {
+			t.Errorf("after %v and %d copies, it was acknowledged: %v", failure, copies, acknowledged)
+		}
+	}
+}
