@@ -30,7 +30,7 @@ func (s *site) startWitness(first *fieldlink.Witness) *atomic.Pointer[fieldlink.
 	}
 	config := driver.Config{
 		Stations: []string{"north"}, Servers: len(s.configs), Devices: device.NewNetwork(device.Options{Dir: s.t.TempDir()}),
-		Links: fieldlink.DialAsWitness(s.t.Context(), s.fieldAddresses(), dialing, first, kept.Store),
+		Links: fieldlink.DialAsWitness(s.t.Context(), s.fieldAddresses(), dialing, first, kept.Store), Generation: first.Generation,
 	}
 	go func() { defer close(done); driver.Run(s.t.Context(), config) }()
 	s.t.Cleanup(func() { <-done })
