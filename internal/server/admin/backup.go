@@ -50,7 +50,7 @@ func (a *Admin) Backup(state *registry.State) (*registry.BackupFile, error) {
 		return nil, rpc.Conflict("this cluster has no inventory to back up")
 	}
 	status := a.Cluster.Status()
-	return state.BackupFile(cluster.Origin{Clusters: append(slices.Clone(status.Supersedes), status.Cluster), Group: status.Group})
+	return state.BackupFile(cluster.Origin{Clusters: status.Lineage(), Group: status.Group})
 }
 
 // StateOnDisk is all that this server has stored. A server that has restarted applies none of that until it has a leader.
@@ -70,7 +70,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	if err != nil {
 		return nil, rpc.Mistake("bad_backup", "%v", err)
 	}
-	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: a.room(ctx, a.Registry.State().Site).ReadSaved}
+	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: a.room(ctx, call, a.Registry.State().Site).ReadSaved}
 	if given, _ := url.ParseQuery(call.Parameters); given.Has("trust_tokens") { // read reports a query that cannot be parsed.
 		return nil, rpc.Mistake("unknown_parameter", "trust_tokens %s", NoTrustInTokens)
 	}
@@ -100,7 +100,8 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		}
 		// The releases whose backups name no cluster revoked a token by dropping it, and kept no trace of that.
 		dropped := slices.Equal(saved.Clusters, []string{cluster.Unnamed}) && a.Cluster.Status().MayBeUnnamed && !state.NoneRevoked
-		ended := func(t registry.Token) bool { return dropped || state.RevokedSince(saved, t) || t.Expired(now()) }
+		clusters := a.Cluster.Status().Lineage()
+		ended := func(t registry.Token) bool { return dropped || state.RevokedSince(saved, t, clusters) || t.Expired(now()) }
 		if err := r.restoreTokens(state, saved.Tokens, ended, change); err != nil {
 			return nil, err
 		}

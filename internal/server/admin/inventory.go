@@ -37,7 +37,7 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body)}
 	r.read = func(file io.Reader) (*inventory.Inventory, error) {
 		site := a.Registry.State().Site
-		return a.room(ctx, site).ReadNext(site, file)
+		return a.room(ctx, call, site).ReadNext(site, file)
 	}
 	retire, accepted := unconfirmed, r.parameters()
 	accepted["retire"] = &retire

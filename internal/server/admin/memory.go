@@ -54,10 +54,23 @@ func (a *Admin) leastMemory(ctx context.Context) uint64 {
 }
 
 // LargestFile is the most bytes of a whole inventory or a backup that the servers have memory for.
-func (a *Admin) LargestFile(ctx context.Context) int64 { return int64(a.leastMemory(ctx) / fileCopies) }
+func (a *Admin) LargestFile(ctx context.Context, operation string) int64 {
+	if isRebuild(operation, a.Registry.State().Site) {
+		return math.MaxInt64
+	}
+	return int64(a.leastMemory(ctx) / fileCopies)
+}
+
+// isRebuild spares a restore the limits. A site has run on the backup, the estimates are generous, and a refusal would leave that site down.
+func isRebuild(operation string, present *inventory.Site) bool {
+	return operation == Restore && present.Size() == 0
+}
 
 // room refuses an inventory that the servers have no memory for, unless it is about as large as the present one, or smaller.
-func (a *Admin) room(ctx context.Context, present *inventory.Site) sheet.Room {
+func (a *Admin) room(ctx context.Context, call *rpc.Call, present *inventory.Site) sheet.Room {
+	if isRebuild(call.Operation, present) {
+		return func(inventory.Extent) error { return nil }
+	}
 	servers, memory := len(a.Cluster.Status().Members), sync.OnceValue(func() uint64 { return a.leastMemory(ctx) })
 	known := memoryFor(present.Extent(), servers) + smallNeed
 	return func(e inventory.Extent) error {

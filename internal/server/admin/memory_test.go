@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
 
@@ -69,4 +71,15 @@ func TestReadingStopsOnceAFileHasOutgrownTheMemory(t *testing.T) {
 	if err := a.Peers.Perform(t.Context(), call).Into(nil); err == nil || !strings.Contains(err.Error(), "of memory") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestEmptyServersTakeTheBackupOfASiteThatRanWithTheirMemory(t *testing.T) {
+	large, host := newAdmin(t)
+	testtool.Must(t, large.Peers.Perform(t.Context(), &rpc.Call{Operation: ApplyInventory, Body: manySensors(30_000, 0)}).Into(new(Applied)))
+	state := testtool.MustGet(registry.New(func(*inventory.Site, uint64) {}, func(err error) { t.Error(err) }))
+	empty := New(&Parts{Self: 1, Cluster: soloCluster{state: state}, Registry: state, Memory: 70 << 20}, host)
+	if most := empty.LargestFile(t.Context(), Restore); most < registry.MaxBackup {
+		t.Errorf("it takes only %d bytes", most)
+	}
+	testtool.Must(t, empty.Peers.Perform(t.Context(), &rpc.Call{Operation: Restore, Body: backupOf(large)}).Into(new(Applied)))
 }

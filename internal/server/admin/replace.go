@@ -130,7 +130,7 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		if err != nil || r.Changes.Empty() {
 			return change, err
 		}
-		if err := a.room(ctx, state.Site)(r.next.Extent()); err != nil {
+		if err := a.room(ctx, call, state.Site)(r.next.Extent()); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}
 		return change, a.checkNumbersKept(ctx, state, r.next)

@@ -75,3 +75,35 @@ func TestTokenThatAnEarlyReleaseDroppedStaysOut(t *testing.T) {
 		}
 	}
 }
+
+type namedCluster struct {
+	Cluster
+	name string
+}
+
+func (c namedCluster) Status() cluster.Status {
+	status := c.Cluster.Status()
+	status.Cluster = c.name
+	return status
+}
+
+func TestNewerBackupLeavesOutATokenThatWasRevokedAfterARestore(t *testing.T) {
+	add := func(a *Admin) { perform(t, a, &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"desk"}`)}) }
+	revoke := func(a *Admin) { perform(t, a, &rpc.Call{Operation: RevokeToken, Name: "desk"}) }
+	lost, _ := newAdmin(t)
+	add(lost)
+	monday := backupOf(lost)
+	revoke(lost)
+	add(lost)
+	for _, revoked := range []bool{false, true} {
+		a, _ := newAdmin(t)
+		a.Cluster = namedCluster{a.Cluster, "rebuilt"}
+		if revoked {
+			perform(t, a, &rpc.Call{Operation: Restore, Body: monday})
+			revoke(a)
+		}
+		if perform(t, a, &rpc.Call{Operation: Restore, Body: backupOf(lost)}); (len(a.Registry.State().Tokens) == 0) != revoked {
+			t.Errorf("revoked: %t, and the tokens are %v", revoked, a.Registry.State().Tokens)
+		}
+	}
+}

@@ -32,8 +32,8 @@ func patchLimit(site *inventory.Site) int64 {
 }
 
 // fileLimit is for a whole inventory or a backup. The site's own always fits.
-func (h *Handler) fileLimit(ctx context.Context) int64 {
-	return min(max(h.Admin.LargestFile(ctx), patchLimit(h.Registry.State().Site)), maxExportBytes)
+func (h *Handler) fileLimit(ctx context.Context, operation string) int64 {
+	return min(max(h.Admin.LargestFile(ctx, operation), patchLimit(h.Registry.State().Site)), maxExportBytes)
 }
 
 // bodyPatience is 10 s, and 1 s more for each MiB that a body may have.

@@ -22,7 +22,7 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 			}
 			defer release()
 			if limit = patchLimit(h.Registry.State().Site); bodyLimit == byMemory {
-				limit = h.fileLimit(r.Context())
+				limit = h.fileLimit(r.Context(), pattern)
 				size := expectedBytes(r, limit)
 				defer h.fileBytes.Add(-size)
 				if h.fileBytes.Add(size) > limit {

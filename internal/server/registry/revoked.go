@@ -17,22 +17,33 @@ func (s *State) RevokesToken(t Token) bool { return s.Revokes(t.Fingerprint()) }
 
 // Revoking returns the fingerprints that end a token. The second counts the revocations of its name:
 // a restore gives a token a new secret, so the first alone would not match the token in every backup.
-func (s *State) Revoking(t Token) []string {
-	return []string{t.Fingerprint(), nextRevocation(t.Name, s.Revokes)}
+// The third names the cluster, since one that was rebuilt from an older backup uses the same counts again.
+func (s *State) Revoking(t Token, cluster string) []string {
+	return []string{t.Fingerprint(), nextRevocation(t.Name, s.Revokes), revocationIn(cluster, t.Name)}
 }
 
-// RevokedSince reports whether a backup's token has been revoked after the backup was made, under any secret.
-func (s *State) RevokedSince(b *Backup, t Token) bool {
-	return s.RevokesToken(t) || s.Revokes(nextRevocation(t.Name, (&State{Revoked: b.Revoked}).Revokes))
+// RevokedSince reports whether a backup's token has been revoked after the backup was made, under any secret. clusters are those that s has been in.
+func (s *State) RevokedSince(b *Backup, t Token, clusters []string) bool {
+	saved := &State{Revoked: b.Revoked}
+	return s.RevokesToken(t) || s.Revokes(nextRevocation(t.Name, saved.Revokes)) || slices.ContainsFunc(clusters, func(cluster string) bool {
+		mark := revocationIn(cluster, t.Name)
+		return s.Revokes(mark) && !saved.Revokes(mark)
+	})
 }
 
 func nextRevocation(name string, known func(fingerprint string) bool) string {
 	for n := 0; ; n++ {
-		// No secret has a line break, so this is no token's fingerprint.
-		if next := (Token{Hash: sha256.Sum256(fmt.Appendf(nil, "%s\n%d", name, n))}).Fingerprint(); !known(next) {
+		if next := markOf(name, n); !known(next) {
 			return next
 		}
 	}
+}
+
+func revocationIn(cluster, name string) string { return markOf(name, "in "+cluster) }
+
+// markOf is no token's fingerprint, since no secret has a line break.
+func markOf(name string, which any) string {
+	return Token{Hash: sha256.Sum256(fmt.Appendf(nil, "%s\n%v", name, which))}.Fingerprint()
 }
 
 // NotYetRevoked returns those of the fingerprints that s lacks.

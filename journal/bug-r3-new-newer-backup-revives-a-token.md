@@ -1,0 +1,9 @@
+# A newer backup brought a revoked token back
+
+**Found by** a tester of the operator's tools (`newer-backup-revives-a-revoked-token`). Monday's backup was restored, a token was revoked, and Tuesday's backup then gave it a new secret.
+
+**Cause.** The revocations of a name are counted. The token had been renewed on Monday night, so both clusters had made its revocation number 0, and the backup seemed to know of the new one.
+
+**Fix.** A revocation also leaves a mark with its cluster's identity. A restore leaves a token out if the backup lacks such a mark.
+
+**Test.** `TestNewerBackupLeavesOutATokenThatWasRevokedAfterARestore`, which failed first. It costs one more fingerprint for each name that a cluster revokes.
