@@ -21,4 +21,5 @@ Putting the starts in the registry's log would have needed a new level.
 
 **Cost.** Each server sends each other a small message every 10 s. An orderly stop can leave a short gap if a standing no was on its way.
 
-**Left.** Nobody can tell a lone server, or a whole site, that its folders were put back. A crash, unlike a stop, still drops waiting noes that are older than the server's last record.
+**Later.** A crash, unlike a stop, still dropped waiting noes that were older than the server's last record. The time of the oldest is now noted before each block, and a crash's gap begins there.
+See `TestGapOfACrashHasTheRepliesThatWereOwed`, which failed first. A lone server's folder has [a page of its own](bug-r3-13-lone-folder-put-back.md).

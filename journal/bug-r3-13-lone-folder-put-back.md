@@ -25,3 +25,16 @@ Making every stop a gap would have called each restarted server's record damaged
 **Tests.** `TestCopyOfARunningFolderHasAGapWhateverItsFilesTimes` and `TestFolderThatWasSetAsideHasAGapSinceItsStop`, both seen to fail.
 
 **Left.** A folder shows nothing if the server ran meanwhile with another `--data`, or if a folder above it was renamed. Making a file in it before the start wipes the trace of a renaming.
+
+## Two gaps where there was none
+
+**Found by** the tester of that fix (`idle-crash-damages-sound-time`). A crash's gap began at the last record, even if an orderly stop had followed it. And any new time of change was taken for a renaming.
+
+**Fix.** The gap begins no earlier than the stop that the file still holds. A renaming must have changed the folder above too, which a `chmod` does not.
+See `TestGapOfACrashBeginsNoEarlierThanTheLastStop` and `TestNewModeOfAStoppedFolderIsNoGap`, which failed first. A recursive `chown` still looks just like a copy over the same files.
+
+## Stations witness a snapshot
+
+A station's witness names its group and epoch. If that group is not the present one, and no founder's disk had reached the epoch, the servers ran on other disks. Each whose own disk lacks it too makes a gap of its last stop.
+See `TestStationTellsALoneServerOfAStartThatItsRecordLacks`, which failed first. It needs no clock and no new message.
+Nothing is admitted until such a station is heard, or if the servers restart again before that.

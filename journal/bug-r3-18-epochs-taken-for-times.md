@@ -24,13 +24,19 @@ Stopping for both would let any station from a rehearsal stop a sound site. So t
 
 **Two logs that each have unconfirmed changes, with neither on a majority of the disks present.** One must be set aside, and only the ballots are left to choose by.
 
-## Still open: report numbers repeat
+## Report numbers repeated
 
-`old-disks-repeat-report-numbers` founds twice on the same disks, whose epoch is ahead of the clock, and the station has no witness. The two foundings differ only in the time of day. Three ways were worked through, and none was built:
+`old-disks-repeat-report-numbers` founds twice on the same disks, whose epoch is ahead of the clock, and the station has no witness. The two foundings differ only in the time of day. Three ways were worked through, and none was built at first:
 
 - A random gap ends the repeat, but falls half of the time.
 - Adding a fixed lead to the wall clock orders the two. But the site then stays ahead for good, so `version` falls after any later loss of all disks. Today that heals once the clock has passed the epoch.
 - Adding a fraction of the wall clock passes this case, but fails it with one more restart before the disks are put back.
+
+The lead now shrinks. A log that is over 2^19 ms ahead notes when the clock will catch up, and until then foundings follow a line to that point, which rises by one epoch in 256 ms. Later foundings inherit the line, so restarts do not add to the lead.
+`TestEpochRisesOnOldDisksThatAreAheadOfTheClock` failed in all its eight forms before. It costs under nine more minutes of lead, once.
+
+It is not a whole cure. A restart uses 65 epochs, which the line takes 17 s to pass, or 4 minutes if a server was missing. Leads under 9 minutes or over 37 hours are as they were.
+A steeper or longer line would lengthen the time in which a loss of every disk makes `version` fall. See `TestKnownBugEpochRepeatsOnOldDisksThatAreMinutesAheadOfTheClock`.
 
 ## A lead that was real
 

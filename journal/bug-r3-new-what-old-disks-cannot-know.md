@@ -19,8 +19,8 @@ In run B the same disks served before, with a clock that was past E, and were th
 Refusing would mean never founding a new site, and never starting after a blackout.
 
 The test is `TestKnownBugEpochFallsOnceNoDiskRecallsAFastClock`. This does not fully cover `old-disks-repeat-report-numbers`, whose disks do show that they are ahead of the clock.
-A fixed lead over the clock would pass that case, [at the price](bug-r3-18-epochs-taken-for-times.md#still-open-report-numbers-repeat) of making the fall after a loss of all disks last for good.
-A lead that shrinks must leave room for 1,024 epochs in each 5 s. To cover a clock that was a day ahead, it would put the epoch five hours ahead after any small step back. Neither was built.
+A fixed lead over the clock would pass that case, [at the price](bug-r3-18-epochs-taken-for-times.md#report-numbers-repeated) of making the fall after a loss of all disks last for good.
+A lead that shrinks must leave room for 1,024 epochs in each 5 s. To cover a clock that was a day ahead, it would put the epoch five hours ahead after any small step back. A gentler one has since been built, and covers that case.
 
 ## A rebuild that looks like a rehearsal
 

@@ -90,7 +90,7 @@ func servesBesideARestore(t *testing.T, clockError time.Duration) bool {
 	return w.leader() != nil
 }
 
-func TestNoClockTakesARebuildForARehearsal(t *testing.T) {
+func TestKnownBugSlowClockTakesARebuildForARehearsal(t *testing.T) {
 	for _, clockError := range []time.Duration{0, -12 * time.Second, -time.Hour, time.Hour} {
 		if servesBesideARestore(t, clockError) {
 			t.Errorf("lost disks serve with clocks that are wrong by %v", clockError)
@@ -131,5 +131,41 @@ func TestKnownBugEpochFallsOnceNoDiskRecallsAFastClock(t *testing.T) {
 		if rises(time.Hour) {
 			t.Error("the epoch rises, so update docs/known-issues.md")
 		}
+	}
+}
+
+func TestEpochRisesOnOldDisksThatAreAheadOfTheClock(t *testing.T) {
+	for _, ahead := range []time.Duration{time.Hour, 24 * time.Hour} {
+		for form := range 4 {
+			w := quietWorld(t, 3)
+			if w.startOnly(ahead, w.hosts...); form&1 != 0 {
+				w.startOnly(0, w.hosts...)
+			}
+			old := copyDisks(w.hosts...)
+			if w.startOnly(0, w.hosts...); form&2 != 0 {
+				w.startOnly(0, w.hosts...)
+			}
+			before := w.leader().epoch
+			w.startOnly(0)
+			putBack(old, w.hosts...)
+			if w.startOnly(0, w.hosts...); w.leader().epoch <= before {
+				t.Errorf("%v ahead, form %d: the epoch went from %d to %d", ahead, form, before, w.leader().epoch)
+			}
+			if lead := time.Duration(w.leader().epoch-w.leader().member.unixMs()) * ms; lead > ahead+10*time.Minute {
+				t.Errorf("%v ahead, form %d: the lead grew to %v", ahead, form, lead)
+			}
+		}
+	}
+}
+
+func TestKnownBugEpochRepeatsOnOldDisksThatAreMinutesAheadOfTheClock(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.startOnly(5*time.Minute, w.hosts...)
+	old := copyDisks(w.hosts...)
+	w.startOnly(0, w.hosts...)
+	before := w.leader().epoch
+	putBack(old, w.hosts...)
+	if w.startOnly(0, w.hosts...); w.leader().epoch > before {
+		t.Error("the epoch rises, so update docs/known-issues.md")
 	}
 }

@@ -237,7 +237,8 @@ func (m *Member) found(f *founding) {
 		return
 	}
 	first.History.RolledBack = max(first.History.RolledBack, m.rolledBack)
-	first.Term = max(max(first.Term, m.witnessedElsewhere())+gap, m.unixMs(), first.History.RolledBack)
+	first.History.FoundedAbove = first.Term
+	first.Term = max(max(first.Term, m.witnessedElsewhere())+gap, first.History.PaceEpochs(m.unixMs()), first.History.RolledBack)
 	first.Renewal = disk.Renewal{Epoch: first.Term, Index: first.Index, Voters: first.MemberList.Voters()}
 	scratch := m.config.State.Scratch() // Readers must not see the states that the log passes through.
 	for step := range disk.ReplaySteps(old, scratch) {

@@ -71,6 +71,7 @@ func NewMember(now clock.Time, c Config) (*Member, error) {
 	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
 	m.met, m.gatheredAt, m.listenUntil = map[int]string{}, clock.Never, clock.Time(c.ListenFirst)
 	m.mayFoundAnew, m.rolledBackAtStart = !c.NeedsPermit, m.stored.History().RolledBack
+	m.epochAtStart = max(m.stored.Stamp().Term, m.stored.ReachedTerm)
 	m.background = func(job, then func()) {
 		job()
 		m.later(then)

@@ -37,9 +37,14 @@ type Status struct {
 	Conflict string `json:"-"`
 	// Witness is for the field to keep. It is zero unless this server is ready.
 	Witness lineage.Witness `json:"-"`
+	// PutBack says that the field has shown that the servers ran on other disks since this one was last used.
+	PutBack bool `json:"-"`
 	// DiskFault, unless empty, is why this server's log cannot be written.
 	DiskFault string `json:"-"`
 }
+
+// Lineage names the clusters whose place this one has taken, and then this one.
+func (s Status) Lineage() []string { return append(slices.Clone(s.Supersedes), s.Cluster) }
 
 // Withdrawn reports whether the cluster goes on without this server, whose registry must then be used for nothing.
 func (s Status) Withdrawn() bool {
@@ -75,7 +80,7 @@ func (m *Member) Ready() bool { return m.announced != 0 && !m.lagging() }
 
 // Status returns this server's view.
 func (m *Member) Status() Status {
-	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Witness: m.Witness()}
+	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Witness: m.Witness(), PutBack: m.missedAGroup()}
 	status.Cluster, status.Group, status.Conflict = m.stored.Identity(), m.ownSummary().Group, m.conflict()
 	var h *lineage.History
 	if s := m.seat; s != nil && s.applied > 0 {

@@ -29,6 +29,7 @@ type witnessed struct {
 	rolledBack        uint64
 	rollback          *rollback
 	rolledBackAtStart uint64
+	epochAtStart      uint64
 }
 
 type rollback struct {
@@ -91,6 +92,14 @@ func (m *Member) hearWitnessed(msg *lineage.Seek) {
 			m.forsake()
 		}
 	}
+}
+
+// missedAGroup reports whether a witness shows that the cluster ran in a group which neither this disk nor this group's founders knew of.
+func (m *Member) missedAGroup() bool {
+	s := m.seat
+	return m.Ready() && s.history.FoundedAbove != 0 && slices.ContainsFunc(m.witnesses, func(w lineage.Witness) bool {
+		return w.Cluster == m.stored.Identity() && w.Group != s.group && w.Epoch > max(m.epochAtStart, s.history.FoundedAbove) && w.Epoch < s.renewal.Epoch
+	})
 }
 
 func (m *Member) contradicted(disk *lineage.Summary) bool {

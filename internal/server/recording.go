@@ -36,6 +36,7 @@ func (s *server) keepRecord(ctx context.Context) {
 		s.settleStandingRecords()
 		end()
 	})
+	s.record.Owed = s.oldestOwed
 	s.record.Run(recording, accountant)
 }
 
@@ -44,9 +45,17 @@ func (s *server) settleStandingRecords() {
 	for _, add := range s.standing.TakeRecords() {
 		add()
 	}
-	if oldest := s.standing.OldestUnrecorded(); oldest != clock.Never {
-		s.record.MissSince(time.Now().Add(oldest.Sub(clock.Now())))
+	if oldest := s.oldestOwed(); !oldest.IsZero() {
+		s.record.MissSince(oldest)
 	}
+}
+
+// oldestOwed is when the oldest standing no that may yet be recorded was asked, or zero.
+func (s *server) oldestOwed() time.Time {
+	if oldest := s.standing.OldestUnrecorded(); oldest != clock.Never {
+		return time.Now().Add(oldest.Sub(clock.Now()))
+	}
+	return time.Time{}
 }
 
 func (s *server) takeSpending(ctx context.Context) (costs.Spending, error) {

@@ -115,3 +115,27 @@ func TestStationFromARehearsalLeavesTheSiteServing(t *testing.T) {
 		s.awaitReady(1)
 	}
 }
+
+func TestStationTellsALoneServerOfAStartThatItsRecordLacks(t *testing.T) {
+	t.Parallel()
+	for _, putBack := range []bool{false, true} {
+		s, old := newSite(t, 1, false), t.TempDir()
+		config := s.configs[1]
+		s.stopAll()
+		testtool.Must(t, os.CopyFS(old, os.DirFS(config.raftDir()))) // As after a snapshot, the record's own files show nothing.
+		s.startAndAwait(1)
+		witness := s.startWitness(new(fieldlink.Witness))
+		search := fmt.Sprintf("GET /v1/replies?from_ms=%d", time.Now().UnixMilli())
+		if s.stopAll(); putBack {
+			testtool.Must(t, os.RemoveAll(config.raftDir()))
+			testtool.Must(t, os.CopyFS(config.raftDir(), os.DirFS(old)))
+		}
+		last := witness.Load()
+		s.startAndAwait(1)
+		testtool.Eventually(t, "the station is back", func() bool { return witness.Load().Generation > last.Generation })
+		testtool.Eventually(t, fmt.Sprint("the record is damaged: ", putBack), func() bool {
+			var found struct{ Damaged bool }
+			return s.callServer(s.admin, 1, search, "", &found) == nil && found.Damaged == putBack
+		})
+	}
+}

@@ -74,6 +74,9 @@ type History struct {
 	// Unasked is the last change that the servers made by themselves, and AskedBefore the last before it that they did not.
 	Unasked     Position `json:"unasked,omitzero" msg:"-"`
 	AskedBefore Position `json:"asked_before,omitzero" msg:"-"`
+	// FoundedAbove is the highest epoch that the disks of its last founders had, and MeetsClock is as in PaceEpochs. Earlier releases drop both.
+	FoundedAbove uint64 `json:"founded_above,omitempty" msg:"-"`
+	MeetsClock   uint64 `json:"meets_clock,omitempty" msg:"-"`
 	// SavedBy is the group that made the first backup of another cluster to be restored, if the backup says.
 	// A later one may come from lost disks that had started in between.
 	SavedBy uint64 `json:"saved_by,omitempty" msg:"-"`

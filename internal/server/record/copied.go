@@ -19,6 +19,12 @@ func (l *Log) dateStop() {
 	}
 }
 
+func stopIn(path string) (ms int64, dated bool) {
+	text, _ := os.ReadFile(path) // It is then no number.
+	ms, err := strconv.ParseInt(string(text), 10, 64)
+	return ms, err == nil
+}
+
 // admitCopy makes a gap of the time since a copied folder's last stop.
 func (l *Log) admitCopy() error {
 	const longestRenameMs = 1000
@@ -27,9 +33,8 @@ func (l *Log) admitCopy() error {
 	if stopped := unix.Stat(path, &info) == nil; !stopped || l.maxBytes == 0 {
 		return nil
 	}
-	text, _ := os.ReadFile(path) // It is then no number.
-	stopMs, err := strconv.ParseInt(string(text), 10, 64)
-	if err != nil {
+	stopMs, dated := stopIn(path)
+	if !dated {
 		stopMs = time.Unix(info.Mtim.Unix()).UnixMilli()
 	}
 	l.stoppedMs = stopMs
@@ -45,12 +50,23 @@ func MovedAt(dir string) time.Time {
 	if unix.Stat(dir, &info) != nil || info.Ctim == info.Mtim {
 		return time.Time{}
 	}
-	return time.Unix(info.Ctim.Unix())
+	changed := time.Unix(info.Ctim.Unix())
+	if above, err := os.Stat(dir + "/.."); err == nil && above.ModTime().Before(changed) { // A new mode or owner leaves that folder alone.
+		return above.ModTime()
+	}
+	return changed
 }
 
 // AdmitMove makes a gap of a stop during which the folder was moved, since the server may have run on a copy meanwhile. Call it before Run.
 func (l *Log) AdmitMove(at time.Time) {
 	if l.stoppedMs != 0 && at.UnixMilli() > l.stoppedMs {
 		warnOf(l.noteGap(between(l.stoppedMs, max(at.UnixMilli(), l.start.wallMs))))
+	}
+}
+
+// AdmitMissedStart makes a gap of the last stop, since the server is known to have run meanwhile without this folder.
+func (l *Log) AdmitMissedStart() {
+	if l.stoppedMs != 0 {
+		l.miss(between(l.stoppedMs, l.start.byTheClockMs()))
 	}
 }

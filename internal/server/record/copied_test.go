@@ -68,3 +68,48 @@ func TestFolderThatWasSetAsideHasAGapSinceItsStop(t *testing.T) {
 		}
 	}
 }
+
+func TestNewModeOfAStoppedFolderIsNoGap(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir() + "/replies"
+	stop(t, testtool.MustGet(Open(dir, 1<<20)))
+	meanwhile := Record{AtMs: time.Now().UnixMilli()}
+	time.Sleep(50 * time.Millisecond)
+	testtool.Must(t, os.Chmod(dir, testtool.MustGet(os.Stat(dir)).Mode()))
+	if accounted(t, testtool.MustGet(Open(dir, 1<<20)), meanwhile) {
+		t.Error("it has a gap")
+	}
+}
+
+func TestGapOfACrashBeginsNoEarlierThanTheLastStop(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l := testtool.MustGet(Open(dir, 1<<20))
+	idle := Record{AtMs: time.Now().UnixMilli()}
+	time.Sleep(50 * time.Millisecond)
+	stop(t, l)
+	testtool.Must(t, testtool.MustGet(Open(dir, 1<<20)).noteUnfinished())
+	lost := Record{AtMs: time.Now().UnixMilli()}
+	if l = testtool.MustGet(Open(dir, 1<<20)); accounted(t, l, idle) || !accounted(t, l, lost) {
+		t.Errorf("it has a gap before the stop: %t, and after it: %t", accounted(t, l, idle), accounted(t, l, lost))
+	}
+}
+
+func TestGapOfACrashHasTheRepliesThatWereOwed(t *testing.T) {
+	t.Parallel()
+	for blocksSince := range 3 {
+		dir, asked := t.TempDir(), time.Now().Add(-time.Minute)
+		l := testtool.MustGet(Open(dir, 1<<20))
+		l.beganMs.Store(0)
+		testtool.Must(t, errors.Join(l.raiseBeginning(1), l.noteUnfinished()))
+		l.Owed = func() time.Time { return asked }
+		for range 1 + blocksSince {
+			l.Add(&Record{AtMs: time.Now().UnixMilli()})
+			testtool.Must(t, errors.Join(l.noteOwed(), l.write(1, func([]Record) {})))
+			l.Owed = func() (none time.Time) { return none }
+		}
+		if got := accounted(t, testtool.MustGet(Open(dir, 1<<20)), Record{AtMs: asked.UnixMilli()}); got != (blocksSince < 2) {
+			t.Errorf("%d blocks after it was owed, it is in a gap: %t", blocksSince, got)
+		}
+	}
+}

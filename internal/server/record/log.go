@@ -28,6 +28,9 @@ const (
 
 // Log is one server's records. It is safe for concurrent use.
 type Log struct {
+	// Owed gives the time of the oldest reply that may yet be added, or zero. Set it before Run.
+	Owed func() time.Time
+
 	dir                    string
 	maxBytes, segmentBytes int64
 	beganMs, lost          atomic.Int64
@@ -55,6 +58,7 @@ type Log struct {
 	start start
 	// stoppedMs is when the start before this one ended in order, or zero.
 	stoppedMs int64
+	lastOwed  time.Time
 
 	// searching lets one lengthy search run at a time.
 	searching chan struct{}
@@ -76,6 +80,7 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), segments: segments, next: next,
 		missed: noSpan, writing: make(chan struct{}, 1), searching: make(chan struct{}, 1), full: make(chan struct{}, 1),
 	}
+	l.Owed = func() time.Time { return time.Time{} }
 	l.start = start{at: clock.Now(), wallMs: time.Now().UnixMilli()}
 	warnOf(l.noteBeginning())
 	warnOf(l.admitCopy())
@@ -140,7 +145,7 @@ func (l *Log) Run(ctx context.Context, accountant Accountant) {
 			clock.Sleep(ctx, hearing)
 			due = nextClose()
 		}
-		warnOf(errors.Join(l.noteUnfinished(), l.write(count, complete)))
+		warnOf(errors.Join(l.noteUnfinished(), l.noteOwed(), l.write(count, complete)))
 	}
 	if finishSyncing(); l.maxBytes > 0 {
 		warnOf(l.write(math.MaxInt, accountant.Early)) // The last sync may have left a gap.

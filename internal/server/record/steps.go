@@ -15,10 +15,13 @@ type start struct {
 	endsGap, begins bool
 }
 
+// byTheClockMs is the moment by the wall clock as it is set now.
+func (s *start) byTheClockMs() int64 { return time.Now().Add(-clock.Now().Sub(s.at)).UnixMilli() }
+
 // followClock dates the start again if the wall clock has been set since.
 func (l *Log) followClock() error {
 	const leastStepMs = 1000
-	wasMs, isMs := l.start.wallMs, time.Now().Add(-clock.Now().Sub(l.start.at)).UnixMilli()
+	wasMs, isMs := l.start.wallMs, l.start.byTheClockMs()
 	switch {
 	case isMs > wasMs+leastStepMs:
 		if l.start.wallMs = isMs; l.start.endsGap {

@@ -66,6 +66,9 @@ func (l *Log) sync() {
 	if due.path == "" {
 		return
 	}
+	if _, err := os.Stat(l.owedPath()); err == nil {
+		warnOf(syncFile(l.owedPath()))
+	}
 	if err := syncFile(due.path); err != nil {
 		warnOf(err)
 		l.miss(due.span)

@@ -39,7 +39,7 @@ func (l *Log) noteFinished() error {
 	return os.Rename(l.unfinishedPath(), filepath.Join(l.dir, finishedFile))
 }
 
-// admitUnfinished makes a gap of the time since the last record. The file's own time does not bound that, since a copy may not keep it.
+// admitUnfinished makes a gap of the time since the last record or orderly stop. The file's own time does not bound that, since a copy may not keep it.
 func (l *Log) admitUnfinished() error {
 	info, err := os.Stat(l.unfinishedPath())
 	if errors.Is(err, fs.ErrNotExist) || l.maxBytes == 0 {
@@ -51,6 +51,10 @@ func (l *Log) admitUnfinished() error {
 	fromMs := min(lastMs, l.beganMs.Load())
 	if len(l.segments) > 0 && l.last().span != anySpan && l.last().span != noSpan {
 		fromMs, lastMs = min(lastMs, l.last().span.UntilMs+1), max(lastMs, l.last().span.UntilMs)
+	}
+	fromMs = min(fromMs, l.owedFromMs())
+	if stopMs, dated := stopIn(l.unfinishedPath()); dated && stopMs <= info.ModTime().UnixMilli() { // All that came before is accounted for.
+		fromMs = max(fromMs, stopMs)
 	}
 	if nowMs < lastMs { // One of the two clocks was wrong, so the present does not bound the crash.
 		lastMs += mostLostMs
