@@ -467,6 +467,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A client kept a balancer's connection to a server that was cut off](bug-r3-new-client-keeps-a-refusing-connection.md)
 - [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
 - [One edit ended an alarm wrongly, and another failed to end it](bug-r3-new-edits-and-the-end-of-an-alarm.md)
+- [Empty servers refused the backup of a site that had run on them](bug-r3-new-empty-servers-refuse-a-backup.md)
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
 - [An estimate trusted a rate that its own export broke](bug-r3-new-estimate-trusts-a-false-rate.md)
 - [An estimate replayed readings that were yet to come](bug-r3-new-estimate-uses-later-readings.md)
@@ -477,6 +478,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
 - [Hung disks, stale copies and unconfirmed removals](bug-r3-new-hung-disks-and-stale-copies.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
+- [A newer backup brought a revoked token back](bug-r3-new-newer-backup-revives-a-token.md)
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)

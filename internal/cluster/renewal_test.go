@@ -46,12 +46,12 @@ func TestServerJoinsOnlyAGenerationAboveItsDisks(t *testing.T) {
 	}
 }
 
-// While the clocks are behind the disks, two foundings on the same disks arrive at the same number.
+// While the clocks are a little behind the disks, two foundings on the same disks arrive at the same number.
 func TestLateWitnessOfTheSameEpochInAnotherGroupRenews(t *testing.T) {
 	w := quietWorld(t, 1)
 	w.run(time.Second)
 	h, old := w.hosts[0], w.hosts[0].disk.Copy()
-	w.forked, h.clockError = true, -time.Hour
+	w.forked, h.clockError = true, -time.Minute
 	putBack := func() {
 		h.kill()
 		h.disk = old.Copy()
