@@ -20,7 +20,22 @@ A deeper run then found a sensor that moved to a partition which was lost, or ha
 
 **Cost.** 24 bytes for each sensor. An edit of a divided site takes about one beat longer, and looks up each sensor of a changed station twice.
 
-**Left open.** A reading inside the limits is kept only in memory. If every server that holds it restarts, and the limits are narrowed before its station is back, it is denied. Storing it would mean logging every reading.
+**Left open at first.** A reading inside the limits is kept only in memory. If every server that holds it restarts, and the limits are narrowed before its station is back, it is denied. Storing it would mean logging every reading.
 So it is if the sensor moved over 30 s ago, to a partition that has been lost ever since.
 If over 2,000 sensors moved at once, only the servers in both partitions had their traces, as the tester of the core suspected. A partition's replicas now ask each other for theirs after an edit. `TestLastReadingsOfALargeMoveReachEveryReplica` shows that.
 But with over five servers, a partition may share none with the one that it takes sensors from. If over 2,000 then move at once, only the silent ones take their traces along.
+
+## After a restart of all the servers
+
+The case `full-restart-denies-a-narrowed-reading` kills them just after a reply. Saving readings now and then could not have cured it, and saving each before it is shown would put a disk in every reply's way.
+
+**Fix.** A server that starts admits that it may have forgotten a reading anywhere within each sensor's limits, unless the site is in its first generation.
+An edit that cuts into those limits, of a sensor that has not been heard since, is taken to leave out its last reading. That is an ordinary stretch in the log, so it needs no level, and the sensor's next value ends it.
+
+**Wrong guess.** The first version kept the limits from just before the edit. A typo that widened them could then not be undone, as 14 seeds of `TestBreachThatWasShownIsNeverForgotten` showed.
+
+**Test.** `TestLimitsThatAreNarrowedAfterARestartWaitForAnUnheardSensor`, and that case.
+
+**Cost.** 16 bytes for each sensor. A sensor that has been dead since a restart cannot be narrowed, and is named as out of range until it gives a value. An on-demand one that has not been read since gets one read.
+
+**Still open.** A site that is rebuilt on empty disks is in its first generation again. A jump across a restart of the servers and the station together is not seen.

@@ -43,6 +43,8 @@ type Trace struct {
 	// Partition is the one that it has moved to, if it has.
 	Partition uint64
 	Anchor    *AnchorExtract
+	// Unless both are zero, a restart may have lost a reading between these.
+	ForgottenLow, ForgottenHigh float64
 
 	index int32
 }

@@ -826,8 +826,8 @@ func (z *SensorExtract) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Trace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -846,6 +846,8 @@ func (z *Trace) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendFloat64(o, z.ForgottenLow)
+	o = msgp.AppendFloat64(o, z.ForgottenHigh)
 	return
 }
 
@@ -917,6 +919,22 @@ func (z *Trace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ForgottenLow, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForgottenLow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ForgottenHigh, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForgottenHigh")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -937,5 +955,6 @@ func (z *Trace) Msgsize() (s int) {
 	} else {
 		s += z.Anchor.Msgsize()
 	}
+	s += msgp.Float64Size + msgp.Float64Size
 	return
 }

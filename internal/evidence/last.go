@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"math"
 
 	"halden.example/bracket/internal/breach"
@@ -65,8 +66,8 @@ func (s *Store) Foresee(now clock.Time, e *Edition) (leftOut []breach.Breach, de
 			if row.Source != trace.Source {
 				continue
 			}
-			if apart(trace.last(), row.Limits) {
-				if stretch := s.leftOut(trace.index, &row, e.Version); stretch != nil {
+			if was, denied := trace.deniedBy(row.Limits); denied {
+				if stretch := s.leftOut(trace.index, was, &row, e.Version); stretch != nil {
 					leftOut = append(leftOut, breach.Breach{Key: trace.Key, Stretch: stretch})
 				}
 			}
@@ -79,9 +80,9 @@ func (s *Store) Foresee(now clock.Time, e *Edition) (leftOut []breach.Breach, de
 }
 
 // leftOut is nil if the present limits leave the sensor out too, since that is a breach already.
-func (s *Store) leftOut(index int32, row *inventory.Sensor, version uint64) *breach.Stretch {
+func (s *Store) leftOut(index int32, last interval.Interval, row *inventory.Sensor, version uint64) *breach.Stretch {
 	sensor, station := &s.Sensors[index], &s.Stations[s.StationOf(index)]
-	was := s.Inventory.Numbers(index).Limits.Meet(sensor.last.Widen(sensor.deadband))
+	was := s.Inventory.Numbers(index).Limits.Meet(last.Widen(sensor.deadband))
 	if was.Lo > was.Hi || sensor.OutOfRange {
 		return nil
 	}
@@ -105,9 +106,12 @@ func beforeAnyFrame(row *inventory.Sensor, version uint64) breach.Place {
 // lostSince is Never unless they leave a lost station, whose silence they take along.
 func (s *Store) traces(now clock.Time, station int32, lostSince clock.Time, wanted func(*Sensor) bool) (all []Trace) {
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
-		sensor := &s.Sensors[i]
-		if since := min(lostSince, sensor.SilentSince); (sensor.last != anywhere || since < now) && (wanted == nil || wanted(sensor)) {
-			all = append(all, Trace{Key: breach.KeyOf(new(s.Inventory.At(i))), Low: sensor.last.Lo, High: sensor.last.Hi, SilentFor: max(0, now.Sub(since)), Anchor: s.exportAnchor(now, i), index: i})
+		sensor, forgotten := &s.Sensors[i], s.forgottenOf(i)
+		if since := min(lostSince, sensor.SilentSince); (sensor.last != anywhere || since < now || forgotten != nothingForgotten) && (wanted == nil || wanted(sensor)) {
+			all = append(all, Trace{
+				Key: breach.KeyOf(new(s.Inventory.At(i))), Low: sensor.last.Lo, High: sensor.last.Hi, ForgottenLow: forgotten.Lo, ForgottenHigh: forgotten.Hi,
+				SilentFor: max(0, now.Sub(since)), Anchor: s.exportAnchor(now, i), index: i,
+			})
 		}
 	}
 	return all
@@ -139,10 +143,10 @@ func (s *Store) Adopt(at Moment, partition uint64, traces []Trace) {
 			continue
 		}
 		sensor := &s.Sensors[index]
-		sensor.last, sensor.lastAdopted = trace.last(), true
+		sensor.last, sensor.lastAdopted, sensor.forgotten = trace.last(), true, cmp.Or(trace.forgotten(), sensor.forgotten)
 		s.importAnchor(at.Earliest, index, trace.Anchor)
 		// Another edit may have narrowed the limits while the trace was on its way.
-		if apart(sensor.last, sensor.Limits) {
+		if _, denied := trace.deniedBy(sensor.Limits); denied {
 			s.recall(index, breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(new(s.Inventory.At(index)), s.InventoryVersion)})
 		}
 		s.adoptSilence(at, index, trace)
@@ -160,10 +164,11 @@ func (s *Store) adoptSilence(at Moment, index int32, trace *Trace) {
 
 // LeftOutBy is nil if a row's limits allow for the trace. Any value from the row's station, under that version, ends the stretch.
 func (t *Trace) LeftOutBy(row *inventory.Sensor, version uint64) *breach.Stretch {
-	if !apart(t.last(), row.Limits) {
+	was, denied := t.deniedBy(row.Limits)
+	if !denied {
 		return nil
 	}
-	return &breach.Stretch{Low: t.Low, High: t.High, At: beforeAnyFrame(row, version)}
+	return &breach.Stretch{Low: was.Lo, High: was.Hi, At: beforeAnyFrame(row, version)}
 }
 
 func (t *Trace) last() interval.Interval { return interval.Interval{Lo: t.Low, Hi: t.High} }
@@ -172,14 +177,14 @@ func (t *Trace) last() interval.Interval { return interval.Interval{Lo: t.Low, H
 func (s *Store) inheritLast(from *Store, station int) {
 	for i := from.Inventory.Stations[station].First; i < from.Inventory.Stations[station].End; i++ {
 		was, index, found := &from.Sensors[i], i, from.Layout.ID == s.Layout.ID
-		if !found && was.last != anywhere {
+		if !found && (was.last != anywhere || was.forgotten != nothingForgotten) {
 			index, found = breach.KeyOf(new(from.Inventory.At(i))).In(s.Inventory)
 		}
 		if !found {
 			continue
 		}
 		sensor := &s.Sensors[index]
-		sensor.last, sensor.lastAdopted = was.last, was.lastAdopted
+		sensor.last, sensor.lastAdopted, sensor.forgotten = was.last, was.lastAdopted, was.forgotten
 		if a, found := from.anchorOf(i); found && from.Inventory.Numbers(i).MaxRate == s.Inventory.Numbers(index).MaxRate {
 			s.setAnchor(index, a)
 		}

@@ -135,6 +135,8 @@ type Node struct {
 	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time
 	// awayAt is when this server was last paused or not ready, or Never once it has worked off what it missed.
 	awayAt clock.Time
+	// sawAll says that the site had lost no readings when this start joined it. Otherwise the store is told so once, and that is then admitted.
+	sawAll, admitted bool
 	// copiedAt is when it last finished copying a peer's evidence.
 	copiedAt clock.Time
 	// repriced is when the policy last worked.
@@ -192,6 +194,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
 	n.era, n.leaving, n.fieldDue, n.tickedAt = n.eraOf(m), false, now.Add(fieldWait), now
 	n.Budgets().Retell()
+	n.sawAll = n.sawAll || n.isSite() && hasLostNothing(m)
 	n.gateway.SetOriginal(n.Partition == wire.SitePartition && m.Founders.Index == 1)
 	if !n.replica.Alone() {
 		n.witnesses.GiveUp() // Every peer is new, and there is no evidence to lose.
@@ -320,6 +323,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	}
 	n.tellBuilt()
 	behind = r.Advance(now)
+	n.admitForgetting()
 	if n.takeGrid() {
 		r.Advance(now)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/placement"
 )
 
 // A server that starts and helps to found a generation copies nobody's evidence. So each start asks the others for the traces that they have kept.
@@ -21,6 +22,19 @@ type recollecting struct {
 func (n *Node) recollectFrom(at clock.Time) {
 	for _, server := range n.replica.Servers() {
 		n.recollecting[server] = recollecting{askAt: at}
+	}
+}
+
+// hasLostNothing is true in a site's first generation, unless that could outlast a restart of all one partition's servers.
+func hasLostNothing(site Members) bool {
+	return site.Founders.Index == 1 && (site.Founder || len(site.Voters.Servers) <= 2*placement.Copies)
+}
+
+// admitForgetting waits until this server has caught up, so that it does not judge old edits again.
+func (n *Node) admitForgetting() {
+	if !n.admitted && n.Ready(n.now) && !n.sawAll && !n.site.sawAll {
+		n.admitted = true
+		n.store.Forget()
 	}
 }
 

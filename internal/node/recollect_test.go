@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,4 +32,48 @@ func TestLastReadingPassesFromASurvivorToTheServersThatRestarted(t *testing.T) {
 	}
 	g.pass(time.Second)
 	g.expectStretched(2, 3)
+}
+
+func TestLimitsThatAreNarrowedAfterARestartWaitForAnUnheardSensor(t *testing.T) {
+	for name, c := range map[string]struct {
+		foundedAt uint64
+		heard     bool
+		scales    []float64
+		stretched bool
+	}{
+		"an unheard sensor":       {2, false, []float64{0.9}, true},
+		"an edit before":          {2, false, []float64{2, 0.9}, true},
+		"an edit that is undone":  {2, false, []float64{2, 1}, false},
+		"a sensor that is heard":  {2, true, []float64{0.9}, false},
+		"a site that has no past": {1, false, []float64{0.9}, false},
+	} {
+		g := newRig(t, 1)
+		g.mustAnswer(1)
+		if !c.heard {
+			g.tapUp = func(up *wire.Up) { up.Frames = nil }
+		}
+		g.members.Generation, g.members.Starts = 2, []replica.Identity{{Server: 1, Start: 2}, {Server: 2, Start: 2}, {Server: 3, Start: 2}}
+		g.members.Founders.Index, g.members.Voters.Index = c.foundedAt, c.foundedAt
+		for server := range 3 {
+			g.run(server + 1)
+		}
+		for server := range 3 {
+			g.admit(server+1, true)
+		}
+		g.pass(3 * time.Second)
+		for edit, scale := range c.scales {
+			rows := slices.Clone(g.catalog.Inventory().List())
+			rows[0].Limits.Hi *= scale
+			next := query.NewCatalog(testtool.MustGet(inventory.New(rows, nil)))
+			for _, s := range g.servers {
+				s.Built(g.now, Prepare(next, uint64(2+edit), s.Grid))
+			}
+			g.pass(100 * time.Millisecond)
+		}
+		if stretched := g.ledger.Revision > 0; stretched != c.stretched {
+			t.Errorf("with %s, the log has had a stretch: %v", name, stretched)
+		} else if stretched {
+			g.expectStretched(1, 2, 3)
+		}
+	}
 }
