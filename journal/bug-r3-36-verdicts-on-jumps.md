@@ -28,3 +28,16 @@ They add that to the server's clock, which then proves the stop like any other's
 It is an addition to the field link, which an older station skips. The case and `TestVerdictWaitsForTheWitnessOfAServerOnThisMachine` were seen to fail first.
 
 A restart across a stop still marks a sound rate, since no clock then spans both reads. So can a pause that a station shares with one server of several, which was only read from the code.
+
+## A clock that stood at the very start of a sample
+
+Seed 2065 of `TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample` marked a sound sensor. A linked device took a sample as its station's clock stopped, and the first frame after the stop bore that same reading.
+So the servers dated the sample after the stop, 3.5 s too late. They voided it, but kept it as an anchor, and the first value after a restart then seemed a jump.
+
+A stop now counts for the reading that shows it too. `TestClockMayHaveStoodAtTheReadingThatShowsItsStop` failed before, and the seed is named.
+
+## Two forms that stay
+
+`TestKnownBugStopAndARestartMarkASoundRate` shows a restart across a stop. No clock spans both reads, so an excuse would also hide each real jump at a restart.
+
+`TestKnownBugStopBetweenSessionsMarksASoundRate` shows a device that stops between two sessions. It cannot tell that from a move to a station with another clock. The setup would have to name the clock, which changes the sensor link. That was not tried.

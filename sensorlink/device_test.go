@@ -52,3 +52,24 @@ func TestHeartbeatExcusesAClimbOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// The point keeps to its rate of 1 a second. Only the station's clock counts the 20 s between the two sessions, if the device's has stopped.
+func TestKnownBugStopBetweenSessionsMarksASoundRate(t *testing.T) {
+	for counted, stopped := range map[time.Duration]bool{20 * time.Second: false, time.Second: true} {
+		value := 10.0
+		d := testtool.MustGet(NewDevice(Config{Name: "d", Read: func(string) (float64, time.Duration) { return value, 0 }}))
+		session := func(at time.Duration, station int64) {
+			points := []sensorwire.Point{{Name: "p", Period: 1000, Max: 100, Step: 2}}
+			d.Receive(at, (&sensorwire.Message{Kind: sensorwire.Setup, Session: 1, Nonce: d.config.Nonce, Clock: station, Points: points}).Append(nil))
+			d.Next(at + 100*time.Millisecond)
+		}
+		session(0, 0)
+		d.end()
+		value += 20
+		if session(counted, 20_000); d.points[0].jump > 0 && !stopped {
+			t.Error("a new session alone made a jump")
+		} else if stopped && d.points[0].jump == 0 {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	}
+}

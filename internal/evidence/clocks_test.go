@@ -121,3 +121,12 @@ func TestShortStopsAddUpButADoubtThatEndsIsNoStop(t *testing.T) {
 		}
 	}
 }
+
+// A linked device takes that sample as the stop begins, and the station's next frame bears the same reading.
+func TestClockMayHaveStoodAtTheReadingThatShowsItsStop(t *testing.T) {
+	b, began := newBench(t), clock.StartOf(1, time.Second)
+	b.take(9, wire.Frame{Station: "s", Incarnation: 1, Seq: 2, Sampling: began})
+	if view := b.View(0, Instant{At: midway(9)}); view.TakenAt(1) > began {
+		t.Errorf("a sample of %v is dated %v", began.Sub(0), view.TakenAt(1).Sub(0))
+	}
+}

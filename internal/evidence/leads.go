@@ -67,7 +67,8 @@ func (l *leads) joinClosest() {
 // stoodSince is how long the clock may have stood still since a reading. A station samples no value that came before the first lead.
 func (l *leads) stoodSince(reading clock.Time) time.Duration {
 	for i, lead := range slices.Backward(l.all) {
-		if lead.From <= reading || i == 0 {
+		// It may have stood at the very reading that showed that, which the link rounds down.
+		if lead.From.Add(wire.Tick) <= reading || i == 0 {
 			return max(0, lead.Ahead-l.latest.Ahead)
 		}
 	}

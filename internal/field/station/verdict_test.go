@@ -91,3 +91,34 @@ func TestVerdictWaitsForTheWitnessOfAServerOnThisMachine(t *testing.T) {
 		}
 	}
 }
+
+// The meter keeps to its rate through a stop of 20 s, during which its server restarts.
+func TestKnownBugStopAndARestartMarkASoundRate(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		y := newYard()
+		s := &y.stations[0]
+		sample := func(value float64, serverAhead time.Duration) {
+			y.now = y.now.Add(time.Second)
+			y.Reading(y.now, 0, 0, y.now.Sample(time.Second), y.now, 0, value)
+			y.Tick(y.now)
+			down := status(y.inUse)
+			down.Sent, down.Orders = y.now.Add(serverAhead), []wire.Order{{Station: "s", Ack: s.sent}}
+			y.Receive(y.now, y.inUse, down)
+		}
+		meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
+		y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{meter}}})
+		sample(10, time.Hour)
+		ahead := time.Hour + 20*time.Second
+		if restarts {
+			ahead = 0
+		}
+		for range 4 {
+			sample(30, ahead)
+		}
+		if broken := s.members[0].rate.broken; broken && !restarts {
+			t.Error("the stop alone marked the rate")
+		} else if restarts && !broken {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	}
+}

@@ -14,13 +14,14 @@ var gaplessLosses = map[string][]uint64{
 
 // onceFailed must pass. Some of them do so only because their runs have changed.
 var onceFailed = map[string][]uint64{
-	"TestExactAgesKeepTheirOrderThroughRepeatedStops":            {8830092},
-	"TestPaddedAgesDropNoNewerValue":                             {1100088},
-	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {2200309, 2201617, 7700068},
-	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":         {8830136},
-	"TestCopiesOfBirthsBringNothingBack":                         {1218, 1229, 1337, 800158, 900138},
-	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {1306},
-	"TestPublishedSensorsStayTrueWhenClocksDisagree":             {1787, 21004233},
+	"TestExactAgesKeepTheirOrderThroughRepeatedStops":             {8830092},
+	"TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample": {2065},
+	"TestPaddedAgesDropNoNewerValue":                              {1100088},
+	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068},
+	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
+	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306},
+	"TestPublishedSensorsStayTrueWhenClocksDisagree":              {1787, 21004233},
 }
 
 // seedsOf adds the named ones to a run that begins at the first.
