@@ -53,3 +53,22 @@ Nor was it measured that doubting a fall in age blinds anyone. The rule was mean
 Two things are left to try. One is that interval. The other is a doubt and a `resend` when a changed value's age falls so far that it may be from before the last line was written, which would cure the case.
 
 **`second-program-blinds-a-fed-sensor` and ages in whole seconds: agreed** that no exact answer is safe. The same interval would still be better than the limits.
+
+## The doubt, measured
+
+We tried a doubt whenever an age falls so far that the value may be from before the last line. These are the shares of time for which programs that write in order, with true ages, were then unknown.
+
+| program | any fall | a fall from an age that came twice, within 100 ms | the same, within 10 ms |
+| --- | --- | --- | --- |
+| batches of five values | 99.8% | 0 | 0 |
+| a cache that is polled five times a value | 80% | 0 | 0 |
+| a value a second, 2 to 3 s late | 55% | 17% | 2.1% |
+| the same, 2 to 2.3 s late | 33% | 18% | 2.5% |
+
+Padding is nearly always a constant, while a lag varies. So the station now doubts a fall from an age that two values in a row have had, to within 5 ms. A value from after the second of them ends the doubt.
+That cures `older-value-replaces-a-padded-one`. `TestValueWhoseAgeFallsDoesNotReplaceOneThatMayBePadded` failed before, and `TestLaggingProgramsAreSeldomDoubted` bounds the cost.
+
+**It does not close the kind.** One padded line and then an older value have the same bytes as a batch of two, and so does padding on top of a lag that varies. The case is `older-value-replaces-one-padded-once`.
+
+**The interval was not built.** It would be wide for the shares in the first column, and for all the time of a steady lag. So those programs would lose their exact answers for good. The link also has no form for a sample that is an interval.
+`second-program-blinds-a-fed-sensor` stays for the same reason.

@@ -3,6 +3,7 @@ package feed
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -65,6 +66,58 @@ func TestDeviceDoubtsWhatItsClockCannotOrder(t *testing.T) {
 		in.Value(10*second, "a")
 		if got, _ := in.Value(10*second, "a"); !math.IsNaN(got) || asked != 1 {
 			t.Errorf("%s gave %v, and %d requests", name, got, asked)
+		}
+	}
+}
+
+func TestValueWhoseAgeFallsDoesNotReplaceOneThatMayBePadded(t *testing.T) {
+	y := newYard(specs(wire.Periodic, "a?heartbeat_ms=60000"))
+	y.sampler.AskAgain = y.AskAgain
+	y.pass(5 * time.Second)
+	for range 2 {
+		y.pass(time.Second)
+		y.write(`{"key":"a","value":90,"age_ms":3000}`)
+	}
+	y.write(`{"key":"a","value":10,"age_ms":1000}`)
+	y.write(`{"key":"a","value":20,"age_ms":500}`)
+	if y.pass(3 * time.Second); y.latest[0] != 90 || len(y.written) != 1 {
+		t.Errorf("the last sample is %v, and the station wrote %q", y.latest[0], y.written)
+	}
+	y.write(`{"key":"a","value":30,"age_ms":1000}`)
+	if y.pass(time.Second); y.latest[0] != 30 {
+		t.Errorf("a value from after the padded one gave %v", y.latest[0])
+	}
+}
+
+// Each program writes in order, with true ages and no margin. It says when its line k is measured and written, in milliseconds.
+func TestLaggingProgramsAreSeldomDoubted(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, c := range map[string]struct {
+		line        func(k int) (measured, written int)
+		mostInDoubt float64
+	}{
+		"a steady lag":        {func(k int) (int, int) { return 200 * k, 200*k + 1000 + random.IntN(80) }, 0},
+		"batches":             {func(k int) (int, int) { return 1000 * k, k/5*5000 + 5000 }, 0},
+		"quick batches":       {func(k int) (int, int) { return 20 * k, k/50*1000 + 1500 + k%50 }, 0},
+		"a polled cache":      {func(k int) (int, int) { return k / 5 * 1000, 200*k + 1300 }, 0},
+		"a lag within a gap":  {func(k int) (int, int) { return 1000 * k, 1000*k + random.IntN(1000) }, 0},
+		"a lag beyond a gap":  {func(k int) (int, int) { return 1000 * k, 1000*k + 2000 + random.IntN(1000) }, 0.02},
+		"a little jitter":     {func(k int) (int, int) { return 1000 * k, 1000*k + 2000 + random.IntN(300) }, 0.02},
+		"a backlog that ends": {func(k int) (int, int) { return 1000*k + min(k/500, 1)*3000, 1000*k + 5000 }, 0.002},
+	} {
+		var n newest
+		var inDoubt, last int
+		for k := range 2000 {
+			measured, written := c.line(k)
+			if n.inDoubt {
+				inDoubt += written - last
+			}
+			at, age := clock.StartOf(int64(written), time.Millisecond), time.Duration(written-measured)*time.Millisecond
+			n.take(&Value{Number: float64(measured), After: at, By: at, Age: age, Margin: age, Sender: 1})
+			last = written
+		}
+		if share := float64(inDoubt) / float64(last); share > c.mostInDoubt {
+			t.Errorf("with %s, it is in doubt for %.1f%% of the time", name, 100*share)
 		}
 	}
 }
