@@ -90,7 +90,7 @@ func servesBesideARestore(t *testing.T, clockError time.Duration) bool {
 	return w.leader() != nil
 }
 
-func TestKnownBugSlowClockTakesARebuildForARehearsal(t *testing.T) {
+func TestNoClockTakesARebuildForARehearsal(t *testing.T) {
 	for _, clockError := range []time.Duration{0, -12 * time.Second, -time.Hour, time.Hour} {
 		if servesBesideARestore(t, clockError) {
 			t.Errorf("lost disks serve with clocks that are wrong by %v", clockError)
