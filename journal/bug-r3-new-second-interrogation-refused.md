@@ -14,3 +14,13 @@ The test also found that a refusal left its debt for good if another master's co
 **Cost.** A few refused requests in each period. An RTU that stays busy for most of its period loses a few samples at the start, and one or two in 256 later.
 
 **Left** (by reading). An RTU that drops the second interrogation without refusing it gains a debt at each try, and is not read.
+
+## An RTU that drops it
+
+The station now learns a pause from the first such drop, and keeps it in the RTU's record (`iec104/pace.go`). The dropped request stays owed, so each reading takes two requests with that pause between them.
+A silence is put down to chance if the RTU has answered as soon before, unless it soon repeats. `TestRTUThatDropsASecondInterrogationIsRead` had no value in any reading.
+
+This was taken for a regression, but the last release does not read such an RTU from a fresh start either. It also asks twice on a new connection.
+Withdrawing the dropped request was argued, and rejected: a converter may only be late with it, and every later value would then be a period old.
+
+An RTU that is busy for over a third of its period is read only every few periods. One that is busy for longer than `--wait` is not read (`TestKnownBugRTUThatDropsInterrogationsForLongerThanTheWaitIsNotRead`).

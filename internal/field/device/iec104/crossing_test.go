@@ -156,3 +156,40 @@ func TestRepliesThatWaitInsideAnRTUWithNoGroupsAreNotTaken(t *testing.T) {
 		})
 	}
 }
+
+// takesAWaitingReply reports whether an RTU that ignores groups can pass off so many replies to another master, which leave it one at a time.
+func takesAWaitingReply(t *testing.T, replies int, takes time.Duration) (taken bool) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		var waiting []float32
+		load := float32(100)
+		g.serve = func(request *asdu.ASDU) (frames []*asdu.ASDU) {
+			if !isMarker(request) {
+				time.Sleep(takes)
+				g.locked(func() {
+					waiting = append(waiting, load)
+					frames, waiting = replyTo(request, 0, float(1, waiting[0])), waiting[1:]
+				})
+			}
+			return frames
+		}
+		s := g.open(t, line.Options{}, "/1/1")
+		for range 3 {
+			devicetest.Expect(t, s.Read(), 100.0)
+		}
+		g.locked(func() { waiting, load = slices.Repeat([]float32{load}, replies), 150 })
+		taken = s.Read()[0].Value == 100
+	})
+	return taken
+}
+
+func TestKnownBugRTUWithNoGroupsPassesOffAWaitingReply(t *testing.T) {
+	if takesAWaitingReply(t, 1, 100*time.Millisecond) {
+		t.Error("one reply is taken even on a line with time for a check")
+	}
+	if !takesAWaitingReply(t, 2, 100*time.Millisecond) {
+		t.Error("the second of two is no longer taken, so that known issue can go")
+	}
+	if !takesAWaitingReply(t, 1, 700*time.Millisecond) {
+		t.Error("a full line no longer takes one, so that known issue can go")
+	}
+}

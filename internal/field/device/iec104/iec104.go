@@ -217,6 +217,9 @@ func (o *outstation) hear(a arrival) (keep bool) {
 	if f.role == data || f.role == termination { // A gateway may confirm and refuse by itself.
 		r.silence = silence{}
 	}
+	if f.role == termination {
+		r.terminatedAt = time.Now()
+	}
 	sure, crossed := !r.unsure, o.crossing.crossed(a, r.reading.mayBeginWith(f))
 	if keep = r.hear(f, crossed, time.Now()); sure && r.unsure {
 		r.unsureSince = time.Now()

@@ -38,7 +38,7 @@ func (r *rtu) withCheck(s subject) time.Duration {
 	case r.Markers[groupMarker].Answered:
 		return took + r.markerTook
 	default:
-		return 2 * (took + r.busy.usual)
+		return 2 * (took + r.busy.usual + r.pace.Pause)
 	}
 }
 

@@ -79,6 +79,8 @@ const (
 	await
 	// listen ends with a call of listened. Frames are heard meanwhile.
 	listen
+	// rest is the exchange's own, before a request to an RTU that needs a pause.
+	rest
 )
 
 func (a *account) begin(s subject, declared source.Habits, now time.Time) {
@@ -91,6 +93,9 @@ func (a *account) begin(s subject, declared source.Habits, now time.Time) {
 	a.reading.unchecked = a.checksEach && (a.mayHideAReply() || a.Masters && a.Interrogations.Len() > 0)
 	a.unsure = a.unsure || a.reading.unchecked && a.Markers[groupMarker].Served
 }
+
+// interrogates reports whether the latest request is an interrogation for values.
+func (r *reading) interrogates() bool { return !r.byRead && r.last.subject == r.subject }
 
 // mayBeginWith reports whether the reply to the latest request could begin with f.
 func (r *reading) mayBeginWith(f frame) bool {

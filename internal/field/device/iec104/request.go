@@ -32,8 +32,11 @@ type exchange struct {
 	// sentAt is when the latest request left, and confirmed says that a frame about its subject has come since.
 	began, sentAt time.Time
 	confirmed     bool
-	data          []*asdu.ASDU
-	last          *asdu.ASDU
+	// idle is how long the RTU had rested when that request left, and repeated says that it asked for values as soon as it might.
+	idle             time.Duration
+	repeated, rested bool
+	data             []*asdu.ASDU
+	last             *asdu.ASDU
 }
 
 // reply is data that was asked for after its reading began.
@@ -71,14 +74,16 @@ func (o *outstation) request(ctx context.Context, object source.Object, declared
 func (x *exchange) run(ctx context.Context) (reply, error) {
 	for {
 		var err error
-		switch x.rtu.next() {
+		switch x.next() {
 		case finish:
 			x.crossing.endReading(x.rtu.reading.state)
 			return x.outcome()
+		case rest:
+			err = x.pause(ctx, time.Until(x.rtu.readyAt()))
 		case send:
 			err = x.send(ctx)
 		case await:
-			err = x.hearOne(ctx, x.replyDue(), x.rtu.timedOut)
+			err = x.hearOne(ctx, x.replyDue(), x.timedOut)
 		case listen:
 			err = x.listen(ctx)
 		}
@@ -94,6 +99,22 @@ func (x *exchange) run(ctx context.Context) (reply, error) {
 	}
 }
 
+// next rests once before a request, so that another master cannot keep putting it off.
+func (x *exchange) next() step {
+	if !x.rested && time.Now().Before(x.rtu.readyAt()) {
+		x.rested = true
+		return rest
+	}
+	return x.rtu.next()
+}
+
+func (x *exchange) timedOut() {
+	if r := x.rtu; x.repeated && !x.confirmed {
+		r.pace.droppedAfter(x.idle, x.period, x.network.Options.Wait)
+	}
+	x.rtu.timedOut()
+}
+
 func (x *exchange) send(ctx context.Context) error {
 	wait := x.network.Options.Wait
 	if err := x.rtus.save(x.rtu); err != nil {
@@ -103,7 +124,8 @@ func (x *exchange) send(ctx context.Context) error {
 	defer cancel()
 	x.network.Requests.Add(1)
 	x.crossing.send(x.rtu.common)
-	x.sentAt, x.confirmed = time.Now(), false
+	x.sentAt, x.confirmed, x.rested, x.idle = time.Now(), false, false, min(time.Since(x.rtu.terminatedAt), time.Hour)
+	x.repeated = x.rtu.reading.interrogates() && x.idle < x.rtu.pace.Pause+shortestPause
 	if err := x.client.Send(ctx, x.rtu.reading.last.commandTo(x.rtu.common)); err != nil {
 		return line.Broken{Cause: err}
 	}
@@ -172,6 +194,9 @@ func (x *exchange) hear(a arrival) {
 	x.data = x.data[len(x.data)-r.kept:]
 	f, _ := frameOf(a.ASDU)
 	x.confirmed = x.confirmed || a.CommonAddr == x.rtu.common && f.subject == r.last.subject
+	if x.confirmed && r.interrogates() && a.CommonAddr == x.rtu.common && (f.role == confirmation || f.role == refusal) {
+		x.rtu.pace.answeredAfter(x.idle)
+	}
 	if ended := r.marked && f.role == termination || f.role == refusal; ended && a.CommonAddr == x.rtu.common && f.isMarkerGroup() {
 		x.rtu.markerTook = min(time.Since(x.sentAt), cmp.Or(x.rtu.markerTook, time.Hour))
 	}

@@ -22,7 +22,10 @@ type rtu struct {
 	// markerTook is how long its quickest marker of a group took.
 	markerTook time.Duration
 	busy       busy
-	uses       map[subject]use
+	pace       pace
+	// terminatedAt is when it last ended an interrogation.
+	terminatedAt time.Time
+	uses         map[subject]use
 	// unsureSince is the last time at which a request that no ledger lists may have been made.
 	unsureSince time.Time
 	// asked says that this process reads it, so that it has a record.
@@ -91,6 +94,7 @@ type stored struct {
 	books
 	Slowest [2]time.Duration
 	Silence silence `json:",omitzero"`
+	Pace    pace    `json:",omitzero"`
 }
 
 func newRTUs(record *line.Record) *rtus {
@@ -116,7 +120,7 @@ func (s *rtus) get(common asdu.CommonAddr) *rtu {
 		}
 		record.Interrogations.OweMany(debt{}, unlisted)
 		record.Reads.OweMany(debt{}, unlisted)
-		r.books, r.slowest, r.silence, s.inUse[r] = record.books, record.Slowest, record.Silence, true
+		r.books, r.slowest, r.silence, r.pace, s.inUse[r] = record.books, record.Slowest, record.Silence, record.Pace, true
 	}
 	return r
 }
@@ -134,7 +138,7 @@ func (s *rtus) toAsk(common asdu.CommonAddr) *rtu {
 }
 
 func (s *rtus) save(r *rtu) error {
-	return s.record.Save(r.key(), stored{r.books, r.slowest, r.silence}, r.mostOwed())
+	return s.record.Save(r.key(), stored{r.books, r.slowest, r.silence, r.pace}, r.mostOwed())
 }
 
 func (s *rtus) endTurn() {
