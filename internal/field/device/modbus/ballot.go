@@ -2,6 +2,7 @@ package modbus
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
@@ -20,7 +21,8 @@ var errUnconfirmed = errors.New("it has jumped, and its line has no time to conf
 type ballot struct {
 	q    *modbusRequest
 	want block
-	// registers are those in the block, and moves is in their order.
+	// registers are those in the block, from that index of the request on. moves is in their order.
+	from      int
 	registers []source.Register
 	moves     []moves
 	// sawForeign says that some reply looked like another block's. unchecked is how many strays it had no time to outvote.
@@ -28,6 +30,10 @@ type ballot struct {
 	unchecked  int
 	// strict says that a stray is likely enough to be ruled out however small it is.
 	strict bool
+	// previous is of the latest changed reply, and apart is what timesBetween made of it.
+	previous []line.Reading
+	apart    []time.Duration
+	began    time.Time
 }
 
 // candidate is a foreign reply that waits for the votes of later periods.
@@ -37,14 +43,46 @@ type candidate struct {
 }
 
 func (q *modbusRequest) ballotOn(want block, from, count int) *ballot {
-	return &ballot{q: q, want: want, registers: q.registers[from:][:count], moves: q.moves[from:][:count]}
+	return &ballot{q: q, want: want, from: from, began: time.Now(), registers: q.registers[from:][:count], moves: q.moves[from:][:count]}
 }
 
 func (b *ballot) doubt(words []uint16, restless bool) int {
-	first, readings := b.registers[0], make([]line.Reading, len(b.registers))
+	readings := make([]line.Reading, len(b.registers))
 	for i, r := range b.registers {
 		readings[i] = line.ReadingOf(r.Decode(b.want.span.First, words))
+		readings[i].Step = r.Step(b.want.span.First, words)
 	}
+	strays := b.straysFor(readings, restless)
+	if b.apart = nil; strays == 1 && b.previous != nil {
+		b.apart = b.timesBetween(b.previous, readings)
+	}
+	if b.previous = readings; b.apart != nil {
+		return bounded
+	}
+	return strays
+}
+
+// timesBetween returns how long each sensor's rate takes from one reply's value to the next's, or nil if one is too long.
+// A value on demand widens by its rate, so dating it back by that time bounds both.
+func (b *ballot) timesBetween(from, to []line.Reading) []time.Duration {
+	if !b.q.onDemand || b.q.cache != nil {
+		return nil
+	}
+	times := make([]time.Duration, len(to))
+	for i, rate := range b.q.rates[b.from:][:len(to)] {
+		switch moved := math.Abs(to[i].Value - from[i].Value); {
+		case moved == 0 || from[i].Err != nil && to[i].Err != nil:
+		case rate > 0 && moved <= rate*(time.Since(b.began)+b.q.period).Seconds()+to[i].Step:
+			times[i] = time.Duration(math.Ceil(moved / rate * float64(time.Second)))
+		default:
+			return nil
+		}
+	}
+	return times
+}
+
+func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
+	first := b.registers[0]
 	owed, lately := b.q.othersOwe(first.Unit, b.want)
 	strays, foreign, share := max(1, owed), b.isForeign(readings), shareForSteps
 	if foreign || !b.moves[0].isKnown() {
@@ -104,7 +142,9 @@ func (b *ballot) canWait(readings []line.Reading) bool {
 func (b *ballot) count(replies [][]uint16) ([]line.Reading, [][]uint16, error) {
 	readings, words := make([]line.Reading, len(b.registers)), make([][]uint16, len(b.registers))
 	for i, r := range b.registers {
-		readings[i], words[i] = choose(r, b.want.span, replies, b.strict)
+		if readings[i], words[i] = choose(r, b.want.span, replies, b.strict); b.apart != nil {
+			readings[i].Age = b.apart[i]
+		}
 	}
 	switch votes := b.q.candidates[b.want.span].votes + 1; {
 	case !b.sawForeign:

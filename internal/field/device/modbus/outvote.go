@@ -16,8 +16,11 @@ import (
 // mostStrays is every copy of one request, by default. A dead unit owes ever more, and would otherwise stop its line.
 const mostStrays = 4
 
-// doubt returns how many strays a changed reply must outvote.
+// doubt returns how many strays a changed reply must outvote, or bounded.
 type doubt func(words []uint16, restless bool) int
+
+// bounded is for a reply whose readings will also hold if the reply before it was the true one.
+const bounded = -1
 
 // othersOwe counts the missing replies of other units that could pass for the block's, and says whether one has only just been missed.
 func (m *modbus) othersOwe(id uint8, want block) (owed int, lately bool) {

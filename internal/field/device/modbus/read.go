@@ -198,7 +198,10 @@ func (r *read) weigh(words []uint16, own bool) {
 	}
 	now, changed := history{words: words}, !slices.Equal(words, last.words)
 	if r.own++; changed {
-		r.strays = max(r.strays, r.doubt(words, last.restless > 0))
+		strays := r.doubt(words, last.restless > 0)
+		if r.strays = max(r.strays, strays); strays == bounded {
+			votes = max(votes, 2)
+		}
 	}
 	switch {
 	case r.strays == 0 && changed:

@@ -20,7 +20,9 @@ type modbusRequest struct {
 	// registers are in order of their spans.
 	registers []source.Register
 	onDemand  bool
-	// moves is in the order of registers.
+	period    time.Duration
+	// rates and moves are in the order of registers.
+	rates      []float64
 	moves      []moves
 	candidates map[source.Span]candidate
 	// refusals has the spans that are asked for in halves, and failing those that cannot be halved.
@@ -46,7 +48,7 @@ type modbusRequest struct {
 
 func (m *modbus) Prepare(request *source.Request) line.Asker {
 	q := &modbusRequest{
-		modbus: m, registers: line.SourcesOf[source.Register](request), onDemand: request.Kind == wire.Live,
+		modbus: m, registers: line.SourcesOf[source.Register](request), onDemand: request.Kind == wire.Live, period: request.Period, rates: request.MaxRates,
 		refusals: map[source.Span]line.Refusal{}, failing: map[source.Span]bool{}, candidates: map[source.Span]candidate{},
 	}
 	q.moves = make([]moves, len(q.registers))

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/wire"
 )
 
 // A unit falls silent for good. The replies that it owed come in a row, at any later time, in place of its neighbour's.
@@ -233,5 +237,34 @@ func TestKnownBugFullLineBelievesAStrayThatJumps(t *testing.T) {
 			}
 		}
 		t.Error("no stray was believed, so the known issue can go")
+	})
+}
+
+func TestMovingValueOnDemandIsReadTwiceAndBothAreBounded(t *testing.T) {
+	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+		const rate = 50
+		start, strayIn, truth := time.Now(), 0, 0
+		g.serve = func(q query) []byte {
+			time.Sleep(100 * time.Millisecond)
+			value := 1000 + int(30*time.Since(start).Seconds())
+			if strayIn--; strayIn == 0 {
+				return q.give(value + oneOf(random, -40, 40))
+			}
+			truth = value
+			return q.give(value)
+		}
+		s := devicetest.OpenLike(t, g.network, wire.Spec{Period: time.Second, Kind: wire.Live, MaxRate: rate}, "modbus://gateway/holding/0?type=uint16")
+		for round := range 50 {
+			r := s.Read()[0]
+			if r.Err != nil || math.Abs(r.Value-float64(truth)) > rate*r.Age.Seconds() {
+				t.Fatalf("a value of %d was read as %+v", truth, r)
+			}
+			// The first two reads also end the debt with which a unit begins.
+			if len(g.queries) > 2*(round+1)+min(round+1, 2) {
+				t.Fatalf("%d reads took %d requests", round+1, len(g.queries))
+			}
+			strayIn = random.IntN(3)
+			time.Sleep(5 * time.Second)
+		}
 	})
 }
