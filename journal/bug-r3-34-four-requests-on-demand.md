@@ -7,6 +7,7 @@
 **Cause.** One request ended the debt with which a unit begins. The next two differed, since the value had moved, so a third had to choose between them.
 
 **Fix.** Two replies are enough if the sensor's rate explains their difference. The second is dated back until its widening covers the first (`timesBetween`), so the interval is true even if either was a stray.
+The reply that ends the first debt counts as one of the two, as it does when they are equal. Leaving it out took three requests, and the case was still refused after 2.65 s.
 
 **Test.** `TestMovingValueOnDemandIsReadTwiceAndBothAreBounded`.
 

@@ -30,10 +30,9 @@ type ballot struct {
 	unchecked  int
 	// strict says that a stray is likely enough to be ruled out however small it is.
 	strict bool
-	// previous is of the latest changed reply, and apart is what timesBetween made of it.
-	previous []line.Reading
-	apart    []time.Duration
-	began    time.Time
+	// apart is what timesBetween made of the last two replies.
+	apart []time.Duration
+	began time.Time
 }
 
 // candidate is a foreign reply that waits for the votes of later periods.
@@ -46,20 +45,23 @@ func (q *modbusRequest) ballotOn(want block, from, count int) *ballot {
 	return &ballot{q: q, want: want, from: from, began: time.Now(), registers: q.registers[from:][:count], moves: q.moves[from:][:count]}
 }
 
-func (b *ballot) doubt(words []uint16, restless bool) int {
-	readings := make([]line.Reading, len(b.registers))
-	for i, r := range b.registers {
-		readings[i] = line.ReadingOf(r.Decode(b.want.span.First, words))
-		readings[i].Step = r.Step(b.want.span.First, words)
-	}
+func (b *ballot) doubt(seen [][]uint16, restless bool) int {
+	readings := b.decode(seen[len(seen)-1])
 	strays := b.straysFor(readings, restless)
-	if b.apart = nil; strays == 1 && b.previous != nil {
-		b.apart = b.timesBetween(b.previous, readings)
-	}
-	if b.previous = readings; b.apart != nil {
-		return bounded
+	if b.apart = nil; strays == 1 && len(seen) > 1 {
+		if b.apart = b.timesBetween(b.decode(seen[len(seen)-2]), readings); b.apart != nil {
+			return bounded
+		}
 	}
 	return strays
+}
+
+func (b *ballot) decode(words []uint16) []line.Reading {
+	readings := make([]line.Reading, len(b.registers))
+	for i, r := range b.registers {
+		readings[i], _ = choose(r, b.want.span, [][]uint16{words}, false)
+	}
+	return readings
 }
 
 // timesBetween returns how long each sensor's rate takes from one reply's value to the next's, or nil if one is too long.

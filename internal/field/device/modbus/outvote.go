@@ -16,8 +16,8 @@ import (
 // mostStrays is every copy of one request, by default. A dead unit owes ever more, and would otherwise stop its line.
 const mostStrays = 4
 
-// doubt returns how many strays a changed reply must outvote, or bounded.
-type doubt func(words []uint16, restless bool) int
+// doubt returns how many strays the last of a read's replies, which has changed, must outvote. It may return bounded instead.
+type doubt func(seen [][]uint16, restless bool) int
 
 // bounded is for a reply whose readings will also hold if the reply before it was the true one.
 const bounded = -1

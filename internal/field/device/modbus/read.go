@@ -198,7 +198,7 @@ func (r *read) weigh(words []uint16, own bool) {
 	}
 	now, changed := history{words: words}, !slices.Equal(words, last.words)
 	if r.own++; changed {
-		strays := r.doubt(words, last.restless > 0)
+		strays := r.doubt(r.seen, last.restless > 0)
 		if r.strays = max(r.strays, strays); strays == bounded {
 			votes = max(votes, 2)
 		}

@@ -160,7 +160,7 @@ func (q *modbusRequest) vouchFor(proof *heartbeat, values, readings []line.Readi
 
 func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
 	r := q.registers[0]
-	none := func([]uint16, bool) int { return 0 } // A heartbeat is meant to change, so no repeat could confirm it.
+	none := func([][]uint16, bool) int { return 0 } // A heartbeat is meant to change, so no repeat could confirm it.
 	replies, err := q.read(ctx, r.Unit, block{r.Heartbeat.Table, source.Span{First: r.Heartbeat.Address, End: r.Heartbeat.Address + 1}}, r.Path, none)
 	if err != nil {
 		return 0, fmt.Errorf("reading its heartbeat: %w", err)

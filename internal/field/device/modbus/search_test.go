@@ -105,7 +105,7 @@ func (w *world) begin(u *unit, want block) *world {
 	u.account = w.stored
 	// Confirming could hide a fault of the ledger's, so only one block does.
 	strays := map[block]int{stationBlocks[0]: 1}[want]
-	w.read, w.stored = u.begin(want, source.Path{Retries: w.declared}, func([]uint16, bool) int { return strays }), account{}
+	w.read, w.stored = u.begin(want, source.Path{Retries: w.declared}, func([][]uint16, bool) int { return strays }), account{}
 	return w
 }
 

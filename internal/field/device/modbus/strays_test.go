@@ -259,8 +259,8 @@ func TestMovingValueOnDemandIsReadTwiceAndBothAreBounded(t *testing.T) {
 			if r.Err != nil || math.Abs(r.Value-float64(truth)) > rate*r.Age.Seconds() {
 				t.Fatalf("a value of %d was read as %+v", truth, r)
 			}
-			// The first two reads also end the debt with which a unit begins.
-			if len(g.queries) > 2*(round+1)+min(round+1, 2) {
+			// The second read also ends the debt with which a unit begins.
+			if len(g.queries) > 2*(round+1)+min(round, 1) {
 				t.Fatalf("%d reads took %d requests", round+1, len(g.queries))
 			}
 			strayIn = random.IntN(3)

@@ -21,7 +21,7 @@ func (m *modbus) Tidy(ctx context.Context, request *source.Request) (more bool, 
 	if err := m.clearLine(ctx, u); err != nil || !u.isUntidy() {
 		return false, err
 	}
-	r := u.begin(u.given, register.Path, func([]uint16, bool) int { return 1 })
+	r := u.begin(u.given, register.Path, func([][]uint16, bool) int { return 1 })
 	err = m.step(ctx, u, r)
 	return !r.done && r.retries == 0 && u.isUntidy(), err
 }
