@@ -62,3 +62,11 @@ The cost is that a noisy, unevenly polled value is again unlearnt by one hiccup 
 A stamp's first pause now asks for nothing if ten moves came before it. `TestEarlyHiccupDoesNotHideTheDeathOfANoisyValue` had 83 dead values of 100 answered, and has none of 1,000.
 The cost is that 8.9% of the values that flicker slowly and briefly stay unknown, where 6.8% did. Excusing every first pause left 10.04%, which is over that test's limit.
 A pause in the first ten reads, or two before a run of 20, still hides a death: `TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue`.
+
+## A clock of whole seconds hid a cache
+
+The tester of the connectors got values for `sampled_after=now` that were measured up to 0.46 s before the query. A lag of 0 within one tick was taken for a direct read.
+Under such a clock, a stamp now counts from a second earlier, or from the last read that had another stamp (`atMost`). `TestClockOfWholeSecondsHidesNoCache` failed before. The cost is a longer wait for `sampled_after`.
+
+The same tester's gateways went unread at a period of 250 ms, if only some of their times counted whole seconds. A fine stamp of the server's now stands in for a coarse reply's time (`TestFineStampsAreNotAheadOfAReplyInWholeSeconds`).
+Coarse stamps beside a fine clock are still called old (`TestKnownBugStampsInWholeSecondsSeemOldBesideAFineClock`). Allowing them a second was argued, and rejected: a gateway that polls once on each second sends the same bytes.

@@ -20,6 +20,10 @@ type history struct {
 // judge compares only times from the server's own clock, so it does not matter how wrong that is.
 func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, period time.Duration) line.Reading {
 	r, stamp := measurementOf(data, node), stampOf(data, node)
+	coarse := c.repliedAt.Nanosecond() == 0
+	if coarse && data.ServerTimestamp.Truncate(time.Second).Equal(c.repliedAt) {
+		c.repliedAt = data.ServerTimestamp
+	}
 	sincePoll, cached := h.polls.date(data, c, period)
 	switch {
 	case r.Err != nil || node.Stamps == source.StampsChanges || stamp.IsZero() && node.Stamps != source.StampsSource:
@@ -50,6 +54,12 @@ func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, per
 		return line.Unknown(fmt.Errorf("%w (%v)", ErrStale, age.Round(time.Millisecond)))
 	case sincePoll > period+c.roundTrip:
 		return line.Unknown(fmt.Errorf("%w: its source was last polled %v ago (write stamps=server if the source's timestamp moves only with the value)", ErrStale, sincePoll.Round(time.Millisecond)))
+	}
+	if coarse {
+		cached = max(cached, kept.atMost(age))
+		if lag := c.repliedAt.Sub(data.SourceTimestamp); node.Stamps == source.StampsReads && lag <= period+c.roundTrip {
+			cached = max(cached, h.polls.stamp.atMost(lag))
+		}
 	}
 	r.Age, r.Cached = max(0, age, sincePoll), cached
 	return r

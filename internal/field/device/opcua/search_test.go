@@ -261,3 +261,49 @@ func TestKnownBugEarlyHiccupHidesTheDeathOfANoisyValue(t *testing.T) {
 		t.Error("no seed shows the bug any longer")
 	}
 }
+
+// readCoarse reads a gateway that polls every 100 ms. Its reply's time, its own stamp and the source's count in those units.
+func readCoarse(options string, period time.Duration, units [3]time.Duration, check func(r line.Reading, sincePoll time.Duration)) {
+	q := requestOn(newNetwork(line.Options{}), "plc?node=i=1"+options)
+	q.period = period
+	for i := range 200 {
+		elapsed := time.Duration(i+1) * (period + 7*time.Millisecond)
+		now := time.Unix(1e9, 0).Add(elapsed)
+		polled := now.Truncate(100 * time.Millisecond)
+		data := &ua.DataValue{Value: ua.MustVariant(1.0), ServerTimestamp: now.Truncate(units[1]), SourceTimestamp: polled.Truncate(units[2])}
+		check(q.readingOf(0, "i=1", data, serverClock{repliedAt: now.Truncate(units[0]), asked: clock.Time(0).Add(elapsed)}), now.Sub(polled))
+	}
+}
+
+func TestClockOfWholeSecondsHidesNoCache(t *testing.T) {
+	for _, options := range []string{"", "&stamps=source"} {
+		for _, period := range []time.Duration{250 * time.Millisecond, time.Second, time.Minute} {
+			readCoarse(options, period, [3]time.Duration{time.Second, time.Second, time.Second}, func(r line.Reading, sincePoll time.Duration) {
+				if old := max(r.Age, r.Cached); r.Err == nil && (old < sincePoll || old > 2*time.Second) {
+					t.Fatalf("with %q each %v, a value that was polled %v ago gave %+v", options, period, sincePoll, r)
+				}
+			})
+		}
+	}
+}
+
+func unknownUnder(units [3]time.Duration) (unknown int) {
+	readCoarse("", 250*time.Millisecond, units, func(r line.Reading, _ time.Duration) {
+		if r.Err != nil {
+			unknown++
+		}
+	})
+	return unknown
+}
+
+func TestFineStampsAreNotAheadOfAReplyInWholeSeconds(t *testing.T) {
+	if unknown := unknownUnder([3]time.Duration{time.Second, 0, 0}); unknown > 0 {
+		t.Errorf("%d sound readings were unknown", unknown)
+	}
+}
+
+func TestKnownBugStampsInWholeSecondsSeemOldBesideAFineClock(t *testing.T) {
+	if unknownUnder([3]time.Duration{0, 0, time.Second}) == 0 || unknownUnder([3]time.Duration{0, time.Second, time.Second}) == 0 {
+		t.Error("all readings were known, so the known issue can go")
+	}
+}
