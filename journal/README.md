@@ -436,6 +436,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A token spent far more than its budget](bug-r3-32-budgets.md)
 - [Replies counted too few unreachable sensors, or gave the wrong reason](bug-r3-33-counts-and-reasons.md)
 - [One lost reply refused new samples for 10 s](bug-r3-34-failed-read-dated-samples.md)
+- [A first Modbus read on demand took four requests](bug-r3-34-four-requests-on-demand.md)
 - [Bug 34: a query was refused at once when its probe was held back](bug-r3-34-held-back-probe.md)
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
 - [Bug 34: a round gave up on a sensor whose station had already heard it](bug-r3-34-news-of-a-return-not-asked-for.md)

@@ -24,3 +24,15 @@ This was taken for a regression, but the last release does not read such an RTU 
 Withdrawing the dropped request was argued, and rejected: a converter may only be late with it, and every later value would then be a period old.
 
 An RTU that is busy for over a third of its period is read only every few periods. One that is busy for longer than `--wait` is not read (`TestKnownBugRTUThatDropsInterrogationsForLongerThanTheWaitIsNotRead`).
+
+Only a drop of what the RTU has just answered counts, since an ignored group would otherwise teach a pause (`TestIgnoredGroupBringsNoPause`).
+
+## After a marker
+
+The tester of the connectors found two more RTUs that were never read.
+
+One refused the interrogation that followed its marker, and each try began with a marker. It now gets the same patience, for at most half a period or 1 s (`TestRTUThatIsBusyAfterAMarkerIsRead`).
+A group that is refused for good holds its line for that long at each try. An RTU that drops that interrogation silently is still seldom read (`TestKnownBugRTUThatDropsTheInterrogationAfterAMarkerIsSeldomRead`).
+
+The other refused group 16 and then terminated it too. No ledger listed that termination, so each routine marker renewed the doubt that it was sent to end.
+A marker's termination that comes straight after its refusal is now ignored (`TestRTUThatEndsTheMarkerWhichItRefusedIsRead`).

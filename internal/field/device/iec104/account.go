@@ -260,6 +260,9 @@ func (a *account) gather(f frame, latest, stray bool) (keep bool) {
 
 func (a *account) terminate(f frame, latest bool, now time.Time) {
 	r := &a.reading
+	if f.isMarkerGroup() && r.previous.role == refusal && r.previous.subject == f.subject && a.owed(f.subject) == 0 {
+		return // Some RTUs also end what they have refused.
+	}
 	if owed := a.owed(f.subject); owed <= a.unconfirmed.Count(f.fits) && (owed > 0 || a.declared.Restarts) { // Ours are all still to begin.
 		return
 	}

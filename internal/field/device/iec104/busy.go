@@ -33,24 +33,31 @@ func (b *busy) worthWaiting(period, wait time.Duration) bool {
 	return b.usual < min(wait, cmp.Or(period, time.Second)/2)
 }
 
-// runPatiently waits for an RTU that refuses the second interrogation of a check.
+// runPatiently waits for an RTU that refuses the second interrogation of a check, or the one after a marker.
 func (x *exchange) runPatiently(ctx context.Context) (reply, error) {
-	r, checks := x.rtu, x.rtu.reading.unchecked
+	r, checks, wait := x.rtu, x.rtu.reading.unchecked, x.network.Options.Wait
 	got, err := x.run(ctx)
-	if passedOver := r.reading.replied && r.reading.from <= r.reading.lastSerial; !checks || !passedOver {
-		return got, err
+	passedOver := checks && r.reading.replied && r.reading.from <= r.reading.lastSerial
+	if !passedOver {
+		if !r.reading.marking || r.terminatedAt.Before(x.began) {
+			return got, err
+		}
+		// Nothing shows that it serves this request at all, and a slow refusal is not that of a busy RTU.
+		wait = min(wait, cmp.Or(x.period, time.Second)/2, time.Second) - time.Since(x.sentAt)
 	}
 	var paused time.Duration
-	for wait := x.network.Options.Wait; r.reading.state == refused && paused < wait; {
+	for r.reading.state == refused && paused < wait {
 		pause := min(paused+shortestPause, wait-paused)
 		if err := x.pause(ctx, pause); err != nil {
 			return reply{}, err
 		}
-		paused, r.checksEach = paused+pause, false // One reply has been passed over already.
+		paused, r.checksEach = paused+pause, false // The check has been made already.
 		r.begin(r.reading.subject, r.declared, time.Now())
 		got, err = x.run(ctx)
 	}
-	r.busy.lasted(paused)
+	if passedOver || err == nil {
+		r.busy.lasted(paused)
+	}
 	return got, err
 }
 

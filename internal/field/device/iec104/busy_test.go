@@ -2,6 +2,7 @@ package iec104
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,4 +57,72 @@ func TestRTUThatIsBusyAfterEachInterrogationIsRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func refusalOf(request *asdu.ASDU) []*asdu.ASDU {
+	refused := replyTo(request, 0)[0]
+	refused.Negative = true
+	return []*asdu.ASDU{refused}
+}
+
+// expectPromptReads allows for the first few readings of a connection.
+func expectPromptReads(t *testing.T, reader *line.Reader, within time.Duration) {
+	t.Helper()
+	for i := range 12 {
+		began := time.Now()
+		if got := reader.Read(t.Context()).Readings; i > 3 {
+			if devicetest.Expect(t, got, 7.0); time.Since(began) > within {
+				t.Fatalf("reading %d took %v", i, time.Since(began))
+			}
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestRTUThatIsBusyAfterAMarkerIsRead(t *testing.T) {
+	for _, busy := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
+		withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+			g.serve = busyAfterEach(busy, refusalOf)
+			expectPromptReads(t, g.open(t, line.Options{}, "/1/1").Readers[0], time.Second/2)
+		})
+	}
+}
+
+func busyAfterEach(busy time.Duration, meanwhile func(*asdu.ASDU) []*asdu.ASDU) func(*asdu.ASDU) []*asdu.ASDU {
+	var freeAt atomic.Int64
+	return func(request *asdu.ASDU) []*asdu.ASDU {
+		if time.Now().UnixNano() < freeAt.Load() {
+			return meanwhile(request)
+		}
+		freeAt.Store(time.Now().Add(busy).UnixNano())
+		return replyTo(request, 0, float(1, 7))
+	}
+}
+
+func TestKnownBugRTUThatDropsTheInterrogationAfterAMarkerIsSeldomRead(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		g.serve = busyAfterEach(20*time.Millisecond, func(*asdu.ASDU) []*asdu.ASDU { return nil })
+		s, known := g.open(t, line.Options{}, "/1/1"), 0
+		for began := time.Now(); time.Since(began) < 5*time.Minute; time.Sleep(time.Second - time.Since(began)%time.Second) {
+			if s.Read()[0].Err == nil {
+				known++
+			}
+		}
+		if t.Log(known); known > 200 {
+			t.Error("it is read in most periods, so the known issue can go")
+		}
+	})
+}
+
+func TestRTUThatEndsTheMarkerWhichItRefusedIsRead(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			if time.Sleep(30 * time.Millisecond); !isMarker(request) {
+				return replyTo(request, 0, float(1, 7))
+			}
+			ended := replyTo(request, 0)
+			return append(refusalOf(request), ended[len(ended)-1])
+		}
+		expectPromptReads(t, g.open(t, line.Options{}, "/1/1").Readers[0], 100*time.Millisecond)
+	})
 }

@@ -218,7 +218,7 @@ func (o *outstation) hear(a arrival) (keep bool) {
 		r.silence = silence{}
 	}
 	if f.role == termination {
-		r.terminatedAt = time.Now()
+		r.terminatedAt, r.terminated = time.Now(), f.subject
 	}
 	sure, crossed := !r.unsure, o.crossing.crossed(a, r.reading.mayBeginWith(f))
 	if keep = r.hear(f, crossed, time.Now()); sure && r.unsure {

@@ -36,7 +36,7 @@ func (r *rtu) withCheck(s subject) time.Duration {
 	case s.byRead || !r.mayHideAReply():
 		return took
 	case r.Markers[groupMarker].Answered:
-		return took + r.markerTook
+		return took + r.markerTook + r.busy.usual
 	default:
 		return 2 * (took + r.busy.usual + r.pace.Pause)
 	}

@@ -92,3 +92,20 @@ func TestKnownBugRTUThatDropsInterrogationsForLongerThanTheWaitIsNotRead(t *test
 		t.Error("it is read, so the known issue can go")
 	}
 }
+
+func TestIgnoredGroupBringsNoPause(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			if f, _ := frameOf(replyTo(request, 0)[0]); f.subject != wholeStation && f.subject != groupOf(1) {
+				return nil
+			}
+			return replyTo(request, 0, float(1, 7))
+		}
+		s := g.open(t, line.Options{}, "/1/1?group=1", "/1/2?group=2")
+		for range 30 {
+			s.Read()
+			time.Sleep(line.LongestRest)
+		}
+		expectPromptReads(t, s.Readers[0], 10*time.Millisecond)
+	})
+}

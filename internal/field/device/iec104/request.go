@@ -32,7 +32,7 @@ type exchange struct {
 	// sentAt is when the latest request left, and confirmed says that a frame about its subject has come since.
 	began, sentAt time.Time
 	confirmed     bool
-	// idle is how long the RTU had rested when that request left, and repeated says that it asked for values as soon as it might.
+	// idle is how long the RTU had rested when that request left, and repeated says that it asked for the same values again, as soon as it might.
 	idle             time.Duration
 	repeated, rested bool
 	data             []*asdu.ASDU
@@ -125,7 +125,7 @@ func (x *exchange) send(ctx context.Context) error {
 	x.network.Requests.Add(1)
 	x.crossing.send(x.rtu.common)
 	x.sentAt, x.confirmed, x.rested, x.idle = time.Now(), false, false, min(time.Since(x.rtu.terminatedAt), time.Hour)
-	x.repeated = x.rtu.reading.interrogates() && x.idle < x.rtu.pace.Pause+shortestPause
+	x.repeated = x.rtu.reading.interrogates() && x.rtu.terminated == x.rtu.reading.subject && x.idle < x.rtu.pace.Pause+shortestPause
 	if err := x.client.Send(ctx, x.rtu.reading.last.commandTo(x.rtu.common)); err != nil {
 		return line.Broken{Cause: err}
 	}

@@ -23,8 +23,9 @@ type rtu struct {
 	markerTook time.Duration
 	busy       busy
 	pace       pace
-	// terminatedAt is when it last ended an interrogation.
+	// terminatedAt is when it last ended an interrogation, which was of terminated.
 	terminatedAt time.Time
+	terminated   subject
 	uses         map[subject]use
 	// unsureSince is the last time at which a request that no ledger lists may have been made.
 	unsureSince time.Time
