@@ -85,6 +85,7 @@ type broker struct {
 	// subscriptions is by filter. nodes has those that are Sparkplug's, in the order in which they are asked for births.
 	subscriptions map[string]*subscription
 	nodes         []*subscription
+	gaps          gaps
 	pingEvery     time.Duration
 	// A birth would not count if it were dated before enrolledAt, so none is asked for until it will be.
 	enrolledAt clock.Time
@@ -126,7 +127,7 @@ func (b *broker) add(from source.Published, address string, heartbeat time.Durat
 	if b.subscriptions[filter] == nil {
 		s := &subscription{grantedAt: clock.Never}
 		if m, ok := from.(source.Metric); ok {
-			s.listener, b.nodes = newNode(b.config, m), append(b.nodes, s)
+			s.listener, b.nodes = newNode(b.config, m, &b.gaps), append(b.nodes, s)
 		} else {
 			s.listener = &topic{config: b.config, retainedDue: true, heardAt: clock.Never, subscribeAgain: func() {
 				s.grantedAt = clock.Never

@@ -19,9 +19,11 @@ type report struct {
 	measured       time.Time
 	stamped, ahead bool
 	// isHistory says that the metric with that timestamp is marked so.
-	isHistory bool
+	isHistory, hasMetrics bool
 	// made is the earliest time at which it can have been made, once it is known to be in sequence.
 	made time.Time
+	// queued is how much longer than the promptest it may have waited to be sent.
+	queued time.Duration
 }
 
 func (r *report) isBirth() bool { return r.kind == "NBIRTH" || r.kind == "DBIRTH" }

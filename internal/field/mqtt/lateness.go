@@ -15,6 +15,8 @@ const latenessMemory = time.Minute
 type lateness struct {
 	// worst is counted to when they were sent, and behind to the date of their message, which is earlier if that was queued.
 	worst, behind time.Duration
+	// measured is the timestamp of the last change.
+	measured time.Time
 	// One that was at least half as late came at lastSeen.
 	lastSeen clock.Time
 	// pardons counts the births that have cleared it since a change was prompt. A birth may only repeat a gateway's cache.
@@ -38,7 +40,7 @@ func (l *lateness) takeChange(r *report, measured time.Time, heartbeat time.Dura
 	} else if l.hasPassed(now, heartbeat, late <= coarsestClock && l.worst > coarsestClock+late, 0) {
 		*l = lateness{worst: late, lastSeen: now}
 	}
-	l.behind = min(max(l.behind, r.made.Sub(measured)), l.worst)
+	l.behind, l.measured = min(max(l.behind, r.made.Sub(measured)), l.worst), measured
 }
 
 // currentAt is how far a message shows that nothing has changed, or zero if it tells no time.
@@ -46,7 +48,8 @@ func (l *lateness) currentAt(r *report) time.Time {
 	if r.made.IsZero() {
 		return r.made
 	}
-	return earlier(r.made.Add(-l.behind), cmp.Or(r.sent, r.made).Add(-l.worst))
+	ifPrompt := cmp.Or(r.sent, r.made).Add(-l.worst)
+	return earlier(earlier(r.made.Add(-l.behind), ifPrompt), later(ifPrompt.Add(-r.queued), l.measured))
 }
 
 func (l *lateness) takeBirth(now clock.Time, heartbeat time.Duration) {

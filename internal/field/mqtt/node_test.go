@@ -174,3 +174,33 @@ func TestDataThatEndsASilenceSinceARequestMayFollowALostBirth(t *testing.T) {
 		}
 	}
 }
+
+func TestLatenessCountsFromWhenAQueuedMessageWasMade(t *testing.T) {
+	y := newYard(metricSource + "m")
+	late := fromNode("NDATA", 2, sentAgo(5), int16Metric("m", 1, 30, stampedAgo(7)))
+	y.tell(Received, slices.Concat(said("NBIRTH", 0, 10, 8, 8), uptime("NDATA", 1, 7, sentAgo(7)), late, uptime("NDATA", 3, 3, sentAgo(0))))
+	if got := y.shown(metricSource + "m"); got != "30 of 5s" {
+		t.Errorf("it gave %s", got)
+	}
+}
+
+func TestEmptyBirthInABacklogIsAsOldAsTheRest(t *testing.T) {
+	text := strings.Replace(metricSource, "?", "/d?", 1) + "m"
+	y := newYard(text)
+	y.tell(Received, append(uptime("NBIRTH", 0, 8), publication("spBv1.0/g/DBIRTH/n/d", whole(3, 1))...))
+	if v := y.values[source.FedOf(text).Address()]; v.Age < 7*time.Second {
+		t.Errorf("the next value would inherit the date of %+v", v)
+	}
+}
+
+func TestNodeThatHasBeenSoundForAWhileIsSoonAskedTwice(t *testing.T) {
+	y := newYard(metricSource + "m")
+	y.pass(4 * time.Second)
+	y.tell(Received, fromNode("NBIRTH", 0))
+	y.pass(8 * time.Second)
+	y.rebirths = 0
+	y.tell(Received, fromNode("NDATA", 7))
+	if y.pass(2 * time.Second); y.rebirths != 2 {
+		t.Errorf("it was asked %d times", y.rebirths)
+	}
+}
