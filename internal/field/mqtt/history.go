@@ -37,21 +37,26 @@ func (r *report) lateness(measured time.Time) time.Duration {
 // history has the latest timestamps of a node or a device, also of messages that were refused. It outlasts deaths and births.
 type history struct {
 	sent, measured time.Time
-	// birthMeasured is that of its last birth.
-	birthMeasured time.Time
+	// birthMeasured is that of its last birth, and no birth is known to be later than birthSent.
+	birthMeasured, birthSent time.Time
 }
 
 // note reports whether a message is news, which no copy of an earlier one can be. What tells no time is trusted to come once.
 func (h *history) note(r *report) (isNews bool) {
 	if !r.isAhead(r.sent) && (!r.sent.IsZero() || !r.measured.IsZero()) {
-		r.forgetAhead(&h.sent, &h.measured, &h.birthMeasured)
+		r.forgetAhead(&h.sent, &h.measured, &h.birthMeasured, &h.birthSent)
 	}
 	sentLater := r.sent.After(h.sent) && !r.isAhead(r.sent)
+	// A coarse clock gives a birth the timestamp of the data before it.
+	bornLater := r.isBirth() && r.sent.After(h.birthSent) && !r.sent.Before(h.sent) && !r.isAhead(r.sent)
+	if bornLater {
+		h.birthSent = r.sent
+	}
 	if r.stamped {
 		// Metrics' clocks differ, so it is enough that one bears out a birth's own timestamp.
-		isNews = r.measured.After(h.measured) || r.isBirth() && sentLater && r.measured.After(h.birthMeasured) && !isWellBefore(r.measured, r.sent)
+		isNews = r.measured.After(h.measured) || bornLater && r.measured.After(h.birthMeasured) && !isWellBefore(r.measured, r.sent)
 	} else {
-		isNews = (sentLater || r.sent.IsZero()) && r.kind != "DDEATH" // A death has no metrics that could show it to be a copy.
+		isNews = (sentLater || bornLater || r.sent.IsZero()) && r.kind != "DDEATH" // A death has no metrics that could show it to be a copy.
 	}
 	if h.measured = later(h.measured, r.measured); sentLater {
 		h.sent = r.sent

@@ -36,9 +36,14 @@ func (p *plant) fromNeighbour(kind string, seq uint64) {
 	p.tell(Received, publication("spBv1.0/g/"+kind+"/o", whole(3, seq)))
 }
 
+func (p *plant) stamp() []byte {
+	p.sinceNoon = p.now.Sub(0)
+	return whole(1, uint64(noon.Add(p.sinceNoon).UnixMilli()))
+}
+
 func (p *plant) beBorn() {
 	p.seq, p.asked = 0, 0
-	p.tell(Received, fromNode("NBIRTH", 0, int16Metric("m", 1, p.value)))
+	p.tell(Received, fromNode("NBIRTH", 0, p.stamp(), int16Metric("m", 1, p.value)))
 }
 
 func (p *plant) beat(times int, gap time.Duration) {
@@ -50,7 +55,7 @@ func (p *plant) beat(times int, gap time.Duration) {
 			}
 		}
 		p.seq = (p.seq + 1) % 256
-		p.tell(Received, fromNode("NDATA", p.seq))
+		p.tell(Received, fromNode("NDATA", p.seq, p.stamp()))
 	}
 }
 
@@ -60,8 +65,8 @@ func TestSilenceThatCouldHideABirthRenewsNothing(t *testing.T) {
 	for _, before := range []int{1, 2, 5, 40, 256 + 3} {
 		p := newPlant()
 		p.beat(10, time.Second)
-		p.beBorn()
 		for round := range 3 {
+			p.beBorn()
 			p.beat(before, time.Second)
 			p.value++
 			p.pass(time.Duration(p.seq) * time.Second) // The birth is lost, and just as many messages as followed the last.
@@ -72,7 +77,7 @@ func TestSilenceThatCouldHideABirthRenewsNothing(t *testing.T) {
 			if p.beat(1, time.Second); !p.has(fmt.Sprint(p.value, " of")) {
 				t.Errorf("after %d messages, loss %d was not made good", before, round)
 			}
-			p.beat(256, time.Second)
+			p.beat(10, time.Second)
 		}
 	}
 }
@@ -85,14 +90,16 @@ func TestGapOfANeighbourBringsABirthThatWasLostWithNone(t *testing.T) {
 		}
 		p.beat(1, time.Second)
 		p.fromNeighbour("NDATA", 8)
-		if p.beat(4, time.Second); !p.has("90 of") || p.births != 1 {
+		p.beat(5, time.Second)
+		mended := p.has("90 of")
+		if p.beat(60, time.Second); !mended || p.births != 1 {
 			t.Errorf("after %d births, it gave %s", p.births, p.shown(metricSource+"m"))
 		}
 	}
 }
 
 func TestSoundNodeIsSeldomAskedWhateverItsPaceAndItsNeighbour(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
+	var random *rand.Rand
 	bursts := func(size int) func(*plant) {
 		return func(p *plant) {
 			p.beat(1, time.Duration(900+random.IntN(200))*time.Millisecond)
@@ -104,8 +111,8 @@ func TestSoundNodeIsSeldomAskedWhateverItsPaceAndItsNeighbour(t *testing.T) {
 		most int
 	}{
 		"an even one":      {bursts(1), 3},
-		"one with bursts":  {bursts(5), 4},
-		"one with floods":  {bursts(300), 12},
+		"one with bursts":  {bursts(5), 5},
+		"one with floods":  {bursts(300), 8},
 		"one with no pace": {func(p *plant) { p.beat(1, time.Duration(random.ExpFloat64()*float64(time.Second))) }, 8},
 		"one beside a node that cannot count": {func(p *plant) {
 			p.fromNeighbour("NBIRTH", 0)
@@ -114,10 +121,11 @@ func TestSoundNodeIsSeldomAskedWhateverItsPaceAndItsNeighbour(t *testing.T) {
 		}, 8},
 	} {
 		p := newPlant()
+		random = rand.New(rand.NewPCG(1, 0))
 		for p.now.Sub(0) < 2*auditEvery {
 			c.turn(p)
 		}
-		if t.Log(name, p.births); p.births > c.most {
+		if p.births < 2 || p.births > c.most {
 			t.Errorf("%s was asked for %d births in 20 minutes", name, p.births)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A broker that has lost a message may have lost others within lossSpell of it.
-const lossSpell = 3 * time.Second
+const lossSpell = 2 * time.Second
 
 // recheck brings a node's audit forward if its broker lost messages just when the loss of a birth alone would have left no gap.
 type recheck struct {
@@ -19,15 +19,15 @@ type recheck struct {
 	lastAt clock.Time
 }
 
-// dueAt is given the time of the last gap of any other node.
-func (c *recheck) dueAt(now, gapAt clock.Time) clock.Time {
+// isNeeded is given the time of the last gap of any other node. It is true at most once for each birth.
+func (c *recheck) isNeeded(now, gapAt clock.Time) bool {
 	if !c.isOpen || gapAt < c.from.Add(-lossSpell) || gapAt > c.to.Add(lossSpell) {
-		return clock.Never
+		return false
 	} else if now.Sub(c.lastAt) > 2*auditEvery {
 		c.wait = 0
 	}
-	c.isOpen, c.lastAt, c.wait = false, now, min(max(firstBirthGap, 4*c.wait), auditEvery)
-	return now.Add(c.wait)
+	c.isOpen, c.lastAt, c.wait = false, now, min(max(2*lossSpell, 4*c.wait), auditEvery)
+	return true
 }
 
 // gaps has the last two nodes of a broker whose numbers have had one, latest first.

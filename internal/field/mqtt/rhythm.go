@@ -1,6 +1,8 @@
 package mqtt
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -8,9 +10,9 @@ import (
 
 const (
 	// A node's turn is the mean time between its last messages.
-	fewestTurns, turnsKept = 3, 32
-	// Once it has had so many breaks within auditEvery, they are its habit, and only a far longer one counts.
-	usualBreaks = 3
+	turnsKept = 32
+	// A silence is its habit once it has had so many like it within auditEvery.
+	usualSilences = 3
 )
 
 // rhythm finds the silences of a node that could hide a loss with no gap.
@@ -19,25 +21,27 @@ type rhythm struct {
 	turn time.Duration
 	// turns counts those that have been measured, and reached its data since its numbers began again.
 	turns, reached int
-	// Its last message came at heardAt, and was made then, or tells no time.
+	// Its last message came at heardAt, with this timestamp.
 	heardAt clock.Time
-	made    time.Time
-	// It has had so many breaks since countedFrom.
-	breaks       int
-	longestBreak time.Duration
-	countedFrom  clock.Time
+	sent    time.Time
+	longest []silence
 }
 
-// take is given each message that is in sequence.
-func (h *rhythm) take(r *report) (isBreak bool) {
-	silence, made := r.by.Sub(h.heardAt), later(r.sent, r.made)
-	if !made.IsZero() && !h.made.IsZero() {
+type silence struct {
+	length  time.Duration
+	endedAt clock.Time
+}
+
+// take must be given every message, so that the pace is known by the next birth.
+func (h *rhythm) take(r *report, isNext bool) (isBreak bool) {
+	quiet := r.by.Sub(h.heardAt)
+	if !r.sent.IsZero() && !h.sent.IsZero() {
 		// A stall on the way is no silence, and can hide one.
-		stamped := max(0, made.Sub(h.made))
-		silence = min(max(silence, stamped-coarsestClock), stamped+coarsestClock)
+		stamped := max(0, r.sent.Sub(h.sent))
+		quiet = min(max(quiet, stamped-coarsestClock), stamped+coarsestClock)
 	}
-	if h.heardAt, h.made = r.by, made; r.isData() {
-		isBreak = h.reached > 0 && h.takeSilence(silence) && !h.isHabit(r.now, silence)
+	if h.heardAt, h.sent = r.by, r.sent; r.isData() {
+		isBreak = isNext && h.reached > 0 && h.takeSilence(r.now, quiet)
 		h.reached++
 	}
 	if r.kind == "NBIRTH" || r.Seq == 0 {
@@ -47,18 +51,17 @@ func (h *rhythm) take(r *report) (isBreak bool) {
 }
 
 // takeSilence allows for a node that has been a quarter quicker than usual.
-func (h *rhythm) takeSilence(silence time.Duration) (isLongEnough bool) {
-	isLongEnough = h.turns >= fewestTurns && silence > h.turn/2+h.turn*time.Duration(h.reached-h.reached/4)
-	h.turns = min(h.turns+1, turnsKept)
-	h.turn += (silence - h.turn) / time.Duration(h.turns)
-	return isLongEnough
-}
+func (h *rhythm) takeSilence(now clock.Time, length time.Duration) (isBreak bool) {
+	h.longest = slices.DeleteFunc(h.longest, func(s silence) bool { return now.Sub(s.endedAt) > auditEvery })
+	isUsual := len(h.longest) == usualSilences && length <= h.longest[usualSilences-1].length*3/2
+	isBreak = !isUsual && h.turns >= usualSilences && length > h.turn/2+h.turn*time.Duration(h.reached-h.reached/4)
 
-func (h *rhythm) isHabit(now clock.Time, silence time.Duration) bool {
-	if h.breaks == 0 || now.Sub(h.countedFrom) > auditEvery {
-		h.breaks, h.longestBreak, h.countedFrom = 0, 0, now
+	h.longest = append(h.longest, silence{length, now})
+	slices.SortFunc(h.longest, func(a, b silence) int { return cmp.Compare(b.length, a.length) })
+	h.longest, h.turns = h.longest[:min(len(h.longest), usualSilences)], min(h.turns+1, turnsKept)
+	if isBreak {
+		length /= time.Duration(h.reached + 1)
 	}
-	usual := h.breaks >= usualBreaks && silence < 2*h.longestBreak
-	h.breaks, h.longestBreak = h.breaks+1, max(h.longestBreak, silence)
-	return usual
+	h.turn += (length - h.turn) / time.Duration(h.turns)
+	return isBreak
 }

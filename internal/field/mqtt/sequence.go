@@ -46,7 +46,9 @@ func (s *sequence) take(r *report, birthIsOwed bool) (isNews bool, err error) {
 	isNews = s.note(r) && !isCopy
 	if err = s.check(r, isBirth); isBirth {
 		s.takeBirth(r, isNews, birthIsOwed)
-	} else if isNews && seq == s.next && s.awaitsNews {
+	} else if seq != s.next {
+		s.birthSent = s.sent // It may have overtaken its birth.
+	} else if isNews && s.awaitsNews {
 		s.hopeless = s.hopeless || s.unproven && seq-s.lifeNext <= s.spread
 		s.awaitsNews, s.unproven = false, s.hopeless
 	}
