@@ -99,6 +99,7 @@ type broker struct {
 	lookout lookout
 	trial   trial
 	errand  errand
+	bridges bridges
 	// session is nil until retryAt. failure is what ended the last, until another is accepted.
 	session *session
 	failure error
@@ -110,7 +111,7 @@ func newBroker(c *Client, at source.Broker) *broker {
 	return &broker{
 		Broker: at, identity: identity{name: source.PlainAddress(at.Address)}, client: c, config: &c.Config,
 		subscriptions: map[string]*subscription{}, dotted: map[string]string{}, pingEvery: longestPingGap,
-		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, errand: errand{aside: newAside()},
+		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, errand: errand{aside: newAside()}, bridges: newBridges(),
 		retryAt: -clock.Never, retryIn: firstRetry,
 	}
 }
@@ -129,7 +130,7 @@ func (b *broker) add(from source.Published, address string, heartbeat time.Durat
 		if m, ok := from.(source.Metric); ok {
 			s.listener, b.nodes = newNode(b.config, m, &b.gaps), append(b.nodes, s)
 		} else {
-			s.listener = &topic{config: b.config, retainedDue: true, heardAt: clock.Never, subscribeAgain: func() {
+			s.listener = &topic{config: b.config, bridges: &b.bridges, retainedDue: true, heardAt: clock.Never, subscribeAgain: func() {
 				s.grantedAt = clock.Never
 				b.noteChange(filter)
 			}, everywhere: func() []*topic { return b.client.topicsLike(b, filter) }}
@@ -172,6 +173,7 @@ func (b *broker) close() {
 	b.lookout.close()
 	b.trial.close()
 	b.errand.close()
+	b.bridges.close()
 	b.session, b.trial.trying = nil, 0
 }
 
@@ -189,9 +191,10 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 		return min(settled, b.session.ping(now))
 	}
 	if !b.uncalled {
-		b.session.sendChanges(b.wants)
+		b.session.sendChanges(func(filter string) bool { return filter == bridgeStates || b.wants(filter) })
 	}
 	b.errand.tick(now, b.dial, nil)
+	b.bridges.tick(now, b.dial, func(string) bool { return true })
 	b.lookout.tick(now, b.dial, b.lookout.wants)
 	if b.tryNext(now); !b.birthWouldCount(now) || len(b.session.settling) > 0 {
 		b.session.dating.pingBy(now.Add(feed.LookEvery))
@@ -213,6 +216,8 @@ func (b *broker) take(now clock.Time, e *Event) {
 		b.takeFromTrial(now, e)
 	case is(b.errand.session):
 		b.errand.take(now, e)
+	case is(b.bridges.session):
+		b.takeFromBridges(now, e)
 	case is(b.session):
 		if e.Peer != "" {
 			b.reach(e.Peer)
@@ -228,7 +233,9 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 	case *packets.ConnackPacket:
 		b.failure, b.session.changed = nil, slices.DeleteFunc(slices.Sorted(maps.Keys(b.subscriptions)), func(filter string) bool { return !b.wants(filter) })
 		b.lookout.marks, b.lookout.proven = nil, b.session.dating.after
-		b.client.rearranged = true
+		if b.client.rearranged = true; b.bridges.exist {
+			b.noteChange(bridgeStates)
+		}
 		b.config.Changed(b.Broker, nil)
 	case *packets.SubackPacket:
 		return b.takeGrants(b.arrivalOf(now, e), b.session.answered(p.MessageID), p.ReturnCodes)
@@ -240,10 +247,11 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 		b.askForWhatIsMissing(now, e.Wall)
 	case *packets.PublishPacket:
 		filter, m := b.messageOf(now, e, p, whole)
+		isBridges := b.bridges.note(now, p)
 		if to := b.subscriptions[filter]; to != nil {
 			to.take(m)
 			b.lookout.follow(filter, to, m)
-		} else if !b.leaving {
+		} else if !b.leaving && !isBridges {
 			b.strays = true
 			b.config.Unused(m.topic, ErrRenamed)
 		}
@@ -338,6 +346,7 @@ func (b *broker) fail(now clock.Time, cause error) {
 			b.subscriptions[filter].interrupt(now, lost)
 		}
 		for _, filter := range s.mayHaveEndedIt() {
+			b.bridges.exist = b.bridges.exist && filter != bridgeStates
 			if b.wants(filter) && !errors.Is(cause, errSilent) {
 				b.subscriptions[filter].suspect, b.trial.suspects = true, append(b.trial.suspects, filter)
 			}

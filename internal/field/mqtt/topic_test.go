@@ -73,3 +73,37 @@ func TestSlowDeviceThatSendsEachFieldApartIsRead(t *testing.T) {
 		}
 	}
 }
+
+// flap has a bridge connect every 9 s with another stored value, and counts those that are believed.
+func (b *oddBroker) flap(text string, announced bool) (believed int) {
+	for value := range 6 {
+		if b.run(8 * time.Second); announced {
+			b.retained[bridgeStates] = "1"
+			b.publish(bridgeStates, "1") // This broker takes a + for a name.
+		}
+		if b.gives(text, time.Second, value) {
+			believed++
+		}
+	}
+	return believed
+}
+
+func TestBridgeThatTellsOfItsConnectionsMakesNoHabit(t *testing.T) {
+	const text = "mqtt://b/t?json=a"
+	b := newOddBroker(text)
+	if n := b.flap(text, true); n > 0 {
+		t.Errorf("%d copies were believed", n)
+	}
+	if n := b.flap(text, false); n < 6 {
+		t.Errorf("once the bridge stayed up, only %d slow messages were believed", n)
+	}
+}
+
+func TestSlowTopicIsReadIfItsBrokerForbidsNewsOfBridges(t *testing.T) {
+	const text = "mqtt://b/t?json=a"
+	b := newOddBroker(text)
+	b.private = bridgeStates
+	if n := b.flap(text, false); n != 6-habit || b.lastConnection > 2 {
+		t.Errorf("%d messages were believed, on %d connections", n, b.lastConnection)
+	}
+}

@@ -44,10 +44,14 @@ func newRate(spec wire.Spec) rate {
 
 // recallJump is for a new member, whose sensor had the rate was in the last list, or nil.
 // If only the record of a jump is left, then nothing can explain it any more.
-func (s *station) recallJump(r, was *rate) {
+func (s *station) recallJump(r, was *rate, sampling clock.Time) {
 	if r.trail = s.trails.of(r); was == nil || was.of != r.of || was.declared != r.declared {
 		jumped, ok := s.excursions.jumped[r.of]
-		r.broken = ok && jumped == r.declared
+		if t := r.trail; t != nil && t.jumpedAt == s.name && t.excess > 0 {
+			s.resumeDoubt(r, sampling)
+		} else {
+			r.broken = ok && jumped == r.declared
+		}
 		return
 	}
 	fresh := *r
@@ -65,9 +69,13 @@ func (s *station) inheritJump(r *rate, sampling clock.Time) {
 	case t.excess == 0:
 		s.breakRate(r, sampling)
 	default:
-		r.excess, r.since, r.frame, r.judgeBy = t.excess, t.since, s.sent+1, clock.Never
-		s.doubt(r, true, sampling)
+		s.resumeDoubt(r, sampling)
 	}
+}
+
+func (s *station) resumeDoubt(r *rate, sampling clock.Time) {
+	r.excess, r.since, r.frame, r.judgeBy = r.trail.excess, r.trail.since, s.sent+1, clock.Never
+	s.doubt(r, true, sampling)
 }
 
 func (s *station) breakRate(r *rate, sampling clock.Time) {

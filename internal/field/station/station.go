@@ -86,7 +86,7 @@ func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep b
 		} else {
 			members[i], was = newMember(spec, sampling), -1
 			s.recallExcursion(&members[i], spec)
-			s.recallJump(&members[i].rate, rates[spec.ID])
+			s.recallJump(&members[i].rate, rates[spec.ID], sampling)
 		}
 		kept = append(kept, was)
 		if spec.Kind == wire.Periodic && !slices.Contains(s.periods, spec.Period) {
