@@ -51,6 +51,26 @@ A lone percentage that has only ever looked like a classic code is still refused
 The second reader saw that in `first-list-is-partial`, a place and a name lead to one entry. Twins were found only by the text of their paths.
 Each message now shows which sources choose each value (`rivals.go`), and only the path with the most names gets it. `TestTwoPathsToOneEntryDoNotBothGiveItsValue` failed four rows before.
 
+## Marks that were missed
+
+The check of the connectors found four more forms, and gave two leads. New rows of `TestFieldGivesOnlyItsOwnGoodValue` failed for each.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `M1.Load_quality` and `load_quality` beside a list were missed. | The value's name was the path's last part. | Names come from each step of the trail. A list of marks is matched by place. |
+| `quality=validity` believed a 1, and any stated quality hid `online: false`. | A stated mark was always a code, and replaced the others. | Its name says what it means, and the others still count. |
+| Codes in hex, and a nested `validity`, were believed. | Only decimals were read, under the outer name. | Both are read. |
+| An entry with no quality or time borrowed another's. | They were found from the top of the payload. | They are found within the value's own entry. |
+| A 3, and a 0 after `true`, were believed. | Neither was in the rules. | 2 and 3 are bad once the mark is known. `true` is a code for good. |
+
+## A bridge's third copy
+
+A bridge that gets through only now and then brings a changed, old value each time. From the third, that passed for a slow publisher's habit.
+The topic's own bytes are the same, but Mosquitto tells of each connection of a bridge under `$SYS`. The station now looks there once it has refused a copy, and a connection suspends the habit for 3 s (`bridges.go`).
+
+On two real brokers, four of six copies were answered before, and none now. `TestBridgeThatTellsOfItsConnectionsMakesNoHabit` is at the cause. A slow topic loses a message that comes in those 3 s.
+We first kept the notices on a second connection, and made each message wait for them. That would have lost the second of two quick messages, so they now come on the main one.
+
 ## Options that we rejected for the backlog
 
 We built none of these. Sending an unsubscription in place of a ping would satisfy the mock, but we expect a broker that answers pings ahead of its queue to answer that so too.

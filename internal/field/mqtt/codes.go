@@ -55,6 +55,8 @@ func (c codes) check(code float64) error {
 		c.learn(someGoodCode, "yes")
 	case code == 0:
 		return c.checkZero(own)
+	case (code == 2 || code == 3) && (own != "" || c.brokerHas(byClassicCode)): // Classic OPC's 0, with limit bits.
+		return errNotGood
 	case slices.Contains(classicUncertain, status):
 		if own != byPercentage && (own != "" || !c.brokerHas(byPercentage) || c.brokerHas(byClassicCode)) {
 			return errNotGood

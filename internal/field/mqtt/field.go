@@ -47,7 +47,7 @@ func (f *field) take(m *message, content *document) (skipped error) {
 		beside := func(path string) trail {
 			if path == "" {
 				return nil
-			} else if found := content.find(path); len(found) == 1 || len(found) == len(values) {
+			} else if found := value.branch(f.Field, path); len(found) == 1 || len(found) == len(values) {
 				return found[i%len(found)]
 			}
 			return nil

@@ -207,3 +207,28 @@ func TestNodeThatHasBeenSoundForAWhileIsSoonAskedTwice(t *testing.T) {
 		t.Errorf("it was asked %d times", y.rebirths)
 	}
 }
+
+func TestMetricWithNoNameOrAliasIsFoundByItsType(t *testing.T) {
+	number := func(name string, value uint64) []byte {
+		return sized(2<<3|2, sized(1<<3|2, []byte(name)), whole(4, 4), whole(11, value))
+	}
+	off := func(name string) []byte {
+		return sized(2<<3|2, sized(1<<3|2, []byte(name)), whole(4, 11), whole(14, 0))
+	}
+	for name, c := range map[string]struct {
+		birth [][]byte
+		data  []byte
+		want  string
+	}{
+		"a command's":            {[][]byte{off(sparkplug.RebirthName), number("m", 10)}, off(""), "10 of"},
+		"a command's or its own": {[][]byte{off(sparkplug.RebirthName), off("m")}, off(""), "did not declare"},
+		"its life's":             {[][]byte{number("bdSeq", 3), number("m", 10)}, number("", 3), "did not declare"},
+		"its own":                {[][]byte{number("bdSeq", 3), off("Node Control/Reboot"), number("m", 10)}, number("", 20), "20 of"},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, append(fromNode("NBIRTH", 0, c.birth...), fromNode("NDATA", 1, c.data)...))
+		if got := y.shown(metricSource + "m"); !strings.Contains(got, c.want) {
+			t.Errorf("a value that is %s gave %s, want %s", name, got, c.want)
+		}
+	}
+}

@@ -12,6 +12,8 @@ type step struct {
 	placed bool
 	// chosen says that it was picked from a list by one of its members.
 	chosen bool
+	// left is how much of the path follows a chosen one.
+	left int
 }
 
 // trail leads from a payload to a field.
@@ -21,6 +23,16 @@ func (t trail) end() *document { return t[len(t)-1].document }
 
 // find returns each field that a path leads to. Only a choice, as in values[id=t1].v, can lead to several.
 func (d *document) find(path string) []trail { return trail{{document: d}}.follow(path) }
+
+// branch finds another path, within each entry that it chooses just as this trail's own does.
+func (t trail) branch(own, other string) []trail {
+	for i, s := range slices.Backward(t) {
+		if rest, shared := strings.CutPrefix(other, own[:len(own)-s.left]); s.chosen && shared {
+			return t[:i+1].follow(rest)
+		}
+	}
+	return t[:1].follow(other)
+}
 
 func (t trail) follow(path string) []trail {
 	d := t.end()
@@ -59,7 +71,7 @@ func (t trail) choose(path string) (found []trail) {
 	for _, entry := range t.end().entriesBy(member)[name] {
 		to := t
 		if entry != t.end() {
-			to = append(slices.Clip(t), step{document: entry, chosen: true})
+			to = append(slices.Clip(t), step{document: entry, chosen: true, left: len(rest)})
 		}
 		found = append(found, to.follow(rest)...)
 	}

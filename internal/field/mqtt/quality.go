@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -22,13 +23,26 @@ func (f *field) checkQuality(value, stated trail, number float64, isNumber bool)
 	case f.QualityField == "none":
 		return nil
 	case f.QualityField == "":
-		return m.checkUsual(value)
+		return m.checkUsual(value, nil)
 	case stated == nil, f.Good != "" && stated.end().word() != f.Good:
 		return errNotGood
 	case f.Good == "":
-		return m.checkMark("quality", len(stated)-2, stated.end())
+		if err := m.checkMark(kindOfStated(stated.end().name), len(stated)-2, stated.end()); err != nil {
+			return err
+		}
 	}
-	return nil
+	m.skipsCodes = true
+	return m.checkUsual(value, stated)
+}
+
+// kindOfStated takes a number for a code of quality, unless the mark's name says what it means.
+func kindOfStated(name string) string {
+	for _, kind := range []string{"validity", "valid", "good", "online", "connected"} {
+		if name := plainName(name); strings.HasSuffix(name, kind) && !badWord.MatchString(name) {
+			return kind
+		}
+	}
+	return "quality"
 }
 
 // marks judges the quality marks of one message.
@@ -37,15 +51,17 @@ type marks struct {
 	hadGoodCode bool // In an earlier message.
 	value       float64
 	isNumber    bool
+	// skipsCodes leaves out the numbers that gateways use in several ways. A source that states its quality has settled which counts.
+	skipsCodes bool
 }
 
 // checkUsual looks beside the value, and beside each object that holds it. No good mark outweighs a bad one, but each is learnt from.
-func (f marks) checkUsual(value trail) (first error) {
-	own := plainName(f.Field[strings.LastIndex(f.Field, ".")+1:])
-	for i, holder := range value[:len(value)-1] {
+func (f marks) checkUsual(value, stated trail) (first error) {
+	for i := range value[:len(value)-1] {
+		stems := value.stemsAt(i)
 		for _, name := range qualityNames {
-			for _, q := range slices.Concat(holder.allUsual(own+name), holder.allUsual(name)) {
-				if q == value[i+1].document {
+			for _, q := range value.marksAt(i, stems, name) {
+				if value.passes(q) || stated.passes(q) {
 					continue
 				}
 				err := f.checkMark(name, i, q)
@@ -59,22 +75,61 @@ func (f marks) checkUsual(value trail) (first error) {
 	return first
 }
 
-// checkMark allows for a q that is reactive power, and for a status that is the state of a switch.
-func (f marks) checkMark(name string, depth int, q *document) error {
-	spelt, isBad := q.name, false
-	if parts := slices.Concat(q.allUsual("code"), q.allUsual("symbol"), q.allUsual("validity"), q.allUsual("value")); len(parts) > 0 {
-		if q = parts[0]; slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }) {
-			return errNotGood
+// stemsAt returns the ways in which the name of a mark at one step may begin.
+func (t trail) stemsAt(i int) []string {
+	own, stems := t.end().name, []string{""}
+	for _, name := range []string{t[i+1].name, own, own[strings.LastIndex(own, ".")+1:]} {
+		if stem := plainName(name); !slices.Contains(stems, stem) {
+			stems = append(stems, stem)
 		}
 	}
-	switch code, err := decimal(q.word()); {
+	return stems
+}
+
+// marksAt takes a list of marks beside a list of values to have one for each.
+func (t trail) marksAt(i int, stems []string, name string) (found []*document) {
+	for _, stem := range stems {
+		for _, q := range t[i].allUsual(stem + name) {
+			if q.parse(); i+2 < len(t) && q != t[i+1].document && q.list != nil && len(q.list) == len(t[i+1].list) {
+				q = q.list[slices.Index(t[i+1].list, t[i+2].document)]
+			}
+			found = append(found, q)
+		}
+	}
+	return found
+}
+
+func (t trail) passes(d *document) bool {
+	return slices.ContainsFunc(t, func(s step) bool { return s.document == d })
+}
+
+// checkMark judges an object by its validity, and by its code.
+func (f marks) checkMark(name string, depth int, q *document) error {
+	parts, validity := slices.Concat(q.allUsual("code"), q.allUsual("symbol"), q.allUsual("value")), q.usual("validity")
+	switch {
+	case validity != nil && f.checkWord("validity", validity.word(), codes{}) != nil:
+		return errNotGood
+	case slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }):
+		return errNotGood
+	}
+	return f.checkWord(name, append(parts, q)[0].word(), codes{f, q.name, depth})
+}
+
+// checkWord allows for a q that is reactive power, and for a status that is the state of a switch.
+func (f marks) checkWord(name, word string, mark codes) error {
+	isBad, hasCodes := false, strings.Contains(name, "qual")
+	switch code, err := codeOf(word); {
 	case err != nil:
-		isBad = badWord.MatchString(q.word()) || name != "status" && strings.EqualFold(q.word(), "false")
+		if hasCodes && strings.EqualFold(word, "true") {
+			f.learn(someGoodCode, "yes")
+		}
+		isBad = badWord.MatchString(word) || name != "status" && strings.EqualFold(word, "false")
 	case name == "q":
 	case code >= 1<<30 || code <= -1<<30: // OPC UA's codes for uncertain and bad.
 		isBad = true
-	case strings.Contains(name, "qual"):
-		return codes{f, spelt, depth}.check(code)
+	case hasCodes && f.skipsCodes:
+	case hasCodes:
+		return mark.check(code)
 	case name == "validity":
 		isBad = code != 0
 	default:
@@ -84,4 +139,12 @@ func (f marks) checkMark(name string, depth int, q *document) error {
 		return errNotGood
 	}
 	return nil
+}
+
+func codeOf(word string) (float64, error) {
+	if digits, isHex := strings.CutPrefix(strings.ToLower(word), "0x"); isHex {
+		code, err := strconv.ParseUint(digits, 16, 32)
+		return float64(code), err
+	}
+	return decimal(word)
 }

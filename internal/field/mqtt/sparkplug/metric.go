@@ -147,6 +147,38 @@ func (m *Metric) Number(bornAs uint64) (float64, error) {
 	}
 }
 
+// Form is the kind of a metric's value, which its data shows even if it leaves out the type.
+type Form uint8
+
+const (
+	anyForm Form = iota
+	wholeForm
+	realForm
+	booleanForm
+	otherForm
+)
+
+// Form fits any other if the metric shows neither a type nor a number.
+func (m *Metric) Form() Form {
+	switch {
+	case m.heldIn == metricInt, m.heldIn == metricLong, typeInt8 <= m.Type && m.Type <= typeUint64:
+		return wholeForm
+	case m.heldIn == metricFloat, m.heldIn == metricDouble, m.Type == typeFloat, m.Type == typeDouble:
+		return realForm
+	case m.heldIn == metricBoolean, m.Type == typeBoolean:
+		return booleanForm
+	case m.Type != 0:
+		return otherForm
+	}
+	return anyForm
+}
+
+// Fits reports whether one metric can have both.
+func (f Form) Fits(other Form) bool { return f == other || f == anyForm || other == anyForm }
+
+// Holds is for a whole number that is not negative.
+func (m *Metric) Holds(number float64) bool { return float64(m.bits) == number }
+
 func finite(v float64) (float64, error) {
 	if math.IsNaN(v) || math.IsInf(v, 0) {
 		return 0, fmt.Errorf("it holds %v", v)
