@@ -461,6 +461,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A stream that had idled did not see its next lines' delay](bug-r3-41-idle-stream.md)
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
 - [An alert outlasted a question that was replaced just after a hold](bug-r3-new-alert-outlasts-a-quick-replacement.md)
+- [A Sparkplug metric got the value of one whose alias 0 was left out](bug-r3-new-alias-zero.md)
 - [A broker under two names counted a meter twice](bug-r3-new-broker-under-two-names.md)
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
 - [Checks of jumps overfilled a Modbus line](bug-r3-new-checks-of-jumps-overfill-a-line.md)
@@ -478,6 +479,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An RTU's groups were timed and rested as one](bug-r3-new-groups-shared-one-part.md)
 - [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
 - [Hung disks, stale copies and unconfirmed removals](bug-r3-new-hung-disks-and-stale-copies.md)
+- [A jump lost its verdict when its sensor was listed again](bug-r3-new-jump-across-two-lists.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A newer backup brought a revoked token back](bug-r3-new-newer-backup-revives-a-token.md)
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)

@@ -190,9 +190,7 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	if settled := b.session.acceptedAt.Add(subscribeAfter); now < settled {
 		return min(settled, b.session.ping(now))
 	}
-	if !b.uncalled {
-		b.session.sendChanges(func(filter string) bool { return filter == bridgeStates || b.wants(filter) })
-	}
+	b.sendChanges()
 	b.errand.tick(now, b.dial, nil)
 	b.bridges.tick(now, b.dial, func(string) bool { return true })
 	b.lookout.tick(now, b.dial, b.lookout.wants)
@@ -200,6 +198,17 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 		b.session.dating.pingBy(now.Add(feed.LookEvery))
 	}
 	return b.session.ping(now)
+}
+
+func (b *broker) sendChanges() {
+	var held []string
+	s := b.session
+	if b.held != nil {
+		held = slices.DeleteFunc(slices.Clone(s.changed), func(filter string) bool { return !b.held[filter] })
+		s.changed = slices.DeleteFunc(s.changed, func(filter string) bool { return b.held[filter] })
+	}
+	s.sendChanges(func(filter string) bool { return filter == bridgeStates || b.wants(filter) })
+	s.changed = append(s.changed, held...)
 }
 
 // birthWouldCount allows for a node whose clock is behind, although it is taken to be ahead.

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -20,8 +21,8 @@ const (
 type identity struct {
 	// peer is the address that it last reached. name is equal for all that are known to be one broker.
 	peer, name string
-	// uncalled says that it may subscribe to nothing until its roll call is over. The last was calledIn, during the session calledOn.
-	uncalled bool
+	// It may not subscribe to the filters in held until its roll call is over. The last was calledIn, during the session calledOn.
+	held     map[string]bool
 	calledOn *session
 	calledIn *rollCall
 	spoilt   int
@@ -76,44 +77,46 @@ func (c *Client) findNamesakes(now clock.Time) {
 		}
 	}
 	for _, host := range hosts {
-		brokers, isDue := withCommonTopics(byHost[host]), false
-		for _, b := range brokers {
-			b.uncalled = b.calledOn != b.session || slices.ContainsFunc(brokers, func(other *broker) bool { return other.calledIn != b.calledIn })
-			isDue = isDue || b.uncalled
+		brokers, common := withCommonTopics(byHost[host])
+		if !slices.ContainsFunc(brokers, func(b *broker) bool { return b.calledOn != b.session || b.calledIn != brokers[0].calledIn }) {
+			continue
 		}
-		if isDue && !slices.ContainsFunc(c.namesakes, func(n namesakes) bool { return n.host == host }) {
+		for _, b := range brokers {
+			if b.calledOn != b.session || !slices.ContainsFunc(brokers, func(other *broker) bool { return other.calledOn != other.session }) {
+				b.held = common
+			}
+		}
+		if !slices.ContainsFunc(c.namesakes, func(n namesakes) bool { return n.host == host }) {
 			c.namesakes = append(c.namesakes, namesakes{host, brokers, newRollCall(brokers)})
 		}
 	}
 }
 
-func withCommonTopics(brokers []*broker) []*broker {
-	routes := map[string]string{} // It is empty for a filter that has several.
+func withCommonTopics(brokers []*broker) (_ []*broker, common map[string]bool) {
+	routes, common := map[string]string{}, map[string]bool{}
 	for _, b := range brokers {
 		own := b.route()
 		for filter := range b.subscriptions {
-			if route, found := routes[filter]; !found {
-				routes[filter] = own
-			} else if route != own {
-				routes[filter] = ""
+			if routes[filter] = cmp.Or(routes[filter], own); routes[filter] != own {
+				common[filter] = true
 			}
 		}
 	}
 	return slices.DeleteFunc(brokers, func(b *broker) bool {
-		for filter := range b.subscriptions {
-			if routes[filter] == "" {
+		for filter := range common {
+			if b.subscriptions[filter] != nil {
 				return false
 			}
 		}
 		return true
-	})
+	}), common
 }
 
 func (c *Client) callRolls(now clock.Time) (next clock.Time) {
 	before := len(c.namesakes)
 	if c.namesakes = slices.DeleteFunc(c.namesakes, func(n namesakes) bool { return n.tick(now) }); c.rearranged || len(c.namesakes) < before {
 		for _, b := range c.brokers {
-			b.uncalled = false
+			b.held = nil
 		}
 		c.rearranged = false
 		c.findNamesakes(now)

@@ -17,7 +17,7 @@ import (
 )
 
 // host has several brokers at one IP address. The first letter of a name says which it leads to.
-// Broker o keeps only its newest connection, and r refuses a second.
+// Broker o keeps only its newest connection, r refuses a second, and l any after the first two. A far name has another address.
 type host struct {
 	*yard
 	guests []*guest
@@ -29,6 +29,14 @@ type host struct {
 type guest struct {
 	yard
 	address, client string
+}
+
+func (g *guest) peer() string {
+	name, port, _ := strings.Cut(g.address, ":")
+	if strings.HasSuffix(name, ".far") {
+		return "192.0.2.1:" + port
+	}
+	return []string{"127.0.0.1:", "[::1]:"}[len(name)%2] + port
 }
 
 func newHost() *host {
@@ -68,9 +76,8 @@ func (h *host) run(d time.Duration) {
 		h.Tick(h.now)
 		for _, g := range slices.Clone(h.guests) {
 			if g.now = h.now; !g.opened {
-				name, port, _ := strings.Cut(g.address, ":")
 				g.opened = true
-				h.Take(h.now, &Event{Kind: Opened, Connection: g.connection, Peer: []string{"127.0.0.1:", "[::1]:"}[len(name)%2] + port})
+				h.Take(h.now, &Event{Kind: Opened, Connection: g.connection, Peer: g.peer()})
 			}
 			for ; len(g.sent) > 0; g.sent = g.sent[1:] {
 				h.serve(g, g.sent[0])
@@ -85,7 +92,7 @@ func (h *host) serve(g *guest, request packets.ControlPacket) {
 		for _, other := range slices.Clone(h.guests) {
 			switch broker := g.address[0]; {
 			case other.client == "" || other.address[0] != broker:
-			case broker == 'r':
+			case broker == 'r', broker == 'l' && g.connection > 2:
 				h.end(g)
 			case broker == 'o' || other.client == r.ClientIdentifier:
 				h.end(other)
@@ -164,5 +171,13 @@ func TestRestartDuringARollCallChangesNoVerdict(t *testing.T) {
 				t.Fatalf("after a restart of %c at %v, they are %s", restarted, at, h.count())
 			}
 		}
+	}
+}
+
+func TestRollCallHoldsUpOnlyTheTopicsInCommon(t *testing.T) {
+	h := newHost()
+	h.read("a/t a/u a2/u a3/u a4/u a5/u")
+	if h.run(subscribeAfter + oustingTakes); len(h.namesakes) == 0 || h.count() != "1 at 1" || h.guests[0].filters["u"] {
+		t.Errorf("the first broker has the topics %v", h.guests[0].filters)
 	}
 }

@@ -74,14 +74,16 @@ func TestSlowDeviceThatSendsEachFieldApartIsRead(t *testing.T) {
 	}
 }
 
+const bridged = "mqtt://b/t?json=a"
+
 // flap has a bridge connect every 9 s with another stored value, and counts those that are believed.
-func (b *oddBroker) flap(text string, announced bool) (believed int) {
+func (b *oddBroker) flap(announced bool) (believed int) {
 	for value := range 6 {
 		if b.run(8 * time.Second); announced {
 			b.retained[bridgeStates] = "1"
 			b.publish(bridgeStates, "1") // This broker takes a + for a name.
 		}
-		if b.gives(text, time.Second, value) {
+		if b.gives(bridged, time.Second, value) {
 			believed++
 		}
 	}
@@ -89,21 +91,19 @@ func (b *oddBroker) flap(text string, announced bool) (believed int) {
 }
 
 func TestBridgeThatTellsOfItsConnectionsMakesNoHabit(t *testing.T) {
-	const text = "mqtt://b/t?json=a"
-	b := newOddBroker(text)
-	if n := b.flap(text, true); n > 0 {
+	b := newOddBroker(bridged)
+	if n := b.flap(true); n > 0 {
 		t.Errorf("%d copies were believed", n)
 	}
-	if n := b.flap(text, false); n < 6 {
+	if n := b.flap(false); n < 6 {
 		t.Errorf("once the bridge stayed up, only %d slow messages were believed", n)
 	}
 }
 
 func TestSlowTopicIsReadIfItsBrokerForbidsNewsOfBridges(t *testing.T) {
-	const text = "mqtt://b/t?json=a"
-	b := newOddBroker(text)
+	b := newOddBroker(bridged)
 	b.private = bridgeStates
-	if n := b.flap(text, false); n != 6-habit || b.lastConnection > 2 {
+	if n := b.flap(false); n != 6-habit || b.lastConnection > 2 {
 		t.Errorf("%d messages were believed, on %d connections", n, b.lastConnection)
 	}
 }

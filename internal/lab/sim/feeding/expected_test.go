@@ -1,26 +1,37 @@
 package feeding
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
-// In these a birth is lost and leaves no gap, or a copy fills the gap. That is a known issue too.
-var gaplessLosses = map[string][]uint64{
-	"TestCopiesOfBirthsBringNothingBack":       {2200014},
-	"TestNodesWhoseBirthsHaveOldStampsAreRead": {900249},
+// These are known issues.
+const (
+	gaplessLoss = "after a loss that left no gap"
+	recentBirth = "just after a birth"
+)
+
+var knownFailures = map[string]map[uint64]string{
+	"TestCopiesOfBirthsBringNothingBack":       {9400256: gaplessLoss},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead": {900249: gaplessLoss},
 }
 
 // onceFailed must pass. Some of them do so only because their runs have changed.
 var onceFailed = map[string][]uint64{
-	"TestExactAgesKeepTheirOrderThroughRepeatedStops":             {8830092},
 	"TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample": {2065},
+	"TestExactAgesKeepTheirOrderThroughRepeatedStops":             {8830092},
 	"TestPaddedAgesDropNoNewerValue":                              {1100088},
-	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068},
+	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068, 9400541, 9400629},
 	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
-	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138},
-	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306},
+	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 2200014, 9400512},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306, 2201482, 9401041},
+	"TestConformingNodesWithCoarseClocksStayTrue":                 {9400225, 9400384, 9401751},
 	"TestPublishedSensorsStayTrueWhenClocksDisagree":              {1787, 21004233},
 }
 
@@ -30,27 +41,48 @@ func seedsOf(t *testing.T) (all []uint64) {
 		all = append(all, *firstSeed+i)
 	}
 	if *firstSeed == 1 && *seeds > 1 {
-		return slices.Concat(all, gaplessLosses[t.Name()], onceFailed[t.Name()])
+		return slices.Concat(all, slices.Sorted(maps.Keys(knownFailures[t.Name()])), onceFailed[t.Name()])
 	}
 	return all
 }
 
 func (w *world) judge(t *testing.T, seed uint64) {
 	t.Helper()
-	switch gapless := slices.Contains(gaplessLosses[t.Name()], seed); {
-	case len(w.faults) == 0 && gapless:
+	switch expected := knownFailures[t.Name()][seed]; {
+	case len(w.faults) == 0 && expected != "":
 		t.Errorf("seed %d no longer shows its bug: move it to onceFailed", seed)
 	case len(w.faults) == 0:
-	case gapless && w.failedByAGaplessLoss():
-		t.Logf("seed %d fails as expected: %s", seed, w.faults[0])
-	case w.failedByAGaplessLoss():
-		t.Errorf("seed %d, after a loss that left no gap: %s", seed, w.faults[0])
-	default:
+	case w.knownForm() == "":
 		t.Errorf("seed %d: %s", seed, w.faults[0])
+	case w.knownForm() == expected:
+		t.Logf("seed %d fails as expected: %s", seed, w.faults[0])
+	default:
+		t.Errorf("seed %d, %s: %s", seed, w.knownForm(), w.faults[0])
 	}
 }
 
-// The lost birth had newer values, and may have had other aliases.
-func (w *world) failedByAGaplessLoss() bool {
-	return w.gaplessLoss && (strings.Contains(w.faults[0], "was published at") || strings.Contains(w.faults[0], "which no feeder gave"))
+func (w *world) knownForm() string {
+	switch fault := w.faults[0]; {
+	case w.broker == nil:
+	case strings.Contains(fault, "was published at"), strings.Contains(fault, "which no feeder gave"):
+		// The lost birth had newer values, and may have had other aliases.
+		for _, n := range w.broker.nodes {
+			isAbout := func(q *quantity) bool { return strings.Contains(fault, q.id+" was") }
+			if slices.Contains(w.broker.gapless, filterOf(n.topic("NDATA"))) && slices.ContainsFunc(n.metrics, isAbout) {
+				return gaplessLoss
+			}
+		}
+	case strings.Contains(fault, "the healed site did not answer") && w.lastRefusalMetABirth():
+		return recentBirth
+	}
+	return ""
+}
+
+func (w *world) lastRefusalMetABirth() bool {
+	for _, a := range slices.Backward(w.asked) {
+		if a.reply == nil || a.reply.Status != api.Answer {
+			return slices.ContainsFunc(w.broker.bornAt, func(at clock.Time) bool { return at <= a.sent && a.sent.Sub(at) < 2*time.Second })
+		}
+	}
+	return false
 }

@@ -33,9 +33,12 @@ func (b *broker) noteMessage(c *connection, p publication, lost bool) {
 	case isCopy:
 		c.numbers[node] = numbering{number + 1, was.missed}
 	default:
-		if was.missed && number == was.next && !strings.Contains(p.topic, "/NBIRTH/") {
-			b.tracef("that loss left no gap")
-			b.gaplessLoss = b.gaplessLoss || len(b.faults) == 0
+		if strings.Contains(p.topic, "/NBIRTH/") {
+			b.bornAt = append(b.bornAt, b.now)
+		} else if was.missed && number == was.next {
+			if b.tracef("that loss left no gap"); len(b.faults) == 0 {
+				b.gapless = append(b.gapless, node)
+			}
 		}
 		c.numbers[node] = numbering{next: (number + 1) % 256}
 	}

@@ -90,8 +90,6 @@ type world struct {
 	healed     bool
 	faults     []string
 	trace      io.Writer
-	// gaplessLoss says that a loss which left no gap came before any of the faults.
-	gaplessLoss bool
 
 	serverRestarts bool
 	// lastRestart is the latest time for which one has been arranged.

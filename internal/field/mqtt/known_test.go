@@ -1,0 +1,98 @@
+package mqtt
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/inventory/source"
+)
+
+func expectBug(t *testing.T, form, got, want string) {
+	t.Helper()
+	if !strings.Contains(got, want) {
+		t.Errorf("%s gave %s, so its known issue may have gone", form, got)
+	}
+}
+
+// In each, the metric is now 90.
+func TestKnownBugSparkplugValueSeemsFresh(t *testing.T) {
+	unstamped := func(kind string, seq uint64, sent int64, more ...[]byte) []byte {
+		return fromNode(kind, seq, append(more, sentAgo(sent))...)
+	}
+	first := said("NBIRTH", 0, 10, 8, 8)
+	for form, c := range map[string]struct {
+		messages [][]byte
+		want     string
+	}{
+		"a lost birth with other aliases":      {[][]byte{first, uptime("NDATA", 1, 0, int16Metric("", 1, 33))}, "33 of 0s"},
+		"256 lost messages of an unknown pace": {[][]byte{first, uptime("NDATA", 1, 7), uptime("NDATA", 2, 0)}, "10 of 0s"},
+		"a copy in place of a lost birth":      {[][]byte{first, uptime("NDATA", 1, 7), said("NBIRTH", 0, 20, 5, 5), uptime("NDATA", 1, 0)}, "20 of 0s"},
+		"a payload stamped after its queue":    {[][]byte{unstamped("NBIRTH", 0, 60, int16Metric("m", 1, 10)), unstamped("NDATA", 1, 0, int16Metric("m", 1, 20))}, "20 of 0s"},
+		"a birth that repeats a cache":         {[][]byte{first, uptime("NDATA", 1, 7), said("NBIRTH", 0, 10, 0, 8)}, "10 of 0s"},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, slices.Concat(c.messages...))
+		expectBug(t, form, y.shown(metricSource+"m"), c.want)
+	}
+}
+
+func TestKnownBugPlainMessageThatTellsTooLittleIsBelieved(t *testing.T) {
+	for form, c := range map[string]struct{ path, payloads, want string }{
+		"a first list that lacks the tag":             {"0.v", `[{"id": "another", "v": 22}]`, "22 of"},
+		"a list with no names that lacks it":          {"0", `[480, 22]|[22]`, "22 of"},
+		"an older value with an equal timestamp":      {"v&time=t", `{"v": 2, "t": 1799999999}|{"v": 1, "t": 1799999999}`, "1 of"},
+		"a lost meter's last value, with a classic 0": {"v", `{"v": 22, "quality": 0}`, "22 of"},
+		"a classic 0 beside another gateway's":        {"v", `{"w": 22, "quality": 0}|{"v": 0, "quality": 0}`, "0 of"},
+	} {
+		y := newYard("mqtt://b/t?json="+c.path, "mqtt://b/t?json=w")
+		for payload := range strings.SplitSeq(c.payloads, "|") {
+			y.tell(Received, publication("t", []byte(payload)))
+		}
+		expectBug(t, form, y.shown("mqtt://b/t?json="+c.path), c.want)
+	}
+}
+
+func TestKnownBugThirdCopyOfAnUnannouncedBridgeIsBelieved(t *testing.T) {
+	expectBug(t, "a bridge", fmt.Sprint(newOddBroker(bridged).flap(false), " copies"), "4 copies")
+}
+
+func TestKnownBugBacklogWhosePayloadsRepeatSeemsNew(t *testing.T) {
+	b := newOddBroker("mqtt://b/t")
+	b.pace = 4
+	for range 20 * time.Second / oddStep {
+		b.publish("t", "10")
+		b.run(oddStep)
+	}
+	stopped := b.now
+	b.run(20 * time.Second)
+	if v := b.values[source.FedOf("mqtt://b/t").Address()]; v.After.Sub(stopped) < 10*time.Second {
+		t.Error("the backlog showed, so its known issue may have gone")
+	}
+}
+
+func TestKnownBugBrokerThatAnswersNoRollCallCountsTwice(t *testing.T) {
+	for form, sources := range map[string]string{"a second IP address": "a/t a.far/t", "a refused spare connection": "l/t l2/t"} {
+		h := newHost()
+		h.read(sources)
+		h.run(10 * time.Second)
+		expectBug(t, form, h.count(), "2 at 2")
+	}
+}
+
+func TestKnownBugSoundMetricIsUnknownJustAfterABirth(t *testing.T) {
+	birth := said("NBIRTH", 0, 20, 1, 1)
+	for form, c := range map[string]struct {
+		then []byte
+		want string
+	}{
+		"a change whose timestamp lags": {said("NDATA", 1, 30, 0, 2), "backwards"},
+		"a second birth in that second": {said("NBIRTH", 0, 30, 1, 1), "a copy"},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, slices.Concat(birth, c.then))
+		expectBug(t, form, y.shown(metricSource+"m"), c.want)
+	}
+}
