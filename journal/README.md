@@ -409,6 +409,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A reading outside the limits was lost with old or full disks](bug-r3-19-readings-lost-with-disks.md)
 - [A reading that only one disk had kept came back late, or not at all](bug-r3-19-recalled-readings.md)
 - [Rounding gave a wrong list, bound or verdict](bug-r3-20-rounding.md)
+- [More witnesses did not cure two clocks that stand still](bug-r3-21-more-than-one-witness.md)
 - [Polled values that show no sign of their age](bug-r3-21-polled-values-with-no-sign-of-age.md)
 - [Six wrong answers that no affordable reply avoids](bug-r3-21-same-bytes-from-brokers-and-opcua.md)
 - [One query killed every server](bug-r3-22-a-limit-past-every-float.md)
