@@ -34,7 +34,7 @@ var hostBugs = []bug{
 	},
 	{
 		"a sensor that moves leaves its unlogged breach behind",
-		[]edit{{"node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}, {"evidence/last.go", "if apart(sensor.last, sensor.Limits) {", "if false {"}},
+		[]edit{{"node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}, {"evidence/last.go", "if _, denied := trace.deniedBy(sensor.Limits); denied {", "if false {"}},
 		catcher{"lab/sim/chaos", "NotYetLogged", "after the first split"},
 	},
 	{
