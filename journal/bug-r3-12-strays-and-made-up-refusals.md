@@ -44,3 +44,10 @@ A line that has outvoted a stray now takes the middle of three for every moving 
 With no such sign the bug remains: `TestKnownBugStrayWithinTheNoiseIsBelievedUntilOneStandsOut`.
 
 Bounding two replies was not built. A periodic sample is one number, and an interval in its place would refuse every exact question about a restless value for good.
+
+## A stray among the first readings
+
+A restless value was read once before its usual moves were known. The three replies that show it to be restless now give its first moves, and its jumps are checked from then on (`TestStrayAmongTheFirstReadingsIsNotTaken`).
+Reading all of its first four values three times failed. It took 332 requests where a test allows 330, and seed 811130 of the noisy spell left a unit slow. That slowness was not traced.
+
+`TestKnownBugEarlyStrayIsBelievedUnderOneMaster` and `TestKnownBugTwoStraysInOneReadAreBelieved` show two forms that are left.

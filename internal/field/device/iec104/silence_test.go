@@ -71,3 +71,13 @@ func TestRTUThatIsLeftAloneIsReadOnceItShowsLife(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugRTUThatCannotProveALossStaysUnknownAfterASilence(t *testing.T) {
+	withGateway(t, false, func(t *testing.T, g *rtuGateway) {
+		r := sharedRTU{habit: "queues", delay: 100 * time.Millisecond}
+		s := fallSilent(t, g, &r, 45*time.Minute)
+		if time.Sleep(2 * line.LongestRest); r.read(t, s) {
+			t.Error("it is read, so the known issue can go")
+		}
+	})
+}

@@ -93,7 +93,7 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary()
 	allowedFor := owed <= 1 && !first.Path.OneMaster
 	switch jumps, _ := b.compare(readings); {
-	case jumps == 0 || owed == 0 && !b.moves[0].isKnown():
+	case jumps == 0 || owed == 0 && !restless && !b.moves[0].isKnown():
 	case lately || allowedFor || b.q.spare.take(share) || foreign && !b.canWait(readings):
 		return strays
 	case foreign:
@@ -157,6 +157,13 @@ func (b *ballot) count(replies [][]uint16) ([]line.Reading, [][]uint16, error) {
 		return nil, nil, errUnconfirmed
 	}
 	delete(b.q.candidates, b.want.span)
+	for _, reply := range replies { // A restless value's next read already needs some moves to go by.
+		if len(replies) > 1 && !b.moves[0].isKnown() {
+			for i, other := range b.decode(reply) {
+				b.moves[i].note(other, readings[i])
+			}
+		}
+	}
 	for i, r := range readings {
 		b.moves[i].add(r)
 	}

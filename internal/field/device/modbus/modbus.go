@@ -109,16 +109,31 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 	silentBesideAnother := errors.Is(err, line.ErrLate) && m.rests.IsShared()
 	switch {
 	case err == nil || concernsSpan(err) && !u.mayBeDead(err):
+		u.answeredAt = time.Now()
 		m.rests.Answered(ofUnit, m.sentAt)
 		u.rests.Answered(ofBlock, m.sentAt)
 	case errors.Is(err, errNoMarker):
 		err = fmt.Errorf("%w; restart the unit and its gateway, and then delete %s", err, cmp.Or(m.record.Path(recordName(id)), "its debts by restarting the station"))
 	case errors.Is(err, errBehind), errors.Is(err, errSecondMaster), errors.Is(err, line.ErrLineInUse), isBroken(err) && !silentBesideAnother:
 		// The unit has not failed, and needs no rest.
+	case errors.Is(err, line.ErrLate) && m.mayBeHeldUp(u):
 	case !u.rests.Failed(ofBlock, err, began):
 		m.rests.Failed(ofUnit, err, began)
 	}
 	return replies, err
+}
+
+// stallsLast is how long a live unit's silence may be put down to its line.
+const stallsLast = 15 * time.Second
+
+// mayBeHeldUp reports whether a unit has only just fallen silent, on a line where another has lately replied late.
+func (m *modbus) mayBeHeldUp(u *served) bool {
+	for _, other := range m.units {
+		if other != u && time.Since(other.repliedLateAt) < line.LongestRest {
+			return time.Since(u.answeredAt) < stallsLast
+		}
+	}
+	return false
 }
 
 func isBroken(err error) bool {

@@ -22,11 +22,17 @@ type moves struct {
 }
 
 func (m *moves) add(r line.Reading) {
-	if m.values > 0 && r.Err == nil && m.last.Err == nil && r.Value != m.last.Value {
-		m.sizes[m.moved%movesKept] = math.Abs(r.Value - m.last.Value)
-		m.moved++
+	if m.values > 0 {
+		m.note(m.last, r)
 	}
 	m.values, m.last = m.values+1, r
+}
+
+func (m *moves) note(from, to line.Reading) {
+	if from.Err == nil && to.Err == nil && from.Value != to.Value {
+		m.sizes[m.moved%movesKept] = math.Abs(to.Value - from.Value)
+		m.moved++
+	}
 }
 
 // isKnown holds from the fourth value.

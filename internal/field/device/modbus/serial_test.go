@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,11 +105,32 @@ func TestNoMixOfFaultsOnASerialLineGivesAnotherRequestsReply(t *testing.T) {
 	}
 }
 
-// This seed is expected to miss that floor. Faults that come together by chance make a live unit rest like a dead one.
-func TestKnownBugLiveUnitRestsOnAVeryFaultyLine(t *testing.T) {
-	if known := readFaultyLine(t, 930091); known >= 400 {
-		t.Errorf("%d of 800 reads gave a value, so the seed no longer shows the bug", known)
+// The line's stalls made live units rest like dead ones.
+func TestStallsOfALineRestNoLiveUnit(t *testing.T) {
+	if known := readFaultyLine(t, 930091); known < 600 {
+		t.Errorf("only %d of 800 reads gave a value", known)
 	}
+}
+
+// No reply is late here, so nothing shows that the fault is the line's.
+func TestKnownBugLiveUnitRestsOnAVeryFaultyLine(t *testing.T) {
+	withSerialServer(t, func(t *testing.T, g *gateway) {
+		var lossy atomic.Bool
+		g.serve = func(q query) []byte {
+			if time.Sleep(30 * time.Millisecond); lossy.Load() && q.unit == 1 {
+				return nil
+			}
+			return q.give(0)
+		}
+		s := g.open(t, "1?unit=1", "5?unit=2")
+		for round := range 6 {
+			lossy.Store(round >= 4)
+			s.Read()
+		}
+		if lossy.Store(false); s.Read()[0].Err == nil {
+			t.Error("two lost reads brought no rest, so the known issue can go")
+		}
+	})
 }
 
 // readFaultyLine returns how many of 800 reads gave a value.

@@ -14,6 +14,8 @@ type served struct {
 	heardAt  time.Time
 	lastTook time.Duration
 	rhythm   rhythm
+	// answeredAt is when a read of it last ended well, and repliedLateAt when a frame of its last came unawaited.
+	answeredAt, repliedLateAt time.Time
 	// missedAt is when it last left a request for a block unanswered.
 	missedAt time.Time
 	// givenUp is the latest request that got no frame, until one comes.

@@ -268,3 +268,44 @@ func TestMovingValueOnDemandIsReadTwiceAndBothAreBounded(t *testing.T) {
 		}
 	})
 }
+
+// believesStrays reports whether a restless value takes so many large strays in a row, in that round.
+func believesStrays(t *testing.T, masters string, round, strays int) (believed bool) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		served, left := 0, 0
+		g.serve = func(q query) []byte {
+			if served++; left > 0 && q.count == 1 {
+				left--
+				return q.give(5000)
+			}
+			return q.give(served)
+		}
+		s := g.open(t, "0?masters="+masters)
+		for range round {
+			readAround(t, s, 0)
+		}
+		left = strays
+		believed = s.Read()[0].Value == 5000
+	})
+	return believed
+}
+
+func TestStrayAmongTheFirstReadingsIsNotTaken(t *testing.T) {
+	for round := range 6 {
+		if believesStrays(t, "any", round, 1) {
+			t.Errorf("it was believed in round %d", round)
+		}
+	}
+}
+
+func TestKnownBugEarlyStrayIsBelievedUnderOneMaster(t *testing.T) {
+	if !believesStrays(t, "one", 2, 1) {
+		t.Error("it was not believed, so the known issue can go")
+	}
+}
+
+func TestKnownBugTwoStraysInOneReadAreBelieved(t *testing.T) {
+	if !believesStrays(t, "any", 10, 2) {
+		t.Error("they were not believed, so the known issue can go")
+	}
+}

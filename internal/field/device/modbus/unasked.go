@@ -57,6 +57,7 @@ func (m *modbus) overhear(current *served, reply frame) {
 		return
 	}
 	m.rests.Get(u.id).RepliedLate()
+	u.repliedLateAt = time.Now()
 	if !m.gateway.RTU && (u.givenUp == nil || !reply.answers(*u.givenUp)) || u != current && u.differs(m.load(u.id)) {
 		return
 	}

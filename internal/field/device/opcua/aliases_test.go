@@ -51,3 +51,16 @@ func TestFrozenValueStaysUnknownUnderAnotherNameOfItsServer(t *testing.T) {
 		s.run(3, func() { s.put(61) }, func(r line.Reading) { testtool.Must(t, r.Err) })
 	}
 }
+
+func TestKnownBugNewNameAndAddressThawAFrozenValue(t *testing.T) {
+	s := newCachingServer(t.TempDir(), 1)
+	s.request.recognise("at one address")
+	s.run(10, func() { s.put(61) }, func(line.Reading) {})
+	s.request = requestOn(s.request.network, "plc.yard?node=i=1")
+	s.request.recognise("at another")
+	s.run(5, func() {}, func(r line.Reading) {
+		if r.Err != nil {
+			t.Error("the frozen value is unknown, so the known issue can go")
+		}
+	})
+}

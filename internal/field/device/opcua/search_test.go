@@ -307,3 +307,23 @@ func TestKnownBugStampsInWholeSecondsSeemOldBesideAFineClock(t *testing.T) {
 		t.Error("all readings were known, so the known issue can go")
 	}
 }
+
+func TestKnownBugFastFlickerThatSettlesIsTakenForFrozen(t *testing.T) {
+	s := newCachingServer("", 1)
+	s.run(60, func() { s.put(123 - s.value) }, func(line.Reading) {})
+	var last line.Reading
+	if s.run(10, func() {}, func(r line.Reading) { last = r }); last.Err == nil {
+		t.Error("it is known, so the known issue can go")
+	}
+}
+
+func TestKnownBugClockOfWholeSecondsShowsAFreezeLate(t *testing.T) {
+	q, stamp := requestOn(newNetwork(line.Options{}), "plc?node=i=1"), time.Unix(1e9, 0)
+	q.period = 250 * time.Millisecond
+	data := &ua.DataValue{Value: ua.MustVariant(1.0), SourceTimestamp: stamp, ServerTimestamp: stamp}
+	for frozen := time.Duration(0); frozen < time.Second; frozen += q.period {
+		if q.readingOf(0, "i=1", data, serverClock{repliedAt: stamp, asked: clock.Time(0).Add(frozen)}).Err != nil {
+			t.Errorf("a freeze of %v was noticed, so the known issue can go", frozen)
+		}
+	}
+}
