@@ -36,3 +36,6 @@ So a reading is also checked after a miss of our number, and while anything is o
 It costs a refused request in each period, or a second interrogation, for an RTU with no group and no originator address.
 
 **Left.** Two replies that wait inside an RTU which ignores groups: asking n+1 times passes over n, and nothing bounds n. A refusal that a converter makes while the RTU behind it holds the confirmation. A line with no room for the check.
+
+`TestKnownBugRTUWithNoGroupsPassesOffAWaitingReply` shows the first and the last of these. Two cures are left to try. A read of one point could serve as the marker, since its reply or refusal follows earlier confirmations.
+The station could also listen briefly after its second interrogation, for a confirmation that shows its own reply to be still on the way.
