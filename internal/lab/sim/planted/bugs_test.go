@@ -85,7 +85,7 @@ var bugs = []bug{
 	},
 	{
 		"a coordinator joins two inventories' reports",
-		[]edit{{"span/share.go", "report.InventoryVersion != s.Question.InventoryVersion || ", ""}},
+		[]edit{{"span/share.go", "report.InventoryVersion == s.Question.InventoryVersion && ", ""}},
 		test("span", "TestOnlyANewerReportOfTheRoundsInventoryIsTaken"),
 	},
 	{
