@@ -14,3 +14,4 @@ The group's next leader is now asked to confirm. Another group's may not, since 
 
 **On real servers.** With two followers' syncs held up by strace, a change had not ended after 45 s. It now ends in 20 s, and names both disks.
 The lead did not repeat in over 100 removals on the old code, with partitions, distant servers, slow syncs and a station. So that cause is inferred, and the removals that took 5 to 11 s are not explained.
+Another 192 removals each took under 0.8 s. They took out leaders and followers that were running, paused, stopped, killed or restarting. In 600 simulated ones, a leader that resigned just afterwards never caused a founding.

@@ -46,7 +46,7 @@ func (m *Member) actOn(w *lineage.Word) {
 		if m.leading() {
 			m.welcome(w.Server)
 		} else {
-			m.config.Network.Send(w.Server, encode(kindSeek, new(m.ownSeek())), false)
+			m.sendSeek(w.Server)
 		}
 	case lineage.Unlisted:
 		m.unlisted = true
@@ -85,7 +85,7 @@ func (m *Member) onSeek(from int, msg lineage.Seek) {
 		if m.actOn(w); m.leading() {
 			m.welcome(from) // It learns of the conflict from that.
 		} else if own := m.ownSummary(); m.Ready() && msg.Disk.IsNamed(own.History.Supersedes...) && !own.IsNamed(msg.Disk.History.Supersedes...) {
-			m.config.Network.Send(from, encode(kindSeek, new(m.ownSeek())), false) // It may not reach the leader.
+			m.sendSeek(from) // It may not reach the leader.
 		}
 		return
 	}

@@ -120,14 +120,24 @@ func (m *Member) runSearch() {
 	}
 	m.seekAt = m.now.Add(heartbeatInterval)
 	m.sendInvites() // First, or an invitee would hear that the founder is not free, and begin to found without it.
-	m.broadcast(encode(kindSeek, new(m.ownSeek())))
+	for _, server := range m.others() {
+		m.sendSeek(server)
+	}
+}
+
+func (m *Member) sendSeek(to int) {
+	seek := m.ownSeek()
+	seek.Disk = m.heard.Telling(m.now, to, seek.Disk, false)
+	m.config.Network.Send(to, encode(kindSeek, &seek), false)
+}
+
+func (m *Member) others() []int {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.addresses())), func(server int) bool { return server == m.config.Self })
 }
 
 func (m *Member) broadcast(msg []byte) {
-	for _, server := range slices.Sorted(maps.Keys(m.addresses())) {
-		if server != m.config.Self {
-			m.config.Network.Send(server, msg, false)
-		}
+	for _, server := range m.others() {
+		m.config.Network.Send(server, msg, false)
 	}
 }
 
@@ -154,7 +164,7 @@ func (m *Member) ownSeek() lineage.Seek {
 func (m *Member) welcome(server int) {
 	s := m.seat
 	_, listed := s.memberList[server]
-	disk := *m.ownSummary()
+	disk := m.heard.Telling(m.now, server, *m.ownSummary(), true)
 	disk.History.Supersedes = s.history.Supersedes // A leader's word stops disks for good, so it must be committed.
 	call := welcome{Disk: disk, Address: s.memberList[m.config.Self].Address, Listed: listed}
 	m.config.Network.Send(server, encode(kindWelcome, &call), false)

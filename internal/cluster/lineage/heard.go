@@ -87,3 +87,20 @@ func (h Heard) LeadsElsewhere(now clock.Time, server int) bool {
 		return w.Server == server && w.UsesVote && (w.Lasts() || now.Sub(w.Until) < DiskMemory)
 	})
 }
+
+// Telling is what to tell a server of this one's disk. Earlier releases rank logs only by their confirmed changes, so two releases would each wait for
+// the other if a rollback reversed that order. Across a rollback, a leader that wins tells all its changes as confirmed, and a loser none.
+func (h Heard) Telling(now clock.Time, server int, own Summary, leads bool) Summary {
+	i := slices.IndexFunc(h, func(w *Word) bool { return w.Server == server && !w.Stray && now.Sub(w.At) < DiskMemory })
+	if i < 0 {
+		return own
+	}
+	switch theirs := &h[i].Disk; {
+	case theirs.Cluster != own.Cluster || theirs.History.RolledBack == own.History.RolledBack:
+	case leads && own.Outranks(theirs): // A seeker that did so could leave nobody willing to found.
+		own.History.Confirmed = own.History.Last()
+	case theirs.Outranks(&own):
+		own.History.Confirmed = Position{}
+	}
+	return own
+}

@@ -69,11 +69,6 @@ func (a *Summary) Beats(b *Summary) bool {
 	return a.Outranks(b) || !b.Outranks(a) && a.Log.Compare(b.Log) >= 0
 }
 
-// Rank puts the logs of one cluster in order, for someone who cannot compare their histories. The first number that differs is higher in the newer.
-func (h *History) Rank(end Stamp) []uint64 {
-	return []uint64{h.RolledBack, h.Confirmed.Index, end.Ballot, end.Term, end.Index}
-}
-
 // prevails chooses between two groups that have a leader, or could found one. A server confirms whatever it is given while it
 // is alone, so being founded later is no reason for it to stop a majority that lists it.
 func prevails(a, b *Summary) bool {
