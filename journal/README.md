@@ -470,6 +470,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A cleared scale register multiplied a dead meter's value](bug-r3-new-cleared-scale-register.md)
 - [A client kept a balancer's connection to a server that was cut off](bug-r3-new-client-keeps-a-refusing-connection.md)
 - [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
+- [The end of an earlier excursion dropped a marked reading](bug-r3-new-earlier-end-drops-a-marked-reading.md)
 - [One edit ended an alarm wrongly, and another failed to end it](bug-r3-new-edits-and-the-end-of-an-alarm.md)
 - [Empty servers refused the backup of a site that had run on them](bug-r3-new-empty-servers-refuse-a-backup.md)
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
@@ -505,6 +506,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A stretched limit capped an on-demand meter for a minute](bug-r3-new-stretched-limit-caps-a-meter.md)
 - [Three cases whose controls stopped passing](bug-r3-new-three-outdated-cases.md)
 - [A topic that two rows read with different options was summed twice](bug-r3-new-topic-twins-with-other-options.md)
+- [Two releases waited for each other after a rollback](bug-r3-new-two-releases-after-a-rollback.md)
 - [A node that could not be decoded blinded its whole request](bug-r3-new-undecodable-node.md)
 - [A wall forgot the other servers](bug-r3-new-wall-forgets-servers.md)
 - [What old disks and wrong clocks leave unknowable](bug-r3-new-what-old-disks-cannot-know.md)

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"halden.example/bracket/internal/inventory"
 )
 
 // Each sensor's frames are a random run of values inside and outside its limits. Whatever is said of them may commit
@@ -58,5 +60,21 @@ func TestOnlyALaterValueUnderTheSameLimitsOrNewerEndsAStretch(t *testing.T) {
 		if at.Ends(s) != ends {
 			t.Errorf("%+v ends it: %t", at, !ends)
 		}
+	}
+}
+
+type rows map[string]*inventory.Sensor
+
+func (r rows) Sensor(id string) *inventory.Sensor { return r[id] }
+
+func TestKnownBugAbsentServerBringsBackTheBreachOfARetiredSensor(t *testing.T) {
+	site := rows{"m": {ID: "m", MaxRate: 1}}
+	away := new(Ledger).Amended(&Amendment{Breaches: []Breach{{Key: KeyOf(site["m"]), Rate: new(RateOf(site["m"]))}}})
+	addedAgain := away.Under(rows{}, 2).Under(site, 3)
+	if len(addedAgain.Breaches) > 0 {
+		t.Error("retiring the sensor left its breach")
+	}
+	if len(addedAgain.Lacking(away).Breaches) == 0 {
+		t.Error("it stays ended, so update docs/known-issues.md")
 	}
 }

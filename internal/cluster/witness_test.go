@@ -140,3 +140,25 @@ func TestPartialFoundingWaitsLongerOnlyWhileNoStationIsHeard(t *testing.T) {
 		}
 	}
 }
+
+// The record of replies learns of a snapshot only from Status.PutBack.
+func TestKnownBugSnapshotGoesUnnoticedIfServersRestartBeforeAStationIsHeard(t *testing.T) {
+	noticed := func(starts int) bool {
+		w := quietWorld(t, 3)
+		old := copyDisks(w.hosts...)
+		w.startOnly(0, w.hosts...)
+		seen := w.leader().member.Witness()
+		putBack(old, w.hosts...)
+		for range starts {
+			w.startOnly(0, w.hosts...)
+		}
+		w.leader().member.HearWitness(seen)
+		return w.leader().member.Status().PutBack
+	}
+	if !noticed(1) {
+		t.Error("it goes unnoticed even at the first start")
+	}
+	if noticed(2) {
+		t.Error("it is noticed, so update docs/known-issues.md")
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"sync"
 
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/durable"
@@ -16,8 +18,9 @@ import (
 )
 
 const (
-	markPrefix  = "unlogged-"
-	stretchMark = markPrefix + "%x,low=%g,high=%g"
+	markPrefix = "unlogged-"
+	// stretchMark has the place, or the end of an earlier excursion would end this one.
+	stretchMark = markPrefix + "%x,low=%g,high=%g,at=%x-%x-%x-%x-%x"
 	rateMark    = markPrefix + "%x,rate=%g,period=%d"
 	blankMark   = "unlogged"
 	maxMarks    = 10_000
@@ -35,8 +38,10 @@ type markKey struct {
 	sensor uint64
 }
 
-func hashOf(key breach.Key) uint64 {
-	sum := sha256.Sum256([]byte(key.ID + "\n" + key.Source))
+func hashOf(key breach.Key) uint64 { return hashOfName(key.ID + "\n" + key.Source) }
+
+func hashOfName(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
@@ -47,9 +52,9 @@ func (m *marks) reserve() {
 
 func (m *marks) add(breaches []breach.Breach) (err error) {
 	var last string
-	put := func(format string, key breach.Key, first, second any) {
+	put := func(format string, key breach.Key, values ...any) {
 		at := markKey{format, hashOf(key)}
-		path, earlier := filepath.Join(m.dir, fmt.Sprintf(format, at.sensor, first, second)), m.latest[at]
+		path, earlier := filepath.Join(m.dir, fmt.Sprintf(format, append([]any{at.sensor}, values...)...)), m.latest[at]
 		switch {
 		case err != nil || path == earlier || earlier == "" && len(m.latest) >= maxMarks:
 			return
@@ -68,8 +73,8 @@ func (m *marks) add(breaches []breach.Breach) (err error) {
 		m.latest = map[markKey]string{}
 	}
 	for _, b := range breaches {
-		if b.Stretch != nil {
-			put(stretchMark, b.Key, b.Stretch.Low, b.Stretch.High)
+		if s := b.Stretch; s != nil {
+			put(stretchMark, b.Key, s.Low, s.High, hashOfName(s.At.Station), s.At.Inventory, s.At.Incarnation, s.At.Process, s.At.Frame)
 		}
 		if b.Rate != nil {
 			put(rateMark, b.Key, b.Rate.MaxRate, b.Rate.Period)
@@ -97,9 +102,15 @@ func (m *marks) names() []string {
 // read leaves out the sensors that the site lacks.
 func (m *marks) read(site *inventory.Site) *breach.Amendment {
 	marked, all := map[uint64][]breach.Breach{}, new(breach.Amendment)
+	stationNamed := stationsByHash(site)
 	for _, name := range m.names() {
 		sensor, stretch, rate := uint64(0), new(breach.Stretch), new(breach.Rate)
-		if _, err := fmt.Sscanf(name, stretchMark, &sensor, &stretch.Low, &stretch.High); err == nil {
+		station, at := uint64(0), &stretch.At
+		const withNoPlace = 3
+		if n, _ := fmt.Sscanf(name, stretchMark, &sensor, &stretch.Low, &stretch.High, &station, &at.Inventory, &at.Incarnation, &at.Process, &at.Frame); n >= withNoPlace {
+			if n > withNoPlace {
+				at.Station = stationNamed(station)
+			}
 			marked[sensor] = append(marked[sensor], breach.Breach{Stretch: stretch})
 		} else if _, err := fmt.Sscanf(name, rateMark, &sensor, &rate.MaxRate, &rate.Period); err == nil {
 			marked[sensor] = append(marked[sensor], breach.Breach{Rate: rate})
@@ -115,6 +126,26 @@ func (m *marks) read(site *inventory.Site) *breach.Amendment {
 		}
 	}
 	return all
+}
+
+// stationsByHash makes a name up for a station that the site lacks. Its frames then come before those of any later inventory.
+func stationsByHash(site *inventory.Site) func(uint64) string {
+	names := sync.OnceValue(func() map[uint64]string {
+		all := map[uint64]string{hashOfName(""): ""}
+		for _, slice := range site.Slices() {
+			for i := range int32(slice.Len()) {
+				station := slice.At(i).Station
+				all[hashOfName(station)] = station
+			}
+		}
+		return all
+	})
+	return func(hash uint64) string {
+		if name, found := names()[hash]; found {
+			return name
+		}
+		return strconv.FormatUint(hash, 16)
+	}
 }
 
 func (m *marks) drop() {

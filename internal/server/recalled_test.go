@@ -80,3 +80,19 @@ func TestKnownBugDiskThatTakesNoWriteForgetsAnUnloggedBreach(t *testing.T) {
 		t.Error("the reading outlasts a restart, so update docs/known-issues.md")
 	}
 }
+
+func TestMarkedReadingIsEndedOnlyByALaterValue(t *testing.T) {
+	site := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(sensorsCSV))))
+	for _, station := range []string{site.Sensor("c").Station, "one that it has left"} {
+		m, at := &marks{dir: t.TempDir()}, breach.Place{Station: station, Inventory: 3, Incarnation: 1 << 60, Process: 1 << 63, Frame: 20}
+		testtool.Must(t, m.add([]breach.Breach{{Key: overRange.Key, Stretch: &breach.Stretch{Low: 150, High: 150, At: at}}}))
+		earlier, later := at, at
+		earlier.Frame, later.Frame, later.Station = 10, 30, site.Sensor("c").Station
+		if later.Station != station {
+			later.Inventory++
+		}
+		if read := m.read(site).Breaches[0].Stretch; earlier.Ends(read) || !later.Ends(read) {
+			t.Errorf("the mark of %+v has %+v", at, read.At)
+		}
+	}
+}

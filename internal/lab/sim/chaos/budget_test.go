@@ -121,3 +121,12 @@ func TestDistantServerHoldsUpNoClaimThatLeavesItsShare(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugDistantServerRefusesAClaimOfItsShare(t *testing.T) {
+	s := budgetSceneIn(t, 1, Centres{OfServer: []int{0, 0, 1}, RoundTrip: 100 * time.Millisecond}, 1)
+	s.wait(5.3)
+	ticket := s.SendAs(Client{Name: "c", Budget: 3.5}, 1, api.Request{Query: `sum(load{station="s0"})`, Accuracy: api.Within(0), DeadlineMs: 200})
+	if s.wait(1); s.Record(ticket).Reply.Reason != api.Overloaded {
+		t.Errorf("got %+v, so update docs/known-issues.md", s.Record(ticket).Reply)
+	}
+}
