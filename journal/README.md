@@ -483,6 +483,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
 - [Hung disks, stale copies and unconfirmed removals](bug-r3-new-hung-disks-and-stale-copies.md)
 - [A jump lost its verdict when its sensor was listed again](bug-r3-new-jump-across-two-lists.md)
+- [A reply rested on a limit that nobody checked](bug-r3-new-limit-that-nobody-checks.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A newer backup brought a revoked token back](bug-r3-new-newer-backup-revives-a-token.md)
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)

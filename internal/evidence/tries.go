@@ -19,3 +19,6 @@ func (s *Store) NoteTry(at clock.Time, probed int32) {
 func (sensor *Sensor) TriedInVain(now clock.Time) bool {
 	return sensor.tried && now.Sub(sensor.triedAt) >= Overdue
 }
+
+// OnTrial reports whether a sensor has had its first probe, and that is not yet overdue.
+func (sensor *Sensor) OnTrial(now clock.Time) bool { return sensor.tried && !sensor.TriedInVain(now) }

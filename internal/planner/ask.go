@@ -69,6 +69,8 @@ type waiter struct {
 
 	// readFirst is the reads on demand that were sent for it before it had a round.
 	readFirst []int32
+	// survey takes the place of its lane's if it has a floor.
+	survey survey
 
 	probed int
 	cost   float64

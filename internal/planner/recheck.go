@@ -7,44 +7,58 @@ import (
 	"halden.example/bracket/internal/budget"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/prospect"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
-// An on-demand sensor tells nobody that it has left its limits, or that it is back. So it is read now and then to find out.
+// An on-demand sensor tells nobody that it has left its limits, or that it is back. So one whose limit enters a reply is read,
+// unless it has given a value within recheckEvery, and since the query's floor.
 
 const (
 	recheckEvery = time.Minute
 	// A lane looks for sensors to recheck once in surveyEvery, or in heldSurveyEvery while its queries wait for them.
 	surveyEvery, heldSurveyEvery = time.Second, 10 * time.Millisecond
+	// A read that no verdict or extreme hangs on leaves a client keptSeconds of its budget for its plans.
+	keptSeconds = 5
 )
 
-// survey is a lane's last look at its on-demand sensors.
+// survey is the last look at a question's on-demand sensors.
 type survey struct {
 	next clock.Time
+	made bool
 	// unread says that limits would stand in for a sensor whose read is on its way.
 	unread bool
-	// frugal says that it was made for a client with a budget, and so may have left sensors unread.
-	frugal bool
+	// account is the budget that it had to keep to, and so may have left sensors unread.
+	account *budget.Account
 }
 
-// readEnough is heardEnough for on-demand sensors. It also has those read that stand at their limits or are silent.
+// reliance is how far a reply may rest on a sensor's limits.
+type reliance uint8
+
+const (
+	notAtAll reliance = iota
+	slightly
+	decisively
+)
+
+// readEnough is heardEnough for on-demand sensors. It also has those read that stand at a limit or are silent.
 func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	s := &l.survey
-	if w.settledByLimits() {
+	if l.floored {
+		s = &w.survey
+	} else if w.settledByLimits() {
 		s = &l.settledSurvey
 	}
-	if s.frugal && w.account == nil {
-		s.next = now
-	}
-	if now >= s.next {
-		*s = survey{next: now.Add(surveyEvery), frugal: w.account != nil}
+	if !s.made || now >= s.next || s.account != nil && s.account != w.account {
+		*s = survey{next: now.Add(surveyEvery), made: true, account: w.account}
 		for _, set := range l.layouts {
 			for i := 0; i < len(set.parts) && set.onDemand; i++ {
 				s.unread = pr.surveyPart(now, l, w, set, &set.parts[i]) || s.unread
 			}
 		}
-		if s.unread {
+		if s.unread = s.unread || w.claim.Outcome() == budget.Pending; s.unread {
 			s.next = now.Add(heldSurveyEvery)
 		}
 	}
@@ -56,7 +70,8 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 }
 
 func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part) (unread bool) {
-	if pr.store.SampleGroups[part.sampleGroup].Kind == wire.Periodic || pr.store.Lost(now, part.station) {
+	sampleGroup := &pr.store.SampleGroups[part.sampleGroup]
+	if sampleGroup.Kind == wire.Periodic || pr.store.Lost(now, part.station) {
 		return false
 	}
 	view, settled := pr.store.View(part.sampleGroup, evidence.Instant{At: now}), w.settledByLimits()
@@ -64,31 +79,91 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 		state, last := &pr.store.Sensors[sensor], &pr.store.Probes[sensor]
 		if silentFor := now.Sub(state.SilentSince); state.SilentSince != clock.Never {
 			// Until a station has timed a sensor's first reply, it takes a slow one for silent.
-			if pr.recheck(now, sensor, min(silentFor/2, recheckEvery)); state.Heard || silentFor >= evidence.Overdue {
+			if pr.recheck(now, sensor, retryAfter(silentFor)); state.Heard || silentFor >= evidence.Overdue {
 				continue
 			}
 		}
 		have, _, sample := view.Dated(sensor)
-		atLimits := l.Term(sensor, state.Limits)
-		stale := sample == evidence.NoSample || now.Sub(view.TakenAt(sample)) >= recheckEvery
-		if state.OutOfService || !stale || !settled && l.Term(sensor, have) != atLimits {
+		age, lasts, valueless := now.Sub(view.TakenAt(sample)), recheckEvery, gaveNoValue(state)
+		// While a question keeps being asked, its reads are renewed without holding it up.
+		overdue := sample == evidence.NoSample || age >= recheckEvery+evidence.Overdue
+		if badFor := l.badFor(now, sensor, valueless); valueless {
+			lasts = retryAfter(badFor)
+		}
+		if !measuredSince(&view, sensor, w.floor) {
+			have, overdue, lasts = state.Limits, true, min(lasts, max(0, now.Sub(w.floor)-sampleGroup.Period))
+		}
+		if state.OutOfService || !overdue && age < lasts {
 			continue
 		}
-		// A sensor's own limits may settle its part: in a count, in a decision, or beside another sensor's extreme.
-		needed := settled || atLimits.Width() == 0 || !state.Heard && (l.Extreme || w.question.Decision != nil)
-		if needed || w.account == nil { // A budget is better spent by a plan.
+		relied := decisively
+		if !settled {
+			relied = l.relianceOn(w, sensor, have, state.Limits)
+		}
+		if relied == notAtAll {
+			continue
+		}
+		due := !last.Sent || now.Sub(last.SentAt) > lasts
+		if due && (relied == decisively || valueless || w.account.Affords(now, pr.store.CostOf(sensor)+keptSeconds*w.Budget)) {
 			pr.readFor(now, w, sensor)
 		}
-		awaited := now.Sub(last.SentAt) < evidence.Overdue && last.InFlight || !last.Sent || now.Sub(last.SentAt) > recheckEvery
-		unread = unread || awaited && needed
+		unread = unread || relied == decisively && overdue && (due || last.InFlight && now.Sub(last.SentAt) < evidence.Overdue)
 	}
 	return unread
+}
+
+// relianceOn is for a sensor that is known only to lie in an interval.
+func (l *lane) relianceOn(w *waiter, sensor int32, have, limits interval.Interval) reliance {
+	term, atLimits := l.Term(sensor, have), l.Term(sensor, limits)
+	switch {
+	case atLimits.Width() == 0:
+		return decisively
+	case l.Question.Aggregate == query.Count && term != atLimits, term.Lo > atLimits.Lo && term.Hi < atLimits.Hi:
+		return notAtAll
+	case l.Extreme && !l.Ranked && term.Lo > atLimits.Lo:
+		return slightly // A min rests on an upper limit only if no other sensor is lower.
+	case l.Extreme || w.decides():
+		return decisively
+	}
+	return slightly
+}
+
+// retryAfter is the gap between the reads of a sensor that has been failing for a time.
+func retryAfter(failing time.Duration) time.Duration { return min(failing/2, recheckEvery) }
+
+// gaveNoValue reports whether a sensor's latest reading was bad, and so tested no limit.
+func gaveNoValue(state *evidence.Sensor) bool { return state.Bad && !state.OutOfRange }
+
+// measuredSince is true if the floor is Never.
+func measuredSince(view *evidence.View, sensor int32, floor clock.Time) bool {
+	if floor == clock.Never {
+		return true
+	}
+	from := view.MeasuredFrom(sensor)
+	return from != clock.Never && from >= floor
+}
+
+// badFor notes whether a sensor reads badly, and returns for how long the lane has seen it do so.
+func (l *lane) badFor(now clock.Time, sensor int32, bad bool) time.Duration {
+	since, was := l.badSince[sensor]
+	switch {
+	case !bad:
+		delete(l.badSince, sensor)
+	case was:
+		return now.Sub(since)
+	case l.badSince == nil:
+		l.badSince = map[int32]clock.Time{sensor: now}
+	default:
+		l.badSince[sensor] = now
+	}
+	return 0
 }
 
 // readFor counts a read as the query's own, since its round will find it under way and ask for no other.
 func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) {
 	before, cost := pr.sent, pr.store.CostOf(sensor)
-	if !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, recheckEvery) || w.pay(now, cost) != budget.Granted {
+	atOnce := w.floor != clock.Never && !pr.store.Probes[sensor].InFlight
+	if !atOnce && !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, 0) || w.pay(now, cost) != budget.Granted {
 		return
 	}
 	if pr.probe(now, now, sensor); pr.sent == before {

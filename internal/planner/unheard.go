@@ -11,6 +11,7 @@ import (
 )
 
 // A sensor that has been heard once reports by itself if it leaves its limits. Until then, or until it is given up, no verdict may rest on them.
+// One that is read on demand reports nothing by itself, so it is heard only by a value, and for a query with a floor only by a read since then.
 
 // hearing is a lane's last look for such sensors.
 type hearing struct {
@@ -19,7 +20,8 @@ type hearing struct {
 	unheard []tally.Unheard
 	// awaited says that some are not left to readEnough, which sees to a connected station's on-demand sensors.
 	awaited bool
-	next    clock.Time
+	// It stands until next, for the queries with this floor.
+	next, floor clock.Time
 }
 
 // heardEnough holds back a query that limits alone would settle, for at most half its deadline.
@@ -27,7 +29,7 @@ func (pr *Prober) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 	if !w.settledByLimits() {
 		return true
 	}
-	if pr.tryUnheard(now, l); !l.hearing.awaited || w.replyBy.Sub(now) < w.deadline()/2 {
+	if pr.tryUnheard(now, l, clock.Never); !l.hearing.awaited || w.replyBy.Sub(now) < w.deadline()/2 {
 		return true
 	}
 	w.notBefore = now
@@ -40,7 +42,11 @@ func (pr *Prober) countUnheard(now clock.Time, r *round) (changed bool) {
 	if !r.decides {
 		return false
 	}
-	pr.tryUnheard(now, r.lane)
+	floor := clock.Never
+	if r.lane.floored {
+		floor = r.floor
+	}
+	pr.tryUnheard(now, r.lane, floor)
 	changed = !slices.EqualFunc(r.unheard, r.lane.hearing.unheard, func(a, b tally.Unheard) bool { return a.Sensors == b.Sensors })
 	r.unheard = append(r.unheard[:0], r.lane.hearing.unheard...)
 	return changed
@@ -69,10 +75,10 @@ func (w *waiter) withholds(r *round, g *group) bool {
 }
 
 // tryUnheard renews a lane's hearing, and probes the periodic sensors that nobody has tried.
-func (pr *Prober) tryUnheard(now clock.Time, l *lane) {
+func (pr *Prober) tryUnheard(now clock.Time, l *lane, floor clock.Time) {
 	h := &l.hearing
-	if h.sensors == nil {
-		h.unheard = make([]tally.Unheard, len(l.layouts))
+	if h.sensors == nil || floor != h.floor {
+		*h = hearing{unheard: make([]tally.Unheard, len(l.layouts)), floor: floor}
 		for _, set := range l.layouts {
 			h.sensors = append(h.sensors, set.members)
 		}
@@ -84,7 +90,7 @@ func (pr *Prober) tryUnheard(now clock.Time, l *lane) {
 	for i, sensors := range h.sensors {
 		h.sensors[i], h.unheard[i] = nil, tally.Unheard{}
 		for _, sensor := range sensors {
-			if !pr.isUnheard(now, sensor) {
+			if !pr.isUnheard(now, sensor, floor) {
 				continue
 			}
 			state := &pr.store.Sensors[sensor]
@@ -111,9 +117,14 @@ func (pr *Prober) nameUnheard(now clock.Time, sensor int32) tally.Blocker {
 	return b
 }
 
-func (pr *Prober) isUnheard(now clock.Time, sensor int32) bool {
-	if state := &pr.store.Sensors[sensor]; state.Heard || state.OutOfService || state.TriedInVain(now) || now.Sub(state.SilentSince) >= evidence.Overdue {
-		return false
+func (pr *Prober) isUnheard(now clock.Time, sensor int32, floor clock.Time) bool {
+	state := &pr.store.Sensors[sensor]
+	unheard := !state.Heard && !state.TriedInVain(now)
+	if state.Heard && pr.store.SampleGroups[state.SampleGroup].Kind != wire.Periodic {
+		if unheard = gaveNoValue(state) && state.OnTrial(now); !unheard && floor != clock.Never {
+			view := pr.store.View(state.SampleGroup, evidence.Instant{At: now})
+			unheard = !measuredSince(&view, sensor, floor)
+		}
 	}
-	return !pr.store.Lost(now, pr.store.StationOf(sensor))
+	return unheard && !state.OutOfService && now.Sub(state.SilentSince) < evidence.Overdue && !pr.store.Lost(now, pr.store.StationOf(sensor))
 }

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// askPaying waits for the deadline of a second. A budget of zero is no limit.
+func (m *meters) askPaying(request api.Request, budget float64) *api.Reply {
+	m.tickets++
+	request.DeadlineMs = 1000
+	m.node.Ask(m.now, m.tickets, Ask{Request: request, Left: 900 * ms, Client: "payer", Budget: budget})
+	m.pass(time.Second)
+	return m.replies[m.tickets]
+}
+
+func TestLimitThatEntersAReplyIsCheckedEachMinute(t *testing.T) {
+	for _, text := range []string{`max(level{id="p009"})`, `min(level{id="p009"})`, `sum(level{id="p009"})`, `quantile(0.5, level{id="p009"})`, `sum(level{id="p009"}) > 50`} {
+		for _, budget := range []float64{0, 1000} {
+			m, request := newMeters(t, meterCount, 20*ms), api.Request{Query: text, Accuracy: api.Within(30)}
+			m.offset = 75
+			reply := m.askPaying(request, budget)
+			m.offset = 200
+			for range 62 {
+				reply = m.askPaying(request, budget)
+			}
+			if reply.High < 200 {
+				t.Errorf("%s with a budget of %v is still %v to %v", text, budget, reply.Low, reply.High)
+			}
+		}
+	}
+}
+
+func TestVerdictOnNewSamplesNeedsANewRead(t *testing.T) {
+	for _, trip := range []time.Duration{20 * ms, 4 * time.Second} {
+		m, over := newMeters(t, meterCount, 20*ms), api.Request{Query: `max(level{id="p000"}) > 150`, DeadlineMs: 4000, SampledAfter: "now"}
+		for range 2 {
+			if reply := m.request(over); reply.Verdict != api.No {
+				t.Errorf("within its limits, got %+v", reply)
+			}
+		}
+		m.offset, m.trip = 200, trip
+		if reply := m.request(over); reply.Verdict == api.No {
+			t.Errorf("with reads of %v, got %+v", trip, reply)
+		}
+	}
+}
+
+func TestBadFirstReadSettlesNoVerdict(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	m.offset = math.NaN()
+	for range 10 {
+		if reply := m.askPaying(api.Request{Query: `max(level{id="p000"}) > 150`}, 0); reply.Verdict == api.No {
+			t.Fatalf("got %+v", reply)
+		}
+		m.offset = 200
+	}
+}
+
+func TestMeterThatAlwaysReadsBadlyIsGivenUp(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	m.offset = math.NaN()
+	for second := range 300 {
+		if reply := m.askPaying(api.Request{Query: `max(level{id="p000"}) > 150`}, 0); second > 5 && reply.Verdict != api.No {
+			t.Fatalf("after %d s, got %+v", second, reply)
+		}
+	}
+	if m.reads > 15 {
+		t.Errorf("%d reads", m.reads)
+	}
+}
+
+func TestBadReadBlindsABudgetOnlyBriefly(t *testing.T) {
+	m, sum := newMeters(t, meterCount, 20*ms), api.Request{Query: `sum(level{id="p000"})`, Accuracy: api.Within(5)}
+	m.offset = math.NaN()
+	reply := m.askPaying(sum, 1)
+	m.offset = 0
+	for range 5 {
+		reply = m.askPaying(sum, 1)
+	}
+	if reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}

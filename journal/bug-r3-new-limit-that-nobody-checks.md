@@ -1,0 +1,16 @@
+# A reply rested on a limit that nobody checked
+
+**Found by** the check of the core, in five forms, each with a meter that is read on demand. It stood at 700 with a max of 500, and "is it over 600?" stayed `no`:
+for a token with a budget, with `sampled_after`, beside a sensor with wider limits, and after a bad first read. One bad read also blinded a token with a budget for good.
+The two with a budget were regressions from bug 32.
+
+**Cause.** The survey of a question's meters had a list of occasions for a read, and each form fell between them. It wanted an interval to have reached both limits, took a bad reading for a check, and knew no floor.
+
+**Fix.** One rule, in `planner/recheck.go`. A meter whose limit enters the reply is read, unless it has given a value within a minute and since the query's floor.
+A bad read is repeated with the same backoff as a silent one. A budget pays for these reads, and keeps half its savings from those on which no verdict or extreme hangs.
+A verdict is withheld for a meter with no read since the floor, and for one whose first reads are bad, until 5 s after the first.
+
+**Tests.** Those in `internal/node/recheck_test.go`. All but the one of a meter that always reads badly failed first.
+The first passed on the old code at first, because another point of its meter was out of range, which had the meter read each period.
+
+**Cost.** One read a minute for each meter near a limit while it is asked about. A decision or extreme that has not been asked for over a minute waits for those reads, for up to half its deadline.
