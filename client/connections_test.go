@@ -34,6 +34,25 @@ func TestQueryLeavesABalancersServerThatIsCutOff(t *testing.T) {
 	}
 }
 
+// The health checks reach a sound server, so the query is never sent again.
+func TestKnownBugQueryStaysWithABalancersPausedServer(t *testing.T) {
+	sound := new(fake)
+	sound.reply.Store(&anAnswer)
+	var queries atomic.Int64
+	balancer := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/query" && queries.Add(1) == 1 {
+			<-t.Context().Done()
+		}
+		sound.ServeHTTP(w, r)
+	}))
+	balancer.Start()
+	c := connect(t, Config{Servers: []string{balancer.URL}, NoStream: true})
+	c.single.servers[0].trips.note(time.Millisecond) // Until it has been timed, it might get a spare request.
+	if reply, err := c.Ask(t.Context(), api.Request{Query: "sum(load) > 1", DeadlineMs: 500}); err != nil || reply.Reason != api.NoServer {
+		t.Errorf("got %+v, %v, so update docs/known-issues.md", reply, err)
+	}
+}
+
 func TestStreamIsLeftOnlyWhileItIsHeldBack(t *testing.T) {
 	f := new(fake)
 	f.reply.Store(&anAnswer)

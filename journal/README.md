@@ -381,8 +381,10 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Files were still misread](bug-r3-07-misread-files.md)
 - [The alert rules guessed the order of holds and noes](bug-r3-08-alert-rules-guess-the-order.md)
 - [The alert rules' failing histories, and their cost](bug-r3-08-histories-traced.md)
+- [Three more ways in which an alert was wrong](bug-r3-08-last-failing-histories.md)
 - [A group that was only pending stayed unknown for good](bug-r3-08-pending-group-stays.md)
 - [The alert rules guessed what an edit meant, and which hold was new](bug-r3-08-servers-say-when-an-alarm-ends.md)
+- [A very short pause made an alarm hold early](bug-r3-08-unseen-stop-lengthens-a-run.md)
 - [An alarm held without its waiting time](bug-r3-08-wait-counts-a-slow-round.md)
 - [The console showed old or partial results as current and whole](bug-r3-09-console-shows-old-or-partial.md)
 - [The history and its reports showed a part as the whole](bug-r3-09-history-hides-a-yes.md)

@@ -17,3 +17,18 @@ A server without credentials has no tokens to doubt, and is as before.
 so a scrape that was held up for 5 s could have said "ready" with no questions, which is a false all-clear. A page that has said "ready" now always has them.
 
 **Test.** `TestServerWithNoMajorityGivesTokensOnlyItsHealth` tries every path that reads, with the revoked token and the first administrator's.
+
+## The last five seconds
+
+**Found by** the check of the promises: a revocation must work within a second.
+
+**Fix.** After 0.7 s with no majority, a request for data must itself reach one, and its token is then checked again. So a server whose engine is only busy still serves.
+
+**What failed.** We first had an unconfirmed revocation wait out the 5 s before it returned. That passed the test, but with one server down, each revocation would have put the next off by 6 s.
+
+**Test.** `TestServerThatIsCutOffRefusesARevokedTokenWithinASecond`. The older test now waits 5 s more before it looks, since the history is withheld sooner than the metrics.
+
+**Cost.** The history and the inventory get status 503 about 4 s sooner when a majority is lost.
+
+**Left.** `/metrics` still names the standing questions, their groups and their last holds for 5 s. Without that, a hold just before a long outage would fire no alert.
+The 0.7 s are on the server's own clock, so they do not count a time in which that stood still.

@@ -93,6 +93,7 @@ groups:
       # One rule reads all that the servers say, so that no scrape can land between two readings.
       # Servers are scraped at different times, so each gauge that ends in _at is the time of an event, on Prometheus's clock.
       # A slow scrape can make that too early, but never too late. The last minute is read too, for a server that has just been lost.
+      # To save work, that is read only every fifth second, and just before a scrape that failed.
       # A server that is yet to be upgraded gives no ages, and its scrape's time stands in.
       # timestamp() is slow, so series that every group has take their time from bracket_ready, which comes in the same scrape.
       - record: bracket:question:scraped
@@ -100,12 +101,14 @@ groups:
           label_replace(max by (question, group, exported_group) (
           timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds
           or max by (job, instance) (timestamp(bracket_ready)) * on (job, instance) group_right () (bracket_question_holds == 1)
-          or max_over_time((timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds)[1m:5s])
+          or max_over_time(((min by (job, instance) (timestamp(bracket_ready offset 1s)) and on (job, instance) (up{job="bracket"} == 0 or bracket_ready offset 1s * 0 + 1 == time() % 5))
+          - on (job, instance) group_right () bracket_question_held_age_seconds offset 1s)[1m:1s])
           ), "gauge", "held_at", "", "")
           or label_replace(max by (question, group, exported_group) (
           min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () bracket_question_cleared_age_seconds
           or min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () (bracket_question_yes == 0)
-          or max_over_time((min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () bracket_question_cleared_age_seconds)[1m:5s])
+          or max_over_time(((min by (job, instance) (timestamp(bracket_ready offset 1s)) and on (job, instance) (up{job="bracket"} == 0 or bracket_ready offset 1s * 0 + 1 == time() % 5))
+          - on (job, instance) group_right () bracket_question_cleared_age_seconds offset 1s)[1m:1s])
           ), "gauge", "cleared_at", "", "")
           or label_replace(max by (question, group, exported_group) (bracket_question_answered unless on (job, instance) up == 0), "gauge", "answered", "", "")
           or label_replace(max by (question, group, exported_group) (bracket_question_reachable_yes unless on (job, instance) up == 0), "gauge", "reachable_yes", "", "")

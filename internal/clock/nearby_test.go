@@ -12,7 +12,7 @@ const farTrip = 20 * ms
 func (c *court) askNearby(n *Nearby, process uint64, gained time.Duration, out, back int) {
 	sent, theirs := c.ours(c.now), Time(time.Duration(process)*time.Hour+time.Duration(c.now+out)*ms+gained)
 	c.due[c.now+out+back] = append(c.due[c.now+out+back], func() {
-		c.HearNearby(n, Reading{process, Trip{sent, theirs, theirs, c.ours(c.now)}}, farTrip)
+		c.HearNearby(n, Reading{Process: process, Trip: Trip{sent, theirs, theirs, c.ours(c.now)}}, farTrip)
 	})
 }
 

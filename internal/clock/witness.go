@@ -28,6 +28,8 @@ func (t Trip) LostSince(earlier Trip) time.Duration {
 // Reading is a round trip with one start of a field process.
 type Reading struct {
 	Process uint64
+	// Local says that it runs on our machine, and so may stand still with us.
+	Local bool
 	Trip
 }
 

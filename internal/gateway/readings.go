@@ -50,7 +50,7 @@ func (r *readings) keep(l *link, trip clock.Trip) {
 		}
 	}
 	if place != nil {
-		*place = clock.Reading{Process: l.process, Trip: trip}
+		*place = clock.Reading{Process: l.process, Local: l.local, Trip: trip}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
@@ -102,6 +103,7 @@ func TestServerWithNoMajorityGivesTokensOnlyItsHealth(t *testing.T) {
 	cut(parted, parted%3+1)
 	s.do(leader, "DELETE /v1/tokens/contractor", "", nil)
 	testtool.Eventually(t, "the history is withheld", func() bool { return s.callServer(contractor, parted, "GET /v1/replies/"+earlier.ID, "", nil) != nil })
+	time.Sleep(5 * time.Second) // A scrape keeps its standing questions for up to that much longer.
 
 	for name, caller := range map[string]*client.Client{"the revoked token": contractor, "the first administrator": s.admin} {
 		for _, path := range []string{

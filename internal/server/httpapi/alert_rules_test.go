@@ -35,6 +35,8 @@ type alarmSite struct {
 	*rand.Rand
 	// rough, unless it is nil, adds slow scrapes and replacements that keep the query.
 	rough *rand.Rand
+	// hearsField gives the servers a field process that tells its time throughout.
+	hearsField bool
 	// The question was last put at putAt, with another query at rewrittenAt, and was last missing at removedAt.
 	putAt, rewrittenAt, removedAt clock.Time
 	now                           clock.Time
@@ -180,6 +182,13 @@ func (s *alarmSite) reply() *api.Reply {
 func (s *alarmSite) tick(m *alarmServer) {
 	others := slices.DeleteFunc([]int{1, 2, 3}[:len(s.servers)], func(id int) bool { return id == m.id })
 	m.Use(func() []api.Standing { return s.questions })
+	m.NoteClocks(func() (clock.Time, standing.Clocks) {
+		clocks := standing.Clocks{Watch: clock.Watch{Vacant: true, Since: -clock.Never, Until: clock.Instant{At: -clock.Never}}}
+		if s.hearsField {
+			clocks.Field = []clock.Reading{{Process: 1, Trip: clock.Trip{Sent: s.now, Heard: s.now, Spoke: s.now, Back: s.now}}}
+		}
+		return s.now, clocks
+	})
 	work := m.Tick(s.now, standing.Condition{Ready: true, Sure: true, Others: others})
 	for _, round := range work.Rounds {
 		m.Finish(s.now, round, s.reply(), func() {}, nil)
@@ -358,11 +367,14 @@ func (s *alarmSite) play(t *testing.T) (tests []any) {
 }
 
 // judgeHistory returns what promtool says, if the rules and the judge disagree.
-func judgeHistory(t *testing.T, seed uint64, rough bool) error {
+func judgeHistory(t *testing.T, seed uint64, rough bool, changes ...func(*alarmSite)) error {
 	promtool, file := testtool.Program(t, "promtool"), filepath.Join(t.TempDir(), "history.json")
 	s := newAlarmSite(seed)
 	if rough {
 		s.rough = rand.New(rand.NewPCG(seed, 1))
+	}
+	for _, change := range changes {
+		change(s)
 	}
 	tests := s.play(t)
 	var input []any
@@ -403,6 +415,17 @@ func TestAlertFiresForAHoldThatFindsItsMajorityLate(t *testing.T) {
 	testtool.Must(t, errors.Join(judgeHistory(t, 5123, true), judgeHistory(t, 5241, true)))
 }
 
+func withField(s *alarmSite) { s.hearsField = true }
+
+func TestFieldDatesTheNoThatCameJustBeforeAnOutage(t *testing.T) {
+	t.Parallel()
+	for seed, rough := range map[uint64]bool{2067: false, 5034: true, 5111: true, 5195: true} {
+		if err := judgeHistory(t, seed, rough, withField); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // wantFailure is for histories that show an open bug.
 func wantFailure(t *testing.T, rough bool, seeds ...uint64) {
 	for _, seed := range seeds {
@@ -412,21 +435,19 @@ func wantFailure(t *testing.T, rough bool, seeds ...uint64) {
 	}
 }
 
-// A server that has lost every witness of its clock cannot date its no, so the alert goes on.
+// A server that has lost every witness of its clock, and the field too, cannot date its no, so the alert goes on.
 func TestKnownBugAlertMissesWhatCameJustBeforeAnOutage(t *testing.T) {
 	t.Parallel()
 	wantFailure(t, false, 2067)
 	wantFailure(t, true, 5034, 5111, 5195)
 }
 
-// The rules look back in steps of 5 s. They miss a scrape if the next fails sooner than that, and before they have run.
 func TestKnownBugAlertMissesAScrapeThatIsSoonFollowedByAFailure(t *testing.T) {
 	t.Parallel()
-	wantFailure(t, true, 5187, 7018, 7273)
+	testtool.Must(t, errors.Join(judgeHistory(t, 5187, true), judgeHistory(t, 7018, true), judgeHistory(t, 7273, true)))
 }
 
-// A server that missed an edit and its undoing brings back the alarm of a group which has since lost its sensors.
 func TestKnownBugAlarmReturnsWithAServerThatMissedTwoEdits(t *testing.T) {
 	t.Parallel()
-	wantFailure(t, true, 7303)
+	testtool.Must(t, judgeHistory(t, 7303, true))
 }

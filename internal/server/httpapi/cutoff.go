@@ -10,15 +10,34 @@ import (
 	"halden.example/bracket/internal/server/rpc"
 )
 
-// cutOffAfter outlasts an election or a new generation, so that neither costs a scrape its standing questions.
-const cutOffAfter = 5 * time.Second
+const (
+	// tokensLast is how long after its last majority a server takes its tokens on trust.
+	// The engine takes 0.4 s more to miss that majority, and a revocation must work within a second.
+	tokensLast = 300 * time.Millisecond
+	// cutOffAfter outlasts an election or a new generation, so that neither costs a scrape its standing questions.
+	cutOffAfter = 5 * time.Second
+)
 
 var errCutOff = rpc.Unavailable("this server has no majority, so it cannot tell which tokens have been revoked, and gives only /v1/status and /metrics. " +
 	"Ask another server, or run `bracket backup --allow-stale` with the first administrator's token")
 
 // doubtsTokens reports whether any token may have been revoked, some seconds ago, without this server hearing of it.
-func (h *Handler) doubtsTokens() bool {
-	return h.IsSiteAdmin != nil && h.Engine.Status().MajorityAt < clock.Now().Add(-cutOffAfter)
+func (h *Handler) doubtsTokens() bool { return h.tokensAreOlderThan(cutOffAfter) }
+
+func (h *Handler) tokensAreOlderThan(age time.Duration) bool {
+	return h.IsSiteAdmin != nil && h.Engine.Status().MajorityAt < clock.Now().Add(-age)
+}
+
+// confirmToken asks a majority if the engine has not lately heard one, since that may only be busy.
+func (h *Handler) confirmToken(r *http.Request) error {
+	if !h.tokensAreOlderThan(tokensLast) {
+		return nil
+	}
+	if h.doubtsTokens() || h.Admin.Peers.KeepUp(r.Context()) != nil {
+		return errCutOff
+	}
+	_, err := h.authenticate(r)
+	return err
 }
 
 // servedInDoubt lists what such a server still does. So a path that is added later is withheld.

@@ -181,8 +181,8 @@ func (h *Handler) route(pattern string, role registry.Role, serve endpoint) {
 		h.active.Add(1)
 		defer h.active.Add(-1)
 		who, err := h.letIn(w, r, role)
-		if err == nil && !h.servedInDoubt(r, who) && h.doubtsTokens() {
-			err = errCutOff
+		if err == nil && !h.servedInDoubt(r, who) {
+			err = h.confirmToken(r)
 		}
 		if err == nil {
 			err = serve(w, r, who)

@@ -41,6 +41,8 @@ type handover struct {
 
 type gap struct {
 	end, askedAt clock.Time
+	// amongStrangers says that its peers are all new. It then shows nothing, and only another machine can close the gap.
+	amongStrangers bool
 	// finished is the rounds that wait for it to close.
 	finished []func()
 }
@@ -48,7 +50,7 @@ type gap struct {
 // fieldClock is three round trips with one process. If it is anchored, before had ended by the time that is covered. next will take its place.
 type fieldClock struct {
 	before, next, last clock.Trip
-	anchored           bool
+	anchored, local    bool
 }
 
 func (f *fieldClock) spokeBefore(t clock.Time, within time.Duration) bool {
@@ -112,7 +114,7 @@ func (h *handover) noteField(readings []clock.Reading) {
 		if f := h.field[r.Process]; f != nil {
 			f.last = r.Trip
 		} else if r.Process != 0 {
-			h.field[r.Process] = &fieldClock{next: r.Trip, last: r.Trip}
+			h.field[r.Process] = &fieldClock{next: r.Trip, last: r.Trip, local: r.Local}
 		}
 	}
 }
@@ -135,13 +137,16 @@ func (h *handover) cover(until clock.Instant) {
 
 // beginWatch notes that the present witnesses span nothing before a time.
 func (b *Scheduler) beginWatch(since clock.Time) {
-	switch {
-	case b.gap != nil:
-		b.widenGap(since)
-	case slices.ContainsFunc(b.entries, func(e *entry) bool { return e.latest != nil || e.begun && b.sharedAt > -clock.Never }):
-		b.gap = &gap{end: since, askedAt: -clock.Never}
-	default:
+	if b.gap != nil || slices.ContainsFunc(b.entries, func(e *entry) bool { return e.latest != nil || e.begun && b.sharedAt > -clock.Never }) {
+		b.openGap(since)
+	} else {
 		b.covered = clock.Instant{At: since}
+	}
+}
+
+func (h *handover) openGap(end clock.Time) {
+	if h.widenGap(end); h.gap == nil {
+		h.gap = &gap{end: end, askedAt: -clock.Never}
 	}
 }
 
@@ -169,7 +174,7 @@ func (b *Scheduler) tryGap(now clock.Time) {
 	}
 	most, until, hope := time.Duration(-1), now, false
 	for _, f := range b.field {
-		if !f.spokeBefore(b.covered.At, oldestReading) {
+		if !f.spokeBefore(b.covered.At, oldestReading) || f.local && b.gap.amongStrangers {
 			continue
 		}
 		if f.last.Sent < b.gap.end {

@@ -34,12 +34,17 @@ type alarm struct {
 	query uint64
 	// inferred says that clearedAt is not the time of a no that this start has shown. It then yields to any result in which the alarm is on.
 	inferred bool
+	// replaced says that clearedAt is when another query was asked. It does not yield to this group's own query, if that comes back,
+	// since a server that missed both edits still has the alarm on. A later hold outranks it by its time.
+	replaced bool
 }
 
 // alarms is by group.
 type alarms map[string]*alarm
 
 func (a *alarm) isOn() bool { return a.heldAt > a.clearedAt }
+
+func (a *alarm) wasReplacedAfter(r *result) bool { return a.replaced && a.clearedAt > r.askedBy }
 
 func isRecent(now, mark clock.Time) bool { return mark >= now.Add(-markLasts) }
 
@@ -61,7 +66,7 @@ func (b *Scheduler) clear(a *alarm, at clock.Time, inferred bool) {
 	if a.isOn() {
 		b.noteUnsaved()
 	}
-	a.clearedAt, a.inferred = max(a.clearedAt, at, a.heldAt.Add(time.Millisecond)), inferred
+	a.clearedAt, a.inferred, a.replaced = max(a.clearedAt, at, a.heldAt.Add(time.Millisecond)), inferred, false
 }
 
 // mark takes a result that is being shown.
@@ -75,11 +80,11 @@ func (b *Scheduler) mark(e *entry, r *result) {
 		if a.isOn() && a.query != e.hash {
 			b.noteUnsaved()
 		}
-		a.query = e.hash
+		a.query, a.replaced = e.hash, a.replaced && a.query == e.hash
 		return a
 	}
 	for _, group := range r.Uncleared {
-		if a := has(group); a.inferred {
+		if a := has(group); a.inferred && !a.replaced {
 			a.clearedAt, a.inferred = unmarked, false
 		}
 	}
@@ -91,7 +96,7 @@ func (b *Scheduler) mark(e *entry, r *result) {
 		groups = Groups(r.Reply)
 	}
 	for _, group := range groups {
-		if a := has(group.Value); e.holds(r, group.Value) {
+		if a := has(group.Value); e.holds(r, group.Value) && !a.wasReplacedAfter(r) {
 			b.raise(a, r.asked)
 		} else if group.Verdict == api.No {
 			b.clear(a, r.asked, false)
@@ -103,18 +108,26 @@ func (b *Scheduler) mark(e *entry, r *result) {
 			delete(absent, group.Value)
 		}
 		for group, a := range absent {
-			if b.markAbsent(r.asked, a, a.query != e.hash || !e.isDecision(), len(e.alarms) > len(groups)+MaxGroups) {
+			if a.query != e.hash || !e.isDecision() {
+				b.clearByEdit(a, r.asked, true)
+			}
+			if a.mayBeForgotten(r.asked, len(e.alarms) > len(groups)+MaxGroups) {
 				delete(e.alarms, group)
 			}
 		}
 	}
 }
 
-// markAbsent is for a group that has lost its sensors or its question. It reports whether that may be forgotten.
-func (b *Scheduler) markAbsent(now clock.Time, a *alarm, lostQuestion, crowded bool) bool {
-	if lostQuestion && (a.isOn() || !a.inferred) {
-		b.clear(a, now, true)
+// clearByEdit is for a group whose question has been removed or replaced.
+func (b *Scheduler) clearByEdit(a *alarm, at clock.Time, replaced bool) {
+	if a.isOn() || !a.inferred {
+		b.clear(a, at, true)
+		a.replaced = replaced
 	}
+}
+
+// mayBeForgotten is for a group that has lost its sensors or its question.
+func (a *alarm) mayBeForgotten(now clock.Time, crowded bool) bool {
 	return !a.isOn() && (!a.isClearingNews(now) || crowded && !isRecent(now, a.clearedAt))
 }
 
@@ -129,7 +142,10 @@ func (b *Scheduler) markRemoved(now clock.Time) {
 		all += len(groups)
 	}
 	for name, groups := range b.unlisted {
-		maps.DeleteFunc(groups, func(_ string, a *alarm) bool { return b.markAbsent(now, a, true, all > maxKept) })
+		maps.DeleteFunc(groups, func(_ string, a *alarm) bool {
+			b.clearByEdit(a, now, false)
+			return a.mayBeForgotten(now, all > maxKept)
+		})
 		if kept += len(groups); len(groups) == 0 || kept > maxKept {
 			delete(b.unlisted, name)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 func (r *room) say(d time.Duration, verdict api.Verdict, groups ...string) {
@@ -91,5 +92,30 @@ func TestEndedAlarmsDoNotPileUp(t *testing.T) {
 	r.run(5 * time.Second)
 	if _, clearings := r.schedulers[1].Marks(r.clock(1)); len(clearings) > MaxGroups {
 		t.Errorf("%d ended alarms are kept", len(clearings))
+	}
+}
+
+func TestOnlyAFieldProcessElsewhereDatesANoAmongStrangers(t *testing.T) {
+	for _, local := range []bool{false, true} {
+		r := newRoom(t, 1)
+		hearField := func() {
+			ours := r.clock(1)
+			reading := clock.Reading{Process: 1, Local: local, Trip: clock.Trip{Sent: ours, Heard: r.now, Spoke: r.now, Back: ours}}
+			if local {
+				reading.Heard, reading.Spoke = ours, ours
+			}
+			r.schedulers[1].NoteClocks(func() (clock.Time, Clocks) { return ours, Clocks{Field: []clock.Reading{reading}} })
+		}
+		r.reply = no
+		r.run(4*time.Second, hearField)
+		lastNo := r.now
+		r.reply, r.now, r.lost[1] = unsure, r.now.Add(time.Minute), time.Minute
+		r.start(2)
+		r.start(3)
+		r.run(5*time.Second, hearField)
+		_, clearings := r.schedulers[1].Marks(r.clock(1))
+		if (clearings == nil) != local || !local && (clearings[0].Age < r.now.Sub(lastNo) || clearings[0].Age > r.now.Sub(lastNo)+2*time.Second) {
+			t.Errorf("local: %t; a no of %v ago is told as %v", local, r.now.Sub(lastNo), clearings)
+		}
 	}
 }

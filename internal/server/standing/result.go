@@ -38,10 +38,14 @@ func (r *result) since(earlier *result) time.Duration {
 func (r *result) isAfter(other *result) bool { return other == nil || r.since(other) > 0 }
 
 // cutTo returns r with no run that began before it did in an earlier result, or before that round ended if it was not yes.
-func (r *result) cutTo(earlier *result) *result {
+// Between two clocks, it takes off an unseen stop, which would make r seem later than it was.
+func (r *result) cutTo(earlier *result, unseenStop time.Duration) *result {
 	cut := *r
 	if earlier != nil {
 		since, cloned := r.since(earlier), false
+		if !r.sameClock(earlier) {
+			since = max(since-unseenStop, min(since, 0))
+		}
 		for group, run := range r.Runs {
 			before, yes := earlier.Runs[group]
 			if !yes {
@@ -60,7 +64,7 @@ func (r *result) cutTo(earlier *result) *result {
 
 // with adds what another copy of the same round knows.
 func (r *result) with(same *result) *result {
-	both := r.cutTo(same)
+	both := r.cutTo(same, 0)
 	both.Holders, both.asked, both.askedBy = union(r.Holders, same.Holders), max(r.asked, same.asked), min(r.askedBy, same.askedBy)
 	both.Recorded, both.Agreed = r.Recorded || same.Recorded, r.Agreed || same.Agreed
 	return both

@@ -13,6 +13,7 @@ type SavedAlarm struct {
 	Digest   uint64    `json:"digest"`
 	Held     time.Time `json:"held"`
 	Cleared  time.Time `json:"cleared,omitzero"`
+	Replaced bool      `json:"replaced,omitzero"`
 }
 
 // Unsaved signals that an alarm has gone on or off.
@@ -32,9 +33,9 @@ func (b *Scheduler) Save(now clock.Time, wall time.Time) (saved []SavedAlarm) {
 	add := func(name string, groups alarms) {
 		for group, a := range groups {
 			if a.isOn() {
-				saved = append(saved, SavedAlarm{name, group, a.query, wall.Add(a.heldAt.Sub(now)), time.Time{}})
+				saved = append(saved, SavedAlarm{name, group, a.query, wall.Add(a.heldAt.Sub(now)), time.Time{}, false})
 			} else if a.heldAt != unmarked && a.isClearingNews(now) {
-				saved = append(saved, SavedAlarm{name, group, a.query, wall.Add(a.heldAt.Sub(now)), wall.Add(a.clearedAt.Sub(now))})
+				saved = append(saved, SavedAlarm{name, group, a.query, wall.Add(a.heldAt.Sub(now)), wall.Add(a.clearedAt.Sub(now)), a.replaced})
 			}
 		}
 	}
@@ -58,7 +59,7 @@ func (b *Scheduler) Load(now clock.Time, wall time.Time, saved []SavedAlarm) {
 		return now.Add(-min(wall.Sub(t), clock.AnyLoss))
 	}
 	for _, s := range saved {
-		a := &alarm{heldAt: date(s.Held), clearedAt: unmarked, query: s.Digest}
+		a := &alarm{heldAt: date(s.Held), clearedAt: unmarked, query: s.Digest, replaced: s.Replaced}
 		if !s.Cleared.IsZero() {
 			a.clearedAt, a.inferred = max(date(s.Cleared), a.heldAt.Add(time.Millisecond)), true
 		}

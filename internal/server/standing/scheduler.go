@@ -206,7 +206,7 @@ func (b *Scheduler) noteReady(now clock.Time) {
 
 // current reports whether an entry's result may be shown.
 func (b *Scheduler) current(now clock.Time, e *entry) bool {
-	return e.fresh(now, e.shown) && now.Sub(b.readyAt) <= lostAfter && e.newestAt >= b.backAt
+	return e.fresh(now, e.shown) && now.Sub(b.readyAt) <= lostAfter && e.newestAt >= b.backAt && (b.gap == nil || !b.gap.amongStrangers)
 }
 
 // Finish takes a round's reply with the function that records it or, if there is no reply, the reason.

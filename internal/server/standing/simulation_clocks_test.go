@@ -87,7 +87,7 @@ func (j *judge) checkGaps(now time.Duration, r *asking, run time.Duration, q *ap
 		return
 	}
 	// A reply may speak of any instant until its round ends, so a run needs a yes that had ended when it began.
-	began := r.at - run + time.Duration(j.drift*float64(run)) + j.unseen
+	began := r.at - run + time.Duration(j.drift*float64(run))
 	if run > 0 && !slices.ContainsFunc(j.rounds, func(first *asking) bool { return first.question == r.question && !first.no && first.endsAt <= began }) {
 		j.fail("at %v a run of %v begins before any yes had ended", now, run)
 	}
@@ -152,3 +152,13 @@ func TestNoOldResultLooksNewToServersThatMissedAStop(t *testing.T) {
 }
 
 func TestNoAlarmDropsWhileClocksDriftAndStop(t *testing.T) { playSeeds(t, troubles{clocks: true}) }
+
+func TestNoRunGainsByAStopThatGoesUnseen(t *testing.T) {
+	with := troubles{harsh: true, briefStops: true}
+	playSeeds(t, with)
+	for _, seed := range []uint64{1655, 2248, 2392} { // Few seeds have a stop at the right moment.
+		if err := newWorld(seed, with).play(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package standing
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -126,5 +127,12 @@ func playQuickChanges(t *testing.T, first, count uint64) {
 		if w.mistake != nil {
 			t.Errorf("-run %s -seed %d -seeds 1: %v", t.Name(), seed, w.mistake)
 		}
+	}
+}
+
+// Nothing is asked while servers brief each other, so a run that follows a no begins late.
+func TestKnownBugQuickChangesOfMembersDelayAnAlarm(t *testing.T) {
+	if err := newWorld(91021, troubles{members: true}).play(); err == nil || !strings.Contains(err.Error(), "has dropped the alarm") {
+		t.Errorf("the seed no longer shows the bug: %v", err)
 	}
 }

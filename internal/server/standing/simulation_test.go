@@ -62,6 +62,8 @@ type troubles struct {
 	strangers bool
 	// handovers keeps to one server or two, stops clocks around each change, and has the field fail then too.
 	handovers bool
+	// briefStops adds many stops that are too short for a witness to be sure of.
+	briefStops bool
 }
 
 type machine struct {
@@ -319,7 +321,7 @@ type judge struct {
 	last     map[uint64]map[string]*asking
 	lastNoAt map[string]time.Duration
 	mistake  error
-	// Both are zero while clocks are true. A run may be long by the drift, and by a stop too short for any witness to see.
+	// Both are zero while clocks are true. A run may be long by the drift, and rounds may be out of order by a stop too short for any witness to see.
 	drift  float64
 	unseen time.Duration
 }
@@ -393,7 +395,7 @@ func (j *judge) compare(now time.Duration, r *asking) {
 			no, yes = other, r
 		}
 		began := yes.at - yes.run + time.Duration(j.drift*float64(yes.run))
-		if no.no && (no.shown || no.recorded) && no.question == yes.question && began+j.unseen < no.endsAt && yes.run > 0 && no.at+j.unseen < yes.at {
+		if no.no && (no.shown || no.recorded) && no.question == yes.question && began < no.endsAt && yes.run > 0 && no.at+j.unseen < yes.at {
 			j.fail("at %v a run of yes spans a no: %+v and %+v", now, *yes, *no)
 		}
 	}
@@ -405,6 +407,9 @@ func (w *world) runs(start *Scheduler) bool {
 
 func (w *world) play() error {
 	for w.now < faultsEnd+18*time.Second && w.mistake == nil {
+		if w.briefStops && w.now > 10*time.Second && w.now < faultsEnd && w.IntN(50) == 0 {
+			w.stopClock(w.machines[pick(w, w.newestList()...)-1], w.now+w.upTo(2*w.trip+2*TickEvery))
+		}
 		if w.step(); !w.harsh && w.now > 9*time.Second && w.now%TickEvery == 0 {
 			w.wantAlarms()
 		}

@@ -2,13 +2,14 @@ package standing
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 )
 
 // A result's age is bounded only as far as a second machine's clock spans it, which is the rule of clock.Witnesses.
 // So a server trades results only with its witnesses. A new peer becomes one once an older one has covered the time before it.
-// If none does, whatever this server holds may be of any age. It still cuts runs, but is neither shown nor counted on from.
+// If none does, nor the field, whatever this server holds may be of any age. It still cuts runs, but is neither shown nor counted on from.
 
 // ignoredStop is the longest stop of a clock that is not worth allowing for.
 const ignoredStop = TickEvery
@@ -35,7 +36,11 @@ func (b *Scheduler) hearWitness(now clock.Time, p *peer, post *Update) (sent clo
 	}
 	counts := b.witnesses.Hear(&p.witness, trip, true)
 	p.isWitness = counts || p.isWitness || first
-	if loss, _ := b.witnesses.Settle(now); loss.Most > ignoredStop && !first {
+	if loss, _ := b.witnesses.Settle(now); loss.Most >= clock.AnyLoss && !first {
+		b.openGap(now)
+		b.gap.amongStrangers = true
+		b.tryGap(now)
+	} else if loss.Most > ignoredStop && !first {
 		b.allowFor(loss)
 	}
 	if first {
@@ -46,6 +51,22 @@ func (b *Scheduler) hearWitness(now clock.Time, p *peer, post *Update) (sent clo
 	}
 	ours, held, _ := p.witness.Since(trip.Spoke)
 	return min(now, clock.Time(post.YourClock), clock.After(ours, held).Add(-b.losses.Since(ours)))
+}
+
+// unseenStop is the longest that a server can have stood still with no allowance made: its witnesses miss a round trip.
+// Each peer's quickest recent trip counts, since a stall of a link is no sign of a stop.
+func (b *Scheduler) unseenStop() time.Duration {
+	var slowest time.Duration
+	for _, p := range b.peers {
+		if len(p.trips) > 0 {
+			quickest := lostAfter
+			for _, t := range p.trips {
+				quickest = min(quickest, t.Back.Sub(t.Sent)-t.Spoke.Sub(t.Heard))
+			}
+			slowest = max(slowest, quickest)
+		}
+	}
+	return slowest + ignoredStop + TickEvery
 }
 
 // tradesWith reports whether results may pass to and from a peer.

@@ -31,7 +31,7 @@ func TestRunBeginsNoEarlierThanASlowNoEnded(t *testing.T) {
 	slow := &result{Outcome{Server: 1, Reply: no, Window: 4 * time.Second}, 0, 0}
 	at := clock.Time(5 * time.Second)
 	unaware := &result{Outcome{Server: 2, Reply: yes, Runs: map[string]time.Duration{"": time.Hour}}, at, at}
-	if run := unaware.cutTo(slow).Runs[""]; run != time.Second {
+	if run := unaware.cutTo(slow, 0).Runs[""]; run != time.Second {
 		t.Errorf("a second after a no, the run is %v", run)
 	}
 }
@@ -72,5 +72,24 @@ func TestEveryServerGivesTheAgeOfAReply(t *testing.T) {
 		if age := b.Statuses(r.clock(server))[0].AgeMs; age < 50_000 || age > 50_200 {
 			t.Errorf("after 50 s, server %d gives %d ms", server, age)
 		}
+	}
+}
+
+// Server 2 has missed a no. It has stood still since its own yes, too briefly for a witness to tell, and so understates that one's age.
+func TestUnseenStopDoesNotLengthenARun(t *testing.T) {
+	r := newRoom(t, 1)
+	r.questions[0].EveryMs, r.reply = 60_000, no
+	r.run(3 * time.Second)
+	e, link := r.schedulers[1].entries[0], [2]int{2, 1}
+	r.cut = func(from, to int) bool { return [2]int{from, to} == link }
+	for r.delayed[link] == nil {
+		r.run(TickEvery)
+	}
+	post, asked := r.delayed[link][0], r.clock(1).Add(-TickEvery-ignoredStop)
+	post.Results = []Result{{Question: e.digest, Outcome: Outcome{Server: 2, Reply: yes, Runs: map[string]time.Duration{"": time.Hour}}}}
+	truth := asked.Sub(e.latest.asked)
+	r.schedulers[1].Receive(r.clock(1), 2, post)
+	if run := e.latest.Runs[""]; run > truth || run < truth-postEvery {
+		t.Errorf("%v after a no, the run is %v", truth, run)
 	}
 }
