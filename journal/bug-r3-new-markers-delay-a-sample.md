@@ -15,3 +15,6 @@
 | Believe an exception 4 that comes before a second timeout (argued) | It assumes that a gateway always makes the same number of tries. |
 
 **Left.** Such a unit still needs about a second of its line for each sample. A shorter period needs `retries=0`.
+
+**A regression.** A run of all the older cases showed `two-periods-in-a-sum` failing. A marker that a unit answers also reads the value, which is thrown away. So between samples, an exact sum used a value that was not the last one that the meter had given.
+Only markers that the unit refuses are now sent early (`TestMeterIsNotReadBetweenItsSamples`). My first guess, that the middle of three replies was dated as the last, was wrong.

@@ -174,7 +174,9 @@ func (r *read) settled(reply frame, own bool) {
 	r.heard(r.marking())
 	r.retries = 0
 	switch code, refused := reply.exception(); {
-	case r.marking() || reply.function() != uint8(r.want.table):
+	case r.marking():
+		r.markerRefused = refused
+	case reply.function() != uint8(r.want.table):
 	case refused:
 		// While a marker is owed, the refusal is more likely the marker's.
 		if r.refusals++; r.Owed.Len() == 0 || r.refusals == mostRefusals {

@@ -6,10 +6,11 @@ import (
 	"halden.example/bracket/internal/inventory/source"
 )
 
-// isUntidy reports whether the unit's next read would begin with a marker, which it is likely to answer.
+// isUntidy reports whether the unit's next read would begin with a marker, which it is likely to refuse.
+// One that brings data reads the meter, so it must wait until a sample is under way.
 func (u *unit) isUntidy() bool {
 	next := read{unit: u, want: u.given, first: u.Owed.Next}
-	return u.MarkerAnswered && u.unheard == 0 && next.needsMarker()
+	return u.MarkerAnswered && u.markerRefused && u.unheard == 0 && next.needsMarker()
 }
 
 // Tidy sends one such marker.

@@ -34,3 +34,25 @@ func TestUnitThatIsSlowToRefuseMarkersIsReadOnTime(t *testing.T) {
 		}
 	})
 }
+
+// A marker that brings data reads the meter, so the sample before it is no longer the meter's latest.
+func TestMeterIsNotReadBetweenItsSamples(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		const period = 2 * time.Second
+		slowFrom := time.Now().Add(5 * period)
+		g.serve = func(q query) []byte {
+			if time.Now().After(slowFrom) {
+				time.Sleep(900 * time.Millisecond)
+			}
+			return q.give(0)
+		}
+		reader := devicetest.OpenLike(t, g.network, wire.Spec{Period: period}, "modbus://gateway/holding/100?type=uint16").Readers[0]
+		for range 20 {
+			reply := reader.Read(t.Context())
+			before := len(g.queries)
+			if reader.Prepare(t.Context(), reply, clock.StartOf(reply.Answered.Sample(period)+1, period)); len(g.queries) > before {
+				t.Fatalf("it was read %d times between two samples", len(g.queries)-before)
+			}
+		}
+	})
+}

@@ -30,6 +30,8 @@ type unit struct {
 	// missed is the block that was last asked for in vain, and markerMissed says that a marker was since.
 	missed       block
 	markerMissed bool
+	// markerRefused says that the last reply to a marker was an exception.
+	markerRefused bool
 	// ignored counts the kinds of marker in a row that the live unit ignored. markerRest is the reads until it is sent another.
 	ignored, markerRest int
 	slowRefusals        int
