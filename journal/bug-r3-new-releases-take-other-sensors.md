@@ -13,3 +13,6 @@ A number with a unit or a comma is now an ordinary near miss: it is an error onl
 **Rejected.** Comparing the counts of sensors would miss two matchers whose differences cancel, and an older coordinator compares nothing.
 
 **Tests.** `TestReleasesThatTakeOtherSensorsDoNotAddThemUp`, `TestReplicaHandsBackARespeltQueryThatAnOlderServerPassedOn`, and rows of `TestNamesAndValuesMeanWhatTheySay`.
+
+**The check of the fixes** found two more forms. My narrower rule let `kv!="11,33"` and `kv!="kV11"` exclude nothing, so a sensor's number anywhere in such a value is now a near miss.
+And `kv=~"0.4|11.0"` had always missed 11, since an unescaped point made it no plain list. In a pattern that only lists numbers, a point is now a point. A scope's `kv!~"11.0"` therefore keeps its sensors, and its test has `"11.+"` as the pattern that does not.

@@ -26,7 +26,7 @@ type filter struct {
 
 func newFilter(m matcher, column *inventory.SiteColumn) filter {
 	if m.isPattern() {
-		m.value = norm.NFC.String(m.value)
+		m.value = withPlainPoints(norm.NFC.String(m.value), column)
 	} else if spelled, held := find(column, m.value); held {
 		m.value = spelled
 	}

@@ -24,6 +24,11 @@ func TestNamesAndValuesMeanWhatTheySay(t *testing.T) {
 		{`sum(load{rating!="2,5"})`, 0, `did you mean "2.5"`},
 		{`sum(load{rating!="11 kV"})`, 0, `did you mean "11"`},
 		{`sum(load{rating=~"11|33kV"})`, 1, ""},
+		{`sum(load{rating!="33,11"})`, 0, `did you mean "11"`},
+		{`sum(load{rating!=">１１"})`, 0, `did you mean "11"`},
+		{`sum(load{rating=~"2.5|11.0"})`, 2, ""},
+		{`sum(load{rating!~"^(4.0|11.0)$"})`, 2, ""},
+		{`sum(load{rating=~"4.*"})`, 1, ""},
 		{`sum(load{region="north", state!="spare"})`, 2, ""},
 		{`sum(load{region=~"n.*", state=~"live|spare"})`, 2, ""},
 		{`sum(load{state!="spare"})`, 0, `did you mean "Spare"`},
@@ -45,7 +50,7 @@ func TestNamesAndValuesMeanWhatTheySay(t *testing.T) {
 func TestScopeKeepsItsSensorsWhenALabelBecomesANumber(t *testing.T) {
 	before := siteWith(map[string][]string{"number:rating": {"1", "1"}, "kv": {"11.0", "33"}})
 	proposal := Propose(before, siteWith(map[string][]string{"number:rating": {"1", "1"}, "number:kv": {"11", "33"}}), NewSiteCatalog(before, 1, nil))
-	for scope, kept := range map[string]bool{`{kv!="11.0"}`: true, `{kv!~"11.0"}`: false, `{kv!="11"}`: false} {
+	for scope, kept := range map[string]bool{`{kv!="11.0"}`: true, `{kv!~"11.0"}`: true, `{kv!~"11.+"}`: false, `{kv!="11"}`: false} {
 		if err := proposal.CheckScope(testtool.MustGet(ParseScope(scope))); (err == nil) != kept {
 			t.Errorf("%s: got %v", scope, err)
 		}

@@ -1,9 +1,12 @@
 package query
 
 import (
+	"math"
+	"regexp"
 	"slices"
 	"strings"
-	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"halden.example/bracket/internal/inventory"
 )
@@ -20,39 +23,22 @@ func misspelt(format string, args ...any) error {
 // nearMiss is a value that a matcher names and no sensor has, and one that looks like it and some do have.
 type nearMiss struct{ written, meant string }
 
-// numberMeantBy looks up a number that was written with a unit, or with a comma for its point or its thousands.
-func numberMeantBy(column *inventory.SiteColumn, value string) (string, bool) {
-	value = strings.TrimRightFunc(strings.Join(strings.Fields(value), ""), func(r rune) bool { return !unicode.IsDigit(r) })
-	if meant, held := find(column, strings.ReplaceAll(value, ",", ".")); held {
-		return meant, value != ""
-	}
-	return find(column, strings.ReplaceAll(value, ",", ""))
-}
+// A number may have commas for its point or its thousands. A comma may also part two numbers.
+var numberWithCommas, bareNumber = regexp.MustCompile(`-?\d([\d.,]*\d)?`), regexp.MustCompile(`-?[\d.]+`)
 
-// respells reports whether a matcher names a number by another spelling than the inventory's.
-func (st *statement) respells(site *inventory.Site, m *meter) (bool, error) {
-	for _, o := range st.operands {
-		for _, written := range o.matchers {
-			column, _ := findLabel(site, written.label)
-			if column == nil || !inventory.IsNumberColumn(column.Name()) {
-				continue
-			}
-			values := []string{written.value}
-			if written.isPattern() {
-				tree, err := parsePattern(&written, m)
-				if err != nil {
-					return false, err
-				}
-				values = names(tree)
-			}
-			for _, value := range values {
-				if spelled, held := find(column, value); held && spelled != value {
-					return true, nil
-				}
-			}
+// numberMeantBy looks for a sensor's number in a value that is no plain number, such as "11 kV".
+func numberMeantBy(column *inventory.SiteColumn, value string) (string, bool) {
+	if !math.IsNaN(inventory.NumberIn(value)) {
+		return "", false
+	}
+	value = norm.NFKC.String(value)
+	first := numberWithCommas.FindString(strings.ReplaceAll(value, " ", ""))
+	for _, reading := range append([]string{strings.ReplaceAll(first, ",", "."), strings.ReplaceAll(first, ",", "")}, bareNumber.FindAllString(value, mostCompared)...) {
+		if meant, held := find(column, reading); held && reading != "" {
+			return meant, true
 		}
 	}
-	return false, nil
+	return "", false
 }
 
 func (f *filter) errNearMiss(miss nearMiss) error {

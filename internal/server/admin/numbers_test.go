@@ -37,7 +37,7 @@ func TestAScopeBlocksAnEditUntilMostClocksCallItsTokenExpired(t *testing.T) {
 		a := New(&Parts{Self: 1, Cluster: threeInReach{}, Registry: first.Registry, CallPeer: func(context.Context, int, *rpc.Call) (*rpc.Outcome, error) {
 			return rpc.OutcomeOf(time.Now().Add(c.othersAhead).UnixMilli(), nil), nil
 		}}, host)
-		setTokens(a, registry.Token{Name: "crew", Role: registry.Operator, Scope: `{kv=~"11.0|6.6"}`, ExpiresAtMs: time.Now().Add(c.expiresIn).UnixMilli(), Hash: registry.Hash{1}})
+		setTokens(a, registry.Token{Name: "crew", Role: registry.Operator, Scope: `{kv=~"11.+|6.6"}`, ExpiresAtMs: time.Now().Add(c.expiresIn).UnixMilli(), Hash: registry.Hash{1}})
 		if got := rpc.OutcomeOf(struct{}{}, a.checkNumbersKept(t.Context(), a.Registry.State(), retyped)); got.Status != c.want {
 			t.Errorf("%+v: got %d %s", c, got.Status, got.Body)
 		}
