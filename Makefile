@@ -20,7 +20,7 @@ planted:
 LONG_TESTS = clients/python|cmd/bracket|packaging|replica|server|server/(console|standing)|sim/(chaos|feeding|replay)|node|cluster|span|iec104|modbus|opcua|estimate
 RACE_PACKAGES ?= $(shell go list ./... | grep -vE '/($(LONG_TESTS))$$')
 # These wait for promtool, and would use up their package's time.
-ALERT_HISTORIES = ^Test(AlertRulesFollow|AlertFollows|AlertFires|KnownBugAlert|KnownBugAlarm)
+ALERT_HISTORIES = ^Test(AlertRulesFollow|AlertFollows|AlertFires|KnownBugAlert|AlarmStaysEnded)
 RACE_TEST = go test -race -gcflags=go.etcd.io/bbolt/...=-d=checkptr=0 -vet=off -count=1 -timeout 2m -skip '$(ALERT_HISTORIES)'
 .PHONY: race
 race:

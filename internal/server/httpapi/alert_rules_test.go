@@ -442,12 +442,12 @@ func TestKnownBugAlertMissesWhatCameJustBeforeAnOutage(t *testing.T) {
 	wantFailure(t, true, 5034, 5111, 5195)
 }
 
-func TestKnownBugAlertMissesAScrapeThatIsSoonFollowedByAFailure(t *testing.T) {
+func TestAlertFollowsAScrapeThatIsSoonFollowedByAFailure(t *testing.T) {
 	t.Parallel()
 	testtool.Must(t, errors.Join(judgeHistory(t, 5187, true), judgeHistory(t, 7018, true), judgeHistory(t, 7273, true)))
 }
 
-func TestKnownBugAlarmReturnsWithAServerThatMissedTwoEdits(t *testing.T) {
+func TestAlarmStaysEndedAlthoughAServerMissedTwoEdits(t *testing.T) {
 	t.Parallel()
 	testtool.Must(t, judgeHistory(t, 7303, true))
 }
