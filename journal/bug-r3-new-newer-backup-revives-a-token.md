@@ -7,3 +7,9 @@
 **Fix.** A revocation also leaves a mark with its cluster's identity. A restore leaves a token out if the backup lacks such a mark.
 
 **Test.** `TestNewerBackupLeavesOutATokenThatWasRevokedAfterARestore`, which failed first. It costs one more fingerprint for each name that a cluster revokes.
+
+## A newer backup's revocation ended nothing
+
+This was a further lead. If Tuesday's backup had revoked the token, it stayed, since Monday's restore had given it a new secret.
+A restored token now remembers its fingerprint in the backup, and ends if a later backup has revoked that and lacks the name. Going by the name alone would end a token that was added anew.
+See `TestNewerBackupEndsARestoredTokenThatItHasRevoked`, which failed first. A token that an earlier release restored remembers nothing.

@@ -40,7 +40,7 @@ func leftAlone[T any](present, saved []T, name func(T) string, same func(a, b T)
 
 // sameRights ignores the secrets, since no restore brings one back.
 func sameRights(a, b registry.Token) bool {
-	a.Hash = b.Hash
+	a.Hash, a.RestoredFrom = b.Hash, b.RestoredFrom
 	return a == b
 }
 
@@ -104,12 +104,23 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		ended := func(t registry.Token) bool {
 			return dropped || state.RevokedSince(saved, t, clusters) || t.Expired(now())
 		}
+		r.revokeRestored(state, saved, change)
 		if err := r.restoreTokens(state, saved.Tokens, ended, change); err != nil {
 			return nil, err
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
 		return change, r.refuseLoss(state, state.CheckRestorable(r.Changes), "Keep the inventory and add any missing tokens and questions anew")
 	})
+}
+
+// revokeRestored ends the tokens that an earlier restore gave new secrets, and that this backup has revoked and not added again.
+func (r *replacement) revokeRestored(state *registry.State, saved *registry.Backup, change *registry.Change) {
+	then := &registry.State{Revoked: saved.Revoked}
+	for _, token := range state.Tokens {
+		if then.Revokes(token.RestoredFrom) && !slices.ContainsFunc(saved.Tokens, func(t registry.Token) bool { return t.Name == token.Name }) {
+			change.Revoked, r.TokensRevoked = append(change.Revoked, token.Fingerprint()), append(r.TokensRevoked, token.Name)
+		}
+	}
 }
 
 // restoreTokens gives each a new secret, since a backup cannot say which have been revoked after it.
@@ -128,6 +139,7 @@ func (r *replacement) restoreTokens(state *registry.State, saved []registry.Toke
 		case ended(token):
 			r.TokensLeftOut = append(r.TokensLeftOut, token.Name)
 		default:
+			token.RestoredFrom = token.Fingerprint()
 			r.NewSecrets[token.Name], token.Hash = registry.NewSecret()
 			tokens, r.TokensRestored = append(tokens, token), append(r.TokensRestored, token.Name)
 		}
@@ -135,7 +147,7 @@ func (r *replacement) restoreTokens(state *registry.State, saved []registry.Toke
 	if r.DryRun {
 		r.NewSecrets = nil // They would never work.
 	}
-	if r.TokensKept = r.TokensRestored == nil; r.TokensKept {
+	if r.TokensKept = r.TokensRestored == nil && r.TokensRevoked == nil; r.TokensRestored == nil {
 		return nil
 	}
 	if err := registry.CheckTokens(tokens); err != nil {

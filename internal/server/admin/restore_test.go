@@ -107,3 +107,22 @@ func TestNewerBackupLeavesOutATokenThatWasRevokedAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestNewerBackupEndsARestoredTokenThatItHasRevoked(t *testing.T) {
+	add := &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"desk"}`)}
+	for story, stays := range map[string]bool{"revoked": false, "renewed": true, "added anew": true} {
+		lost, _ := newAdmin(t)
+		a, _ := newAdmin(t)
+		if perform(t, lost, add); story == "added anew" {
+			perform(t, a, add)
+		} else {
+			perform(t, a, &rpc.Call{Operation: Restore, Body: backupOf(lost)})
+		}
+		if perform(t, lost, &rpc.Call{Operation: RevokeToken, Name: "desk"}); story == "renewed" {
+			perform(t, lost, add)
+		}
+		if perform(t, a, &rpc.Call{Operation: Restore, Body: backupOf(lost)}); (len(a.Registry.State().Tokens) == 1) != stays {
+			t.Errorf("%s: there are %d tokens", story, len(a.Registry.State().Tokens))
+		}
+	}
+}

@@ -69,6 +69,8 @@ type Token struct {
 	// Scope, unless empty, selects the only sensors that an operator may change.
 	Scope string `json:"scope,omitempty"`
 	Hash  Hash   `json:"sha256,omitzero"`
+	// RestoredFrom is its fingerprint in the backup that brought it here, if one did. Earlier releases drop it.
+	RestoredFrom string `json:"-"`
 }
 
 // Expired reports whether the token's time is over.

@@ -76,6 +76,7 @@ func printRestored(a *admin.Applied) error {
 		"\nTo change one, revoke it and add it again.")
 	printNames("Tokens that stay, although the backup lacks them", a.TokensLeftAlone.NotInBackup, "")
 	printNames("Tokens left out, since they expired or were revoked after the backup", a.TokensLeftOut, "")
+	printNames("Tokens that this backup revokes", a.TokensRevoked, "")
 	if len(a.TokensRestored) == 0 {
 		return nil
 	}
