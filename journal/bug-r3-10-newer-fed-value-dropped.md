@@ -72,3 +72,7 @@ That cures `older-value-replaces-a-padded-one`. `TestValueWhoseAgeFallsDoesNotRe
 
 **The interval was not built.** It would be wide for the shares in the first column, and for all the time of a steady lag. So those programs would lose their exact answers for good. The link also has no form for a sample that is an interval.
 `second-program-blinds-a-fed-sensor` stays for the same reason.
+
+**A regression.** A tester found that true ages of 2 s, 2 s and 1 s left a sensor unknown until its next value, although the program answered `resend`. Those are the bytes of the case, up to that answer.
+So a program that repeats the doubted value when it is asked again now ends this kind of doubt. `TestAnswerToResendEndsADoubtAboutPadding` failed before.
+One that repeats an older value then is believed, as it was before this rule. One that ignores `resend` is still unknown until its next value.

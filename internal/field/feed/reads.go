@@ -39,6 +39,7 @@ func (s *Sampler) read(now clock.Time, c *channel) {
 		return
 	}
 	s.lastRead++
+	p.answer.askedAgain = p.answer.inDoubt
 	p.open = append(p.open[max(0, len(p.open)+1-maxOpenReads):], read{s.lastRead, now})
 	s.Ask(c.source, s.lastRead)
 }

@@ -121,3 +121,23 @@ func TestLaggingProgramsAreSeldomDoubted(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswerToResendEndsADoubtAboutPadding(t *testing.T) {
+	y := newYard(specs(wire.Periodic, "a?heartbeat_ms=60000"))
+	y.sampler.AskAgain = y.AskAgain
+	y.pass(5 * time.Second)
+	for value := range 2 {
+		y.write(fmt.Sprintf(`{"key":"a","value":%d,"age_ms":3000}`, value))
+		y.pass(time.Second)
+	}
+	for range 2 {
+		y.write(`{"key":"a","value":30,"age_ms":2000}`)
+	}
+	if y.pass(2 * time.Second); y.latest[0] == 30 {
+		t.Error("a line that only came twice was believed")
+	}
+	y.write(`{"key":"a","value":30,"age_ms":4030}`)
+	if y.pass(time.Second); y.latest[0] != 30 {
+		t.Errorf("the answer to resend gave %v", y.latest[0])
+	}
+}
