@@ -39,3 +39,14 @@ An edit that cuts into those limits, of a sensor that has not been heard since, 
 **Cost.** 16 bytes for each sensor. A sensor that has been dead since a restart cannot be narrowed, and is named as out of range until it gives a value. An on-demand one that has not been read since gets one read.
 
 **Still open.** A site that is rebuilt on empty disks is in its first generation again. A jump across a restart of the servers and the station together is not seen.
+
+## A server that was away kept an old last reading
+
+**Found by** seed 9401119 of the search of false limits. A replica was cut off through three edits. It caught up on the frames before it had their inventory, so it skipped a reading of 120, and the sensor then read badly.
+Its two peers were cut off next, and it judged a max of 100 by its own last reading, of 80.
+
+**Fix.** A server that takes an inventory while it is catching up asks its peers for their traces a second later. Those replace each last reading that no frame has borne out since. A copy does the same.
+
+**Wrong guess.** We first mended only the copy, which had that gap too, as `TestCopyReplacesALastReadingFromBeforeItsServerWasAway` shows. But this replica had made none.
+
+Seed 9410633 also fails, and seems to be the judge's mistake. It takes the end of a band at 80.5 for a showing of the 80.5 that came a second later. The judge is unchanged.

@@ -14,3 +14,12 @@ func (s *Store) ImportTraces(at Moment, x *Extract) {
 	}
 	s.Adopt(at, wire.SitePartition, traces) // Those of a copy name no partition.
 }
+
+// YieldLast lets a peer's traces replace the last readings that this store has kept from before it missed some frames.
+func (s *Store) YieldLast(traces []Trace) {
+	for i := range traces {
+		if index, found := traces[i].In(s.Inventory); found && s.Sensors[index].side == unknown && traces[i].last() != anywhere {
+			s.Sensors[index].lastAdopted = true
+		}
+	}
+}

@@ -153,6 +153,8 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 	c := s.cursor(x.Name)
 	if !c.Synced {
 		s.restoreTraces(at, x.Traces)
+	} else {
+		s.YieldLast(x.Traces)
 	}
 	if x.Process.Key == 0 {
 		if c.Process == nil && c.station >= 0 {

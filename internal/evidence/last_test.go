@@ -43,3 +43,20 @@ func TestNarrowedLimitsAreJudgedByTheLastReadingWhateverCameBetween(t *testing.T
 		}
 	}
 }
+
+func TestCopyReplacesALastReadingFromBeforeItsServerWasAway(t *testing.T) {
+	now, peer, away := midway(4), newBench(t), newBench(t)
+	last := away.Store
+	away.Store = NewStore(away.Inventory, away.Layout)
+	away.Open(now)
+	away.Inherit(last)
+	peer.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 1, Values: []float64{90}}}})
+	for _, b := range []*bench{peer, away} {
+		b.take(4, wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Sampling: now})
+	}
+	x := peer.Export(Instant{At: now}, peer.Cursors[0])
+	away.Import(now, now, Moment{now, now}, &x, away)
+	if away.ImportTraces(Moment{now, now}, &x); !away.Sensors[unrated].last.Contains(90) {
+		t.Errorf("it was last at 90, and not in %v", away.Sensors[unrated].last)
+	}
+}

@@ -117,8 +117,9 @@ func (n *Node) takeGrid() bool {
 		store = n.Grid.takeStore()
 		store.InventoryVersion = n.Grid.Version
 		sampleGroups = store.Succeed(n.now, n.store)
-		if !n.isSite() && n.Grid.Site.Site().Size() > mostToldTraces {
-			n.recollectFrom(n.now.Add(recollectAgain)) // Only some replicas may have the traces of a large move.
+		// A server that was away may have skipped this version's frames, and only some replicas may have the traces of a large move.
+		if wasAway := n.awayAt != clock.Never; wasAway || !n.isSite() && n.Grid.Site.Site().Size() > mostToldTraces {
+			n.recollectFrom(n.now.Add(recollectAgain), wasAway)
 		}
 	}
 	if !onlyMarked {

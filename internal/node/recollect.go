@@ -16,12 +16,15 @@ const recollectAgain, mostRecollectTries = time.Second, 10
 type recollecting struct {
 	from, tries int
 	askAt       clock.Time
+	// yields says that this server has missed frames, so that the other's traces may be newer than its own.
+	yields bool
 }
 
 // recollectFrom begins again at a time.
-func (n *Node) recollectFrom(at clock.Time) {
+func (n *Node) recollectFrom(at clock.Time, yields bool) {
 	for _, server := range n.replica.Servers() {
-		n.recollecting[server] = recollecting{askAt: at}
+		last := n.recollecting[server]
+		n.recollecting[server] = recollecting{askAt: at, yields: yields || last.yields && last.askAt != clock.Never}
 	}
 }
 
@@ -45,7 +48,7 @@ func (n *Node) recollect() {
 			continue
 		}
 		if r, begun := n.recollecting[server]; !begun && n.copiedAt == -clock.Never || begun && n.now >= r.askAt && r.tries < mostRecollectTries {
-			n.recollecting[server] = recollecting{r.from, r.tries + 1, n.now.Add(recollectAgain)}
+			n.recollecting[server] = recollecting{r.from, r.tries + 1, n.now.Add(recollectAgain), r.yields}
 			n.Out.ToPeer(server, &Message{Recollect: &Recollect{From: r.from}})
 		}
 	}
@@ -65,8 +68,11 @@ func (n *Node) takeRecollection(from int, m *Message) {
 	if part.From != r.from || r.askAt == clock.Never {
 		return
 	}
+	if r.yields {
+		n.store.YieldLast(part.Traces)
+	}
 	n.store.Adopt(n.dateTraces(from, m), n.Partition, part.Traces)
-	if r = (recollecting{from: part.Next, askAt: n.now.Add(partGap)}); part.Last {
+	if r = (recollecting{from: part.Next, askAt: n.now.Add(partGap), yields: r.yields}); part.Last {
 		r.askAt = clock.Never
 	}
 	n.recollecting[from] = r

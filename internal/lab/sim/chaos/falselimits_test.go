@@ -40,6 +40,7 @@ func TestSeedsThatOnceDeniedAReading(t *testing.T) {
 	for name, seed := range map[string]uint64{
 		"a move to a lost partition": 2783, "a stale trace": 1003, "three quick edits": 2463, "two excursions in one report": 2261,
 		"a move back to a station": 5101007, "a value that no station heard": 5100398, "a silent sensor beside a fed one": 5101178,
+		"an old last reading on a server that was away": 9401119,
 	} {
 		if err := newFalseTrial(seed, nil).run(); err != nil {
 			t.Errorf("%s: %v", name, err)
