@@ -138,6 +138,7 @@ Three changes outdated many entries, which are marked:
 - [Where the eighth release stands](where-the-eighth-release-stands.md)
 - [What new seeds found after the last fixes](new-seeds-after-the-last-fixes.md)
 - [A check of tests that had been loosened or replaced](a-check-of-loosened-tests.md)
+- [A second reading of the tests that were replaced](replaced-tests-checked.md)
 - [Upgrading from real releases](upgrading-from-real-releases.md)
 - [The eighth release, measured](the-eighth-release-measured.md)
 - [What closing the kinds of wrong answer cost](what-closing-the-kinds-cost.md)

@@ -98,18 +98,23 @@ func TestNoClockTakesARebuildForARehearsal(t *testing.T) {
 	}
 }
 
-// The site's group is newer than the backup, and older than a restore that was not declared a rehearsal.
+// The site's group is older than a restore that was not declared a rehearsal. The backup names an earlier group, or none.
 func TestKnownBugStationFromAnUndeclaredRehearsalStopsARestartedSite(t *testing.T) {
-	w := quietWorld(t, 3)
-	saved := w.leader().member.Witness()
-	w.startOnly(0, w.hosts...)
-	spare := lineage.Witness{Cluster: "spare", Supersedes: saved.Cluster, Epoch: w.leader().member.unixMs(), SavedBy: saved.Group}
-	forEach(w, func(h *host) { h.member.HearWitness(spare) })
-	if w.run(2 * time.Second); w.leader() != nil {
-		t.Error("the site goes on, so update docs/known-issues.md")
+	for form, restarted := range map[string]bool{"a restart": true, "an earlier release's backup": false} {
+		w, savedBy := quietWorld(t, 3), uint64(0)
+		saved := w.leader().member.Witness()
+		if restarted {
+			savedBy = saved.Group
+			w.startOnly(0, w.hosts...)
+		}
+		spare := lineage.Witness{Cluster: "spare", Supersedes: saved.Cluster, Epoch: w.leader().member.unixMs(), SavedBy: savedBy}
+		forEach(w, func(h *host) { h.member.HearWitness(spare) })
+		if w.run(2 * time.Second); w.leader() != nil {
+			t.Fatalf("the site goes on after %s, so update docs/known-issues.md", form)
+		}
+		check(w.call(15*time.Second, w.hosts[0].member.AcceptRollback))
+		w.settle(10 * time.Second)
 	}
-	check(w.call(15*time.Second, w.hosts[0].member.AcceptRollback))
-	w.settle(10 * time.Second)
 }
 
 func TestKnownBugEpochFallsOnceNoDiskRecallsAFastClock(t *testing.T) {

@@ -36,6 +36,7 @@ func TestEditKeepsWhatAStandingQuestionMeans(t *testing.T) {
 		{`max(load{region="south"}) > 1`, PatchInventory, "id,region\ns,north\n", ""},
 		{`max(load{kv=~"11.+|6.6"}) > 1`, ApplyInventory, retyped, "would take other sensors"},
 		{"max(load{kv=~`11\\.0|6\\.6`}) > 1", ApplyInventory, retyped, ""},
+		{`max(load{kv=~"11.0|6.6"}) > 1`, ApplyInventory, retyped, ""},
 		{`max(load{kv!="11.0"}) > 1`, ApplyInventory, retyped, ""},
 		{`count(load * rating > 1e308) > 0`, PatchInventory, "id,number:rating\ns,0.5\n", ""},
 		{`count(load > Rating) > 0`, PatchInventory, "id,number:rating\ns,\n", "has no rating"},

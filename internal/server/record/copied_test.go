@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -78,6 +79,20 @@ func TestNewModeOfAStoppedFolderIsNoGap(t *testing.T) {
 	testtool.Must(t, os.Chmod(dir, testtool.MustGet(os.Stat(dir)).Mode()))
 	if accounted(t, testtool.MustGet(Open(dir, 1<<20)), meanwhile) {
 		t.Error("it has a gap")
+	}
+}
+
+func TestKnownBugNewModeOfEveryFileLooksLikeAGap(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir() + "/replies"
+	stop(t, testtool.MustGet(Open(dir, 1<<20)))
+	meanwhile := Record{AtMs: time.Now().UnixMilli()}
+	time.Sleep(1500 * time.Millisecond) // A change within a second passes for part of the stop.
+	for _, path := range append(testtool.MustGet(filepath.Glob(dir+"/*")), dir) {
+		testtool.Must(t, os.Chmod(path, testtool.MustGet(os.Stat(path)).Mode()))
+	}
+	if !accounted(t, testtool.MustGet(Open(dir, 1<<20)), meanwhile) {
+		t.Error("it has no gap, so update docs/known-issues.md")
 	}
 }
 

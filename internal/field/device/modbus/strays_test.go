@@ -165,7 +165,7 @@ func TestFullLineBelievesNoStrayThatJumpsAndSoonBelievesAStep(t *testing.T) {
 		for round := range 200 {
 			switch {
 			case round%10 == 9:
-				stray = 40000
+				stray = oneOf(random, 5000, 40000)
 			case round%50 == 23, round > 181 && round < 187:
 				level += 1000
 			}
