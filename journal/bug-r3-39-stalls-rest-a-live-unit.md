@@ -13,3 +13,10 @@
 **Cost.** On such a line, a unit that really dies takes a wait from each round for 15 s.
 
 **Left.** Losses with no late reply still bring a rest. `TestKnownBugLiveUnitRestsOnAVeryFaultyLine` now shows that form.
+
+## One late reply let a dead unit starve its line
+
+The tester of that fix found its cost too high. After one late reply, a dead unit with three blocks left a sound neighbour 54 to 68% of its answers, against 82 to 87%.
+
+One late reply excused any number of silences. Each now excuses one. In `TestLateReplyDoesNotPutOffTheRestOfAUnitThatDies`, the dead unit was awaited 15 times before, and at most 6 now, against 5 with no late reply.
+Over the same 200 seeds, the least is now 572 and the median 692.

@@ -117,6 +117,7 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 	case errors.Is(err, errBehind), errors.Is(err, errSecondMaster), errors.Is(err, line.ErrLineInUse), isBroken(err) && !silentBesideAnother:
 		// The unit has not failed, and needs no rest.
 	case errors.Is(err, line.ErrLate) && m.mayBeHeldUp(u):
+		u.excusedAt = time.Now()
 	case !u.rests.Failed(ofBlock, err, began):
 		m.rests.Failed(ofUnit, err, began)
 	}
@@ -126,10 +127,10 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 // stallsLast is how long a live unit's silence may be put down to its line.
 const stallsLast = 15 * time.Second
 
-// mayBeHeldUp reports whether a unit has only just fallen silent, on a line where another has lately replied late.
+// mayBeHeldUp reports whether another unit's late reply can explain a unit's silence. Each explains only one.
 func (m *modbus) mayBeHeldUp(u *served) bool {
 	for _, other := range m.units {
-		if other != u && time.Since(other.repliedLateAt) < line.LongestRest {
+		if other != u && other.repliedLateAt.After(u.excusedAt) && time.Since(other.repliedLateAt) < line.LongestRest {
 			return time.Since(u.answeredAt) < stallsLast
 		}
 	}

@@ -299,3 +299,37 @@ func TestTwoStationsReadAUnitThatIgnoresOtherTables(t *testing.T) {
 		}
 	})
 }
+
+func TestLateReplyDoesNotPutOffTheRestOfAUnitThatDies(t *testing.T) {
+	// waits is how many requests the dead unit gets, if its neighbour replied late so many rounds before the death.
+	waits := func(before int32) (asked int32) {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			const death = 20
+			var round, unanswered atomic.Int32
+			var wasLate atomic.Bool
+			g.serve = func(q query) []byte {
+				switch time.Sleep(10 * time.Millisecond); {
+				case q.unit == 3 && round.Load() >= death:
+					unanswered.Add(1)
+					return nil
+				case q.unit == 2 && round.Load() == death-before && !wasLate.Swap(true):
+					time.Sleep(1500 * time.Millisecond)
+				}
+				return q.give(0)
+			}
+			s := g.open(t, "1?unit=3", "1000?unit=3", "2000?unit=3", "1?unit=2", "1?unit=1")
+			for ; round.Load() < death+8; round.Add(1) {
+				s.Read()
+				time.Sleep(time.Second)
+			}
+			asked = unanswered.Load()
+		})
+		return asked
+	}
+	usual := waits(100)
+	for _, before := range []int32{10, 1, 0} {
+		if got := waits(before); got > usual+1 {
+			t.Errorf("after a late reply %d rounds before, the dead unit was awaited %d times, and otherwise %d", before, got, usual)
+		}
+	}
+}

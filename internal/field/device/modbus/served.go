@@ -16,6 +16,8 @@ type served struct {
 	rhythm   rhythm
 	// answeredAt is when a read of it last ended well, and repliedLateAt when a frame of its last came unawaited.
 	answeredAt, repliedLateAt time.Time
+	// excusedAt is when its silence was last put down to its line.
+	excusedAt time.Time
 	// missedAt is when it last left a request for a block unanswered.
 	missedAt time.Time
 	// givenUp is the latest request that got no frame, until one comes.
