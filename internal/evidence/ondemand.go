@@ -36,7 +36,8 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	} else {
 		value = widenedWithin(s.widestLimits(index), sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1))
 	}
-	s.noteRead(index, liveRead{sample: middle, from: from, left: until, arrived: min(arrived, s.now), seq: r.Seq})
+	measured := from + int64(min(r.Margin, uint64(until-from)))
+	s.noteRead(index, liveRead{sample: middle, from: from, measured: measured, left: until, arrived: min(arrived, s.now), seq: r.Seq})
 	s.record(index, middle, value, 2*r.Seq)
 	sensor.ReadAt = from // Until now it has dated the anchor that a bad read drops.
 

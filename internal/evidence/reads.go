@@ -25,6 +25,8 @@ type liveRead struct {
 	// value holds the truth at sample. The read itself was true at some time from from to left, when its frame left.
 	value              interval.Interval
 	sample, from, left int64
+	// measured is the earliest that it was measured. That is later than from by its report's margin.
+	measured int64
 	// through is the last sample for which it stands without a rate. It is before left if there is none.
 	through int64
 	// arrived is no earlier than left, on this server's clock.
@@ -70,7 +72,7 @@ func (s *Store) isFresh(index int32, span time.Duration) bool {
 	return isModbus && age <= period+register.Heartbeat.Within
 }
 
-// live is At for a live sensor, with the earliest sample at which any read behind the interval can have been true.
+// live is At for a live sensor, with the earliest sample at which any read behind the interval can have been measured.
 func (v *View) live(index int32) (have interval.Interval, seq uint32, from int64) {
 	sensor, limits := &v.store.Sensors[index], v.Limits(index)
 	if sensor.latestSeq == 0 {
@@ -84,10 +86,13 @@ func (v *View) live(index int32) (have interval.Interval, seq uint32, from int64
 		reads = reads[len(reads)-1:]
 	}
 	if have, from = widened(sensor.Latest, sensor.LatestSample), sensor.ReadAt; sensor.TrustsRate() {
+		if last := len(reads) - 1; last >= 0 && reads[last].from == from && reads[last].seq == sensor.latestSeq {
+			from = reads[last].measured
+		}
 		// A read that came for this instant says more of it than those that have come since.
 		for i := len(reads) - 2; i >= 0 && reads[i+1].sample > v.Last; i-- {
 			if both := have.Meet(widened(reads[i].value, reads[i].sample)); both.Lo <= both.Hi && both != have {
-				have, from = both, min(from, reads[i].from)
+				have, from = both, min(from, reads[i].measured)
 			}
 		}
 		return have, sensor.latestSeq, from
@@ -106,7 +111,7 @@ func (v *View) live(index int32) (have interval.Interval, seq uint32, from int64
 		if i < len(reads)-1 {
 			value = widened(read.value, read.sample)
 		}
-		if have, seq, from = have.Hull(value), max(seq, read.seq), min(from, read.from); had {
+		if have, seq, from = have.Hull(value), max(seq, read.seq), min(from, read.measured); had {
 			return have, seq, from
 		}
 	}

@@ -238,6 +238,21 @@ func TestSampledAfterWaitsBeforeItRepeatsAReadThatWasDatedBack(t *testing.T) {
 	}
 }
 
+func TestMarginWidensAReadWithoutAgeingIt(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	const margin = 2 * time.Second
+	m.dead[0] = true // Its only reply is the one below, which comes once its period of lag has passed.
+	m.inField(1200*ms, func() {
+		report := m.points[0].Report(0, m.now.Add(-m.trip-m.requests[0].Period-margin).Sample(wire.LiveSample), m.value(0, m.now))
+		report.Margin = uint64(margin / wire.LiveSample)
+		m.host.Read(m.now, 0, report, m.trip)
+	})
+	reply := m.request(api.Request{Query: `avg(level{id="p000"})`, Accuracy: api.Within(5), DeadlineMs: 1500, SampledAfter: "now"})
+	if reply.Status != api.Answer || reply.High-reply.Low < 2*rate*margin.Seconds() {
+		t.Errorf("it gave %+v", reply)
+	}
+}
+
 func TestReadThatIsDatedBackStandsAlthoughItsRateIsDistrusted(t *testing.T) {
 	const point = `avg(level{id="p000"})`
 	m := newMeters(t, meterCount, 20*ms)

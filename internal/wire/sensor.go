@@ -24,6 +24,8 @@ type Report struct {
 	Promise    Promise
 	Profile    Profile
 	RateBroken bool
+	// Margin is how many samples early a Live sensor's Sample is, only so that its rate widens the value enough.
+	Margin uint64
 }
 
 // Command is the server's half of a contact: a probe, or the acknowledgement of a push.

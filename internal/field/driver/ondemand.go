@@ -39,7 +39,9 @@ func (d *driver) takeRead(s sample) {
 	for i := 0; i < len(p.channels) && !s.Unanswered; i++ {
 		// A device may show a value up to a period late.
 		c, from := p.channels[i], s.Asked.Add(-s.Readings[i].Age-p.period).Sample(wire.LiveSample)
-		report := c.onDemand.Report(c.index, from, s.Readings[i].Value)
+		margin := int64((s.Readings[i].Margin + wire.LiveSample - 1) / wire.LiveSample)
+		report := c.onDemand.Report(c.index, from-margin, s.Readings[i].Value)
+		report.Margin = uint64(margin)
 		d.host.Read(clock.Now(), c.station, report, s.Answered.Sub(s.Asked))
 	}
 }

@@ -39,7 +39,7 @@ var requestsToConnect = map[string]uint64{"OPC UA": 2, "IEC 104": 1, "IEC 104 wi
 // markers come before the second read, and end the debt that a new unit is taken to have.
 var markers = map[string]uint64{"Modbus": 1}
 
-// toCoverStep is how much older a whole number counts as.
+// toCoverStep is the margin of a whole number.
 var toCoverStep = map[string]time.Duration{"Modbus": period / 2}
 
 func twoObjects(t *testing.T, points func(testing.TB, ...asdu.InformationObject) server.HandlerFunc) (string, []string) {
@@ -79,6 +79,9 @@ func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {
 			r := l.await(1, 11, nil)
 			if from := clock.StartOf(r.Sample, wire.LiveSample); from > clock.Now().Add(-period) || from < before.Add(-period-toCoverStep[name]-wire.LiveSample) {
 				t.Errorf("a value that may be a period late is said to be true from %v after its probe", from.Sub(before))
+			}
+			if margin := time.Duration(r.Margin) * wire.LiveSample; margin != toCoverStep[name] {
+				t.Errorf("its margin is %v", margin)
 			}
 			l.order(wire.Order{Commands: []wire.Command{probe}}) // as another server would, before it had heard the reply
 			time.Sleep(3 * period)

@@ -53,8 +53,10 @@ type Options struct {
 type Reading struct {
 	Value float64
 	// Age is how old the device said that the value was when it replied. It is zero if the device does not say.
-	// On demand it also covers the time since a heartbeat, and the time that the live value may take to move by a step.
+	// On demand it also covers the time since a heartbeat.
 	Age time.Duration
+	// Margin is how long the rate of a sensor on demand takes to cover the value's error, such as its rounding. It is no part of its age.
+	Margin time.Duration
 	// Cached is how long before the request a gateway may have taken the value from its device.
 	Cached time.Duration
 	// Takes is how long its request holds a sound line when the values have changed. If it is zero, the reply's own time says so.
@@ -99,7 +101,7 @@ func Scaled(raw any, scaling source.Scaling) Reading {
 // longestStep is as long as the longest period.
 const longestStep = time.Hour
 
-// coverSteps dates back each value that is read on demand, until the widening by its rate covers its step.
+// coverSteps gives each value that is read on demand a margin for its step.
 // The period does not help, since the device may lag by all of that before it rounds.
 func coverSteps(request *source.Request, readings []Reading) {
 	for i, r := range readings {
@@ -109,7 +111,7 @@ func coverSteps(request *source.Request, readings []Reading) {
 		if seconds := r.Step / request.MaxRates[i]; seconds > longestStep.Seconds() {
 			readings[i] = Unknown(fmt.Errorf("its max_rate takes over %v to cover its step of %v, so read it each period", longestStep, r.Step))
 		} else {
-			readings[i].Age += time.Duration(seconds * float64(time.Second))
+			readings[i].Margin += time.Duration(seconds * float64(time.Second))
 		}
 	}
 }

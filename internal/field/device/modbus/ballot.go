@@ -15,6 +15,9 @@ const shareForStrays, shareForSteps = 0.5, 0.1
 // waryFor is how long one stray makes others likely on its line.
 const waryFor = time.Hour
 
+// slowTrip is the round trip from which a wider interval costs a query less than a third read does.
+const slowTrip = 500 * time.Millisecond
+
 var errUnconfirmed = errors.New("it has jumped, and its line has no time to confirm that before the next period")
 
 // ballot decides how many strays one read of a block must outvote, and takes the readings from its replies.
@@ -65,16 +68,16 @@ func (b *ballot) decode(words []uint16) []line.Reading {
 }
 
 // timesBetween returns how long each sensor's rate takes from one reply's value to the next's, or nil if one is too long.
-// A value on demand widens by its rate, so dating it back by that time bounds both.
+// A value on demand widens by its rate, so a margin of that time bounds both.
 func (b *ballot) timesBetween(from, to []line.Reading) []time.Duration {
-	if !b.q.onDemand || b.q.cache != nil {
+	if !b.q.onDemand || b.q.cache != nil || b.q.tripTo(b.registers[0].Unit) < slowTrip {
 		return nil
 	}
-	times := make([]time.Duration, len(to))
+	times, took := make([]time.Duration, len(to)), time.Since(b.began)
 	for i, rate := range b.q.rates[b.from:][:len(to)] {
 		switch moved := math.Abs(to[i].Value - from[i].Value); {
 		case moved == 0 || from[i].Err != nil && to[i].Err != nil:
-		case rate > 0 && moved <= rate*(time.Since(b.began)+b.q.period).Seconds()+to[i].Step:
+		case rate > 0 && moved <= rate*(took+b.q.period).Seconds()+to[i].Step:
 			times[i] = time.Duration(math.Ceil(moved / rate * float64(time.Second)))
 		default:
 			return nil
@@ -145,7 +148,7 @@ func (b *ballot) count(replies [][]uint16) ([]line.Reading, [][]uint16, error) {
 	readings, words := make([]line.Reading, len(b.registers)), make([][]uint16, len(b.registers))
 	for i, r := range b.registers {
 		if readings[i], words[i] = choose(r, b.want.span, replies, b.strict); b.apart != nil {
-			readings[i].Age = b.apart[i]
+			readings[i].Margin = b.apart[i]
 		}
 	}
 	switch votes := b.q.candidates[b.want.span].votes + 1; {

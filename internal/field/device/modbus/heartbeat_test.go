@@ -79,8 +79,8 @@ func TestWideningOnDemandCoversARegistersStep(t *testing.T) {
 		got := devicetest.OpenLike(t, g.network, wire.Spec{Period: time.Second, Kind: wire.Live, MaxRate: 0.25},
 			at+"10?type=int16&scale=-5", at+"20?type=int16&scale=0.01", at+"30?type=float32", at+"0?type=int16&scale_register=1", at+"40?type=int16&scale=1000").Read()
 		for i, want := range []time.Duration{20 * time.Second, 40 * time.Millisecond, 0, 40 * time.Second} {
-			if got[i].Err != nil || got[i].Age != want {
-				t.Errorf("reading %d is %+v, want the age %v", i, got[i], want)
+			if got[i].Err != nil || got[i].Margin != want || got[i].Age != 0 {
+				t.Errorf("reading %d is %+v, want the margin %v", i, got[i], want)
 			}
 		}
 		devicetest.Expect(t, got[4:], "read it each period")

@@ -245,7 +245,7 @@ func TestMovingValueOnDemandIsReadTwiceAndBothAreBounded(t *testing.T) {
 		const rate = 50
 		start, strayIn, truth := time.Now(), 0, 0
 		g.serve = func(q query) []byte {
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(900 * time.Millisecond)
 			value := 1000 + int(30*time.Since(start).Seconds())
 			if strayIn--; strayIn == 0 {
 				return q.give(value + oneOf(random, -40, 40))
@@ -256,7 +256,7 @@ func TestMovingValueOnDemandIsReadTwiceAndBothAreBounded(t *testing.T) {
 		s := devicetest.OpenLike(t, g.network, wire.Spec{Period: time.Second, Kind: wire.Live, MaxRate: rate}, "modbus://gateway/holding/0?type=uint16")
 		for round := range 50 {
 			r := s.Read()[0]
-			if r.Err != nil || math.Abs(r.Value-float64(truth)) > rate*r.Age.Seconds() {
+			if r.Err != nil || math.Abs(r.Value-float64(truth)) > rate*r.Margin.Seconds() {
 				t.Fatalf("a value of %d was read as %+v", truth, r)
 			}
 			// The second read also ends the debt with which a unit begins.
@@ -308,4 +308,20 @@ func TestKnownBugTwoStraysInOneReadAreBelieved(t *testing.T) {
 	if !believesStrays(t, "any", 10, 2) {
 		t.Error("they were not believed, so the known issue can go")
 	}
+}
+
+func TestNoiseOnAQuickLineDoesNotWidenAReadOnDemand(t *testing.T) {
+	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
+		g.serve = func(q query) []byte {
+			time.Sleep(20 * time.Millisecond)
+			return q.give(6000 + random.IntN(200))
+		}
+		s := devicetest.OpenLike(t, g.network, wire.Spec{Period: time.Second, Kind: wire.Live, MaxRate: 500}, "modbus://gateway/holding/0?type=uint16")
+		for range 50 {
+			if r := s.Read()[0]; r.Err != nil || r.Age+r.Margin > 100*time.Millisecond {
+				t.Fatalf("it was read as %+v", r)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
