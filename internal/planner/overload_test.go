@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -85,5 +86,37 @@ func TestCallersOwnShortDeadlinesDoNotKeepItsLongOnesOut(t *testing.T) {
 	}
 	if !b.answersSum() {
 		t.Error("it was never begun")
+	}
+}
+
+// Each of the short queries awaits a slow probe of its own. The planner has time to begin them all, but their looks would take any amount.
+func TestLooksAtShortRoundsDoNotKeepALongOneFromItsProbes(t *testing.T) {
+	const short = 1700
+	b := newBench(t, append([]meter{within(5).away(300 * ms)}, slices.Repeat([]meter{within(5).away(150 * ms)}, short)...)...)
+	b.runUntil(2100 * ms)
+	var used clock.Time
+	b.Stopwatch = func() clock.Time { used = used.Add(shortestSlice / 20); return used }
+	for i := range short {
+		if i == 200 {
+			b.Ask(b.now, 0, Ask{Request: request(`sum(load{station="m000"})`, 0, 5000), Left: 4965 * ms}, clock.Never)
+		}
+		b.Ask(b.now, 0, Ask{Request: request(fmt.Sprintf(`count(load{station="m%03d"} > 51)`, 1+i), 0, 200), Left: 165 * ms}, clock.Never)
+		if b.step(); i > 200 && !b.behind {
+			t.Fatal("the planner has time to spare")
+		}
+	}
+	if !b.answersSum() {
+		t.Error("its probe takes 0.3 s, and it has no answer after 1.5 s")
+	}
+}
+
+func TestLargeQueryGoesBeforeRoundsThatHaveJustBeenLookedAt(t *testing.T) {
+	const weight = 20 * ms
+	w := &waiter{Ask: Ask{Left: 165 * ms}, payer: payer{new(share), new(share)}, replyBy: clock.Time(165 * ms)}
+	now := w.arrived.Add(weight)
+	for left := 10 * ms; left < time.Second; left += 10 * ms {
+		if r := (&round{nextLook: now, replyBy: now.Add(left)}); r.turn(now) <= w.turn(now, weight) {
+			t.Errorf("a round with %v left goes first", left)
+		}
 	}
 }

@@ -12,14 +12,18 @@ import (
 
 // When there is more to do than fits a slice, work that can wait gives way to work that cannot, large work to small,
 // and callers that have used much time to those that have used little.
+//
+// Looks at rounds that await slow sensors can fill every slice for as long as a fault lasts. So work gives way only for a set time.
 
 const (
 	// A query needs promptTime for its barrier, a vouch and a batch of probes. Each step of its round can wait for one
 	// part in slackShare of the rest, so a planner that is behind looks at a round only a few times.
 	promptTime = 150 * time.Millisecond
 	slackShare = 3
-	// mostSlack keeps a long deadline from counting for more against a caller than a flood's use of time does.
+	// mostSlack keeps a long deadline from counting for more against a caller than a flood's use of time does, and leaves it to slow probes.
 	mostSlack = 300 * time.Millisecond
+	// A look can wait for lookSlack, if that leaves it half its time. It then takes in all that has come meanwhile.
+	lookSlack = 40 * time.Millisecond
 	// Work counts as workWeight times as much slack, so that many small rounds do not miss their deadlines behind a large one.
 	workWeight = 10
 	// Reading a sensor takes about sensorTime.
@@ -58,9 +62,9 @@ func (a *agenda) putOff(now clock.Time, of func(*lane) bool) bool {
 	return len(*a) < had
 }
 
-// slack is how much longer work can wait that has been ready since then.
-func slack(now, ready, replyBy clock.Time) time.Duration {
-	return min(max(0, ready.Add((replyBy.Sub(ready)-promptTime)/slackShare).Sub(now)), mostSlack)
+// slack is how long work can wait from when it is ready.
+func slack(ready, replyBy clock.Time) time.Duration {
+	return min(max(0, replyBy.Sub(ready)-promptTime)/slackShare, mostSlack)
 }
 
 // haste is how far work moves ahead once its time is short. Otherwise work for a long deadline that had used up the slack
@@ -70,13 +74,22 @@ func haste(now, replyBy clock.Time) time.Duration {
 }
 
 // turn is lower for a waiter that should go sooner. One that has been begun on goes first, so that no work is wasted.
-func (w *waiter) turn(now clock.Time) time.Duration {
+func (w *waiter) turn(now clock.Time, weight time.Duration) time.Duration {
 	if w.rounds > 0 {
-		return -promptTime
+		return weight - promptTime
 	}
 	// It is given up with a third of its time left, so a long deadline runs short that much sooner than a short one.
 	sooner := max(0, w.Left-promptTime) / 3
-	return slack(now, w.arrived, w.replyBy) - haste(now, w.replyBy.Add(-sooner)) + w.payer.name.used + w.clientUsed()
+	due := w.arrived.Add(slack(w.arrived, w.replyBy) + weight)
+	return max(0, due.Sub(now)) - haste(now, w.replyBy.Add(-sooner)) + w.payer.name.used + w.clientUsed()
+}
+
+// turn is that of its next look, which moves ahead by waiting, as far as haste could move other work.
+// A near deadline alone earns it nothing, since it may have been looked at a moment ago.
+func (r *round) turn(now clock.Time) time.Duration {
+	left := r.replyBy.Sub(r.nextLook)
+	due := r.nextLook.Add(min(max(left/leastLooks, lookSlack), left/2, mostSlack))
+	return max(due.Sub(now), -haste(now, now)) + weighed(r.took, len(r.waiters))
 }
 
 func (w *waiter) clientUsed() time.Duration {
@@ -148,7 +161,7 @@ func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 		if r.step != nil {
 			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.step.turn(now, r), order: len(tasks)})
 		} else if now >= r.nextLook || p.checkHasCome(r) {
-			tasks = append(tasks, task{round: r, lane: r.lane, turn: slack(now, r.nextLook, r.replyBy) - haste(now, r.replyBy) + weighed(r.took, len(r.waiters)), order: len(tasks)})
+			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.turn(now), order: len(tasks)})
 		}
 	}
 	return tasks
@@ -159,7 +172,7 @@ func (p *Planner) dueLanes(now, touchedAt clock.Time, tasks []task) []task {
 	first, least := len(tasks), time.Duration(math.MaxInt64)
 	for _, l := range p.queued {
 		if w := p.screen(now, l, touchedAt); w != nil && now >= l.nextRound {
-			tasks = append(tasks, task{lane: l, turn: w.turn(now) + weighed(l.openingTime, l.screened.count), order: len(tasks)})
+			tasks = append(tasks, task{lane: l, turn: w.turn(now, weighed(l.openingTime, l.screened.count)), order: len(tasks)})
 			least = min(least, w.clientUsed())
 		}
 	}

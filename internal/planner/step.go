@@ -175,5 +175,5 @@ func (p *Planner) Close() {
 
 // turn is that of a new round of the same lane, less the time that the step has taken. So steps end in about the order that they began.
 func (s *step) turn(now clock.Time, r *round) time.Duration {
-	return slack(now, s.began, r.lastReplyBy) - haste(now, r.lastReplyBy) + weighed(r.lane.openingTime, len(r.waiters)) - now.Sub(s.began)
+	return max(0, slack(s.began, r.lastReplyBy)-now.Sub(s.began)) - haste(now, r.lastReplyBy) + weighed(r.lane.openingTime, len(r.waiters)) - now.Sub(s.began)
 }

@@ -87,7 +87,7 @@ func TestQueryThatHasLostItsRoundGoesBeforeNewOnes(t *testing.T) {
 	b := newBench(t, within(1))
 	w := waiter{arrived: b.now, replyBy: b.now.Add(time.Second), payer: b.shares.of("", "")}
 	begun := w
-	if begun.rounds = 1; begun.turn(b.now) >= w.turn(b.now) {
+	if begun.rounds = 1; begun.turn(b.now, 0) >= w.turn(b.now, 0) {
 		t.Error("it waits its turn again")
 	}
 }
