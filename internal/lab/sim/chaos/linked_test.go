@@ -117,6 +117,15 @@ func TestPromisesHoldOverTheSensorLink(t *testing.T) {
 	t.Logf("%d seeds: %d answers were judged", len(answers), total)
 }
 
+// Few seeds lose a report that a device's later signals could hide. These do, though a change of timing can move some.
+func TestLostReportIsMadeUpForOverTheSensorLink(t *testing.T) {
+	for _, seed := range []uint64{65, 106, 134, 171} {
+		if _, err := linkedTrial(t, seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestKnownBugHealedLinkedSiteIsRefused(t *testing.T) {
 	for _, seed := range []uint64{8810012, 8830066} {
 		if _, err := linkedTrial(t, seed); err == nil {
