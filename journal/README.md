@@ -439,9 +439,12 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Full disks, a damaged file or a lost partition stopped more than they should](bug-r3-31-full-disks-stop-too-much.md)
 - [A token spent far more than its budget](bug-r3-32-budgets.md)
 - [Replies counted too few unreachable sensors, or gave the wrong reason](bug-r3-33-counts-and-reasons.md)
+- [Bug 33: what is known of its open cases](bug-r3-33-what-is-left.md)
 - [One lost reply refused new samples for 10 s](bug-r3-34-failed-read-dated-samples.md)
 - [A first Modbus read on demand took four requests](bug-r3-34-four-requests-on-demand.md)
 - [Bug 34: a query was refused at once when its probe was held back](bug-r3-34-held-back-probe.md)
+- [Bug 34: an idle station kept the stop of its clock to itself](bug-r3-34-idle-station-keeps-a-stop-to-itself.md)
+- [Bug 34: looks at waiting rounds starved other queries](bug-r3-34-looks-starve-other-queries.md)
 - [Queries were refused although an answer, or a tighter refusal, was possible](bug-r3-34-needless-refusals.md)
 - [Bug 34: a round gave up on a sensor whose station had already heard it](bug-r3-34-news-of-a-return-not-asked-for.md)
 - [A shed query had no bounds between distant centres](bug-r3-34-no-bounds-between-centres.md)
