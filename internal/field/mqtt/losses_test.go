@@ -130,3 +130,22 @@ func TestSoundNodeIsSeldomAskedWhateverItsPaceAndItsNeighbour(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstDataRenewsNothingWhileItsBrokerKeepsLosingMessages(t *testing.T) {
+	p := newPlant()
+	p.fromNeighbour("NDATA", 7)
+	p.fromNeighbour("NDATA", 9)
+	p.fromNeighbour("NDATA", 11)
+	clear(p.values)
+	if p.beat(1, time.Second); !p.has("nothing") {
+		t.Errorf("it gave %s", p.shown(metricSource+"m"))
+	}
+	for range 20 {
+		p.fromNeighbour("NDATA", 7)
+		clear(p.values)
+		p.beat(1, time.Second)
+	}
+	if !p.has("10 of 0s") {
+		t.Errorf("beside a node that cannot count, it gave %s", p.shown(metricSource+"m"))
+	}
+}
