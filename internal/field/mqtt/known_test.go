@@ -96,3 +96,11 @@ func TestKnownBugSoundMetricIsUnknownJustAfterABirth(t *testing.T) {
 		expectBug(t, form, y.shown(metricSource+"m"), c.want)
 	}
 }
+
+func TestKnownBugOneQueuedChangeAgesTheNextOnes(t *testing.T) {
+	y := newYard(metricSource + "m")
+	y.tell(Received, slices.Concat(said("NBIRTH", 0, 10, 30, 30), said("NDATA", 1, 20, 20, 21)))
+	y.pass(20 * time.Second)
+	y.tell(Received, said("NDATA", 2, 30, 0, 0))
+	expectBug(t, "a prompt change", y.shown(metricSource+"m"), "30 of 1s")
+}

@@ -2,13 +2,16 @@ package mqtt
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/mqtt/sparkplug"
 	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/wire"
 )
 
 func sentAgo(seconds int64) []byte { return whole(1, uint64(noon.UnixMilli()-1000*seconds)) }
@@ -230,5 +233,27 @@ func TestMetricWithNoNameOrAliasIsFoundByItsType(t *testing.T) {
 		if got := y.shown(metricSource + "m"); !strings.Contains(got, c.want) {
 			t.Errorf("a value that is %s gave %s, want %s", name, got, c.want)
 		}
+	}
+}
+
+func TestBirthFromAnEarlierSubscriptionIsNotRenewed(t *testing.T) {
+	y := newYard(metricSource + "m")
+	y.Enrol(y.now, 0, []wire.Spec{{Source: "mqtt://b/t", Period: time.Second}})
+	y.Tick(y.now)
+	y.Enrol(y.now, 1, []wire.Spec{{Source: metricSource + "m", Period: time.Second}})
+	y.tell(Received, fromNode("NBIRTH", 0, int16Metric("m", 1, 10)))
+	y.pass(time.Second) // The next birth falls between the two subscriptions.
+	if y.tell(Received, fromNode("NDATA", 1)); y.shown(metricSource+"m") != ErrNoBirth.Error() {
+		t.Errorf("it gave %s", y.shown(metricSource+"m"))
+	}
+}
+
+func TestHostsAreStaggeredAfterEachSharedRequest(t *testing.T) {
+	b := births{random: rand.New(rand.NewPCG(1, 0)), needed: true}
+	b.isDue(0, true)
+	b.ask(0, noon)
+	b.takeCommand(&message{payload: sparkplug.Rebirth(1)})
+	if at := clock.Time(2 * time.Second); b.isDue(at, true) || !b.isDue(at.Add(longestStagger), true) {
+		t.Errorf("its turn is at %v", b.turnAt.Sub(0))
 	}
 }

@@ -29,7 +29,7 @@ var onceFailed = map[string][]uint64{
 	"TestPaddedAgesDropNoNewerValue":                              {1100088},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068, 9400541, 9400629},
 	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
-	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 2200014, 9400512},
+	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 2200014, 9400512, 9600635},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306, 2201482, 9401041},
 	"TestConformingNodesWithCoarseClocksStayTrue":                 {9400225, 9400384, 9401751},
 	"TestPublishedSensorsStayTrueWhenClocksDisagree":              {1787, 21004233},
@@ -64,7 +64,7 @@ func (w *world) judge(t *testing.T, seed uint64) {
 func (w *world) knownForm() string {
 	switch fault := w.faults[0]; {
 	case w.broker == nil:
-	case strings.Contains(fault, "was published at"), strings.Contains(fault, "which no feeder gave"):
+	case strings.Contains(fault, "was published at"), strings.Contains(fault, "which no feeder gave"), strings.Contains(fault, "a newer value had come"):
 		// The lost birth had newer values, and may have had other aliases.
 		for _, n := range w.broker.nodes {
 			isAbout := func(q *quantity) bool { return strings.Contains(fault, q.id+" was") }
