@@ -54,10 +54,15 @@ func (s *sequence) take(r *report, birthIsOwed bool) (isNews bool, err error) {
 	}
 	if s.next = seq + 1; isNews {
 		s.lifeNext, s.spread = s.next, 0
-	} else if onTrial := s.unproven && s.awaitsNews; !onTrial && seq == s.lifeNext+s.spread && s.spread < math.MaxUint8 {
+	} else if s.mayBeOfLastLife(r) && seq == s.lifeNext+s.spread && s.spread < math.MaxUint8 {
 		s.spread++
 	}
 	return isNews, err
+}
+
+// mayBeOfLastLife is for a message that is no news. While a birth is on trial, that shows it to belong with that birth, unless it could never be news.
+func (s *sequence) mayBeOfLastLife(r *report) bool {
+	return !s.unproven || !s.awaitsNews || r.isData() && r.isHistory || r.kind == "DDEATH"
 }
 
 func (s *sequence) check(r *report, isBirth bool) error {
