@@ -44,7 +44,7 @@ Lessons are now shared among a broker's topics, by the mark's name (`codes.go`).
 Eleven rows of `TestNumericQualityIsJudgedByAllThatItsBrokerHasShown` failed before.
 
 The cost falls on two kinds of sound source, until they move or say `good=0`: a 0 at a broker that has shown no other value, and a steady value beside a classic gateway.
-A lone percentage that has only ever looked like a classic code is still refused.
+A lone percentage that has only ever looked like a classic code is still refused. A tester found that one which began at 0 was never learnt, and now it is.
 
 ## Two paths to one entry
 

@@ -44,6 +44,36 @@ It also dropped a whole node at each doubt. A doubt now only stops renewals, and
 
 Each node sends a birth every 7.5 to 10 minutes, unless its sources say `rebirth=needed`. A changing metric whose timestamps lag, or are in whole seconds, can be unknown for about a second after each. A late will costs one message or birth. A node whose births have no new metric timestamp is not renewed after two births in a row, until it has been asked again.
 
+## Signs of a loss with no gap
+
+The second reader named two, and `mqtt/losses_test.go` failed for each.
+
+- A silence that could hide a birth and the messages after it is doubted until a birth comes (`rhythm.go`). At first that took a node's pause between scans for a loss, as a tester found. A node must now have been watched for three times as long.
+- Another node's gap near a birth brings the audit forward (`recheck.go`). While gaps keep coming, the first data is doubted too, for three births at most.
+
+We did not try a jump in an aliased metric. A birth that is lost alone, with no other sign, is still believed.
+
+The nine searches then ran on several ranges of 2,000 new seeds. Their other failures had these causes, and each has a test in package mqtt that failed first.
+
+| seed | how it showed | cause |
+| --- | --- | --- |
+| 9400541 | A late metric was dated too new. | Its lateness was counted from when a queued message was sent. |
+| 9400512 | A value inherited a later date. | An empty birth in a backlog was dated by the pings. |
+| 9600635 | An old value was renewed after a move. | A birth from the old subscription was kept, and the next fell between the two. |
+| 9700804 | A copy of a birth was believed. | A historical message took the number that would have exposed it. |
+| 9400384 | A node with a coarse clock stayed unknown. | Its births tied with its data, and were asked for at even gaps. |
+| 9400496 | Two stations kept a node unknown. | An old delay between requests was kept, and they asked at once. |
+
+Our first cure for the tie believed a birth that its own data had overtaken (seed 9400225).
+
+| failed runs in 18,000 | before | after, on other seeds |
+| --- | --- | --- |
+| A loss with no gap | 20 | 12 |
+| A sound sensor was unknown just after a birth | 5 | 3 |
+| Other causes | 9 | 0 |
+
+Seed 9601252 showed another open form: one change that is queued for under a second ages its device's values for a minute.
+
 ## What remains
 
 - A metric's first delay looks like steadiness, and a birth may only repeat a gateway's cache. A steady device sends the same bytes.

@@ -4,8 +4,10 @@
 
 **Cause.** An earlier fix gave a value with no name or alias to the only metric that had no alias. It did not count `Node Control/Rebirth`, which can have alias 0 too. A node with another unaliased command was not read at all.
 
-**Fix.** Every unaliased metric is a candidate, if its kind of value fits (`unaliased.go`). `bdSeq` and `Rebirth` are so only for the values that they can have. Two candidates count as a gap.
+**Fix.** An unaliased metric gets the value only if its kind fits, and no other's does (`unaliased.go`). Anything else counts as a gap.
 
 **Test.** `TestMetricWithNoNameOrAliasIsFoundByItsType` failed before.
 
-**Cost.** If such a node's alias 0 is a boolean that a sensor reads, each of its reports costs a birth.
+**A wrong guess.** We first let `bdSeq` and `Rebirth` rival any metric of their kind. A tester showed that this blinded a conforming node whose alias 0 is a boolean.
+
+**What remains.** A node that gives `Rebirth` alias 0, which Sparkplug forbids, can still pass its reports to a boolean that has no alias. Its bytes are that conforming node's.

@@ -24,6 +24,9 @@ const someGoodCode = "whether some mark has had a code for good"
 // A code of classic OPC has two limit bits below its status, and a vendor's byte above.
 const classicStatusBits = 0xfc
 
+// IEC 104 says good by 0, and its flags leave these bits clear.
+const spareFlagBits = 0x0e
+
 var (
 	classicGood      = []int{192, 196, 200, 204, 208, 212, 216}
 	classicUncertain = []int{64, 68, 80, 84, 88}
@@ -61,7 +64,7 @@ func (c codes) check(code float64) error {
 		if own != byPercentage && (own != "" || !c.brokerHas(byPercentage) || c.brokerHas(byClassicCode)) {
 			return errNotGood
 		}
-	case own == "" && status > slices.Max(classicBad) && code > 0 && code <= 100:
+	case (own == "" || own == byZero && int(code)&spareFlagBits != 0) && status > slices.Max(classicBad) && code > 0 && code <= 100:
 		c.saysGood(byPercentage)
 	}
 	return nil

@@ -25,6 +25,7 @@ func TestNumericQualityIsJudgedByAllThatItsBrokerHasShown(t *testing.T) {
 		"a live value beside a classic tag":       {"b 7 192, a 480 0, a 481 0, a 0 0", true},
 		"a breaker beside a classic tag":          {"b 7 192, a 1 0, a 0 0, a 1 0, a 1 0", true},
 		"a bad code with limit bits":              {"b 7 192, a 480 3", false},
+		"a percentage that began at 0":            {"a 0 0, a 480 100, a 480 0", false},
 		"an uncertain classic code":               {"a 480 85", false},
 		"one among two kinds of gateway":          {"b 7 95, c 7 192, a 480 85", false},
 		"a bad classic code beside a percentage":  {"b 7 95, a 480 24", false},

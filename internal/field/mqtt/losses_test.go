@@ -64,7 +64,7 @@ func (p *plant) has(want string) bool { return strings.HasPrefix(p.shown(metricS
 func TestSilenceThatCouldHideABirthRenewsNothing(t *testing.T) {
 	for _, before := range []int{1, 2, 5, 40, 256 + 3} {
 		p := newPlant()
-		p.beat(10, time.Second)
+		p.beat(200, time.Second)
 		for round := range 3 {
 			p.beBorn()
 			p.beat(before, time.Second)
@@ -111,8 +111,8 @@ func TestSoundNodeIsSeldomAskedWhateverItsPaceAndItsNeighbour(t *testing.T) {
 		most int
 	}{
 		"an even one":      {bursts(1), 3},
-		"one with bursts":  {bursts(5), 5},
-		"one with floods":  {bursts(300), 8},
+		"one with bursts":  {bursts(5), 3},
+		"one with floods":  {bursts(300), 5},
 		"one with no pace": {func(p *plant) { p.beat(1, time.Duration(random.ExpFloat64()*float64(time.Second))) }, 8},
 		"one beside a node that cannot count": {func(p *plant) {
 			p.fromNeighbour("NBIRTH", 0)

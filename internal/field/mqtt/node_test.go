@@ -223,10 +223,10 @@ func TestMetricWithNoNameOrAliasIsFoundByItsType(t *testing.T) {
 		data  []byte
 		want  string
 	}{
-		"a command's":            {[][]byte{off(sparkplug.RebirthName), number("m", 10)}, off(""), "10 of"},
-		"a command's or its own": {[][]byte{off(sparkplug.RebirthName), off("m")}, off(""), "did not declare"},
-		"its life's":             {[][]byte{number("bdSeq", 3), number("m", 10)}, number("", 3), "did not declare"},
-		"its own":                {[][]byte{number("bdSeq", 3), off("Node Control/Reboot"), number("m", 10)}, number("", 20), "20 of"},
+		"a command's":     {[][]byte{off(sparkplug.RebirthName), number("m", 10)}, off(""), "did not declare"},
+		"its own boolean": {[][]byte{off(sparkplug.RebirthName), off("m")}, off(""), "0 of"},
+		"like its life's": {[][]byte{number("bdSeq", 3), number("m", 10)}, number("", 3), "3 of"},
+		"its own":         {[][]byte{number("bdSeq", 3), off("Node Control/Reboot"), number("m", 10)}, number("", 20), "20 of"},
 	} {
 		y := newYard(metricSource + "m")
 		y.tell(Received, append(fromNode("NBIRTH", 0, c.birth...), fromNode("NDATA", 1, c.data)...))

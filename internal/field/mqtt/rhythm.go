@@ -11,7 +11,7 @@ import (
 const (
 	// A node's turn is the mean time between its last messages.
 	turnsKept = 32
-	// A silence is its habit once it has had so many like it within auditEvery.
+	// A silence is its habit once it has had so many like it lately.
 	usualSilences = 3
 )
 
@@ -25,6 +25,8 @@ type rhythm struct {
 	heardAt clock.Time
 	sent    time.Time
 	longest []silence
+	// watched is the sum of its silences.
+	watched time.Duration
 }
 
 type silence struct {
@@ -52,9 +54,11 @@ func (h *rhythm) take(r *report, isNext bool) (isBreak bool) {
 
 // takeSilence allows for a node that has been a quarter quicker than usual.
 func (h *rhythm) takeSilence(now clock.Time, length time.Duration) (isBreak bool) {
-	h.longest = slices.DeleteFunc(h.longest, func(s silence) bool { return now.Sub(s.endedAt) > auditEvery })
+	h.longest = slices.DeleteFunc(h.longest, func(s silence) bool { return now.Sub(s.endedAt) > max(auditEvery, turnsKept*s.length) })
 	isUsual := len(h.longest) == usualSilences && length <= h.longest[usualSilences-1].length*3/2
-	isBreak = !isUsual && h.turns >= usualSilences && length > h.turn/2+h.turn*time.Duration(h.reached-h.reached/4)
+	couldHaveShown := h.watched > usualSilences*length
+	h.watched += length
+	isBreak = !isUsual && couldHaveShown && length > h.turn/2+h.turn*time.Duration(h.reached-h.reached/4)
 
 	h.longest = append(h.longest, silence{length, now})
 	slices.SortFunc(h.longest, func(a, b silence) int { return cmp.Compare(b.length, a.length) })

@@ -13,23 +13,16 @@ type candidate struct {
 	// held is nil if no sensor reads it.
 	held *metric
 	form sparkplug.Form
-	// A metric of the protocol's own can have only these values until the next birth.
-	isProtocols bool
-	values      [2]float64
 }
 
 // add keeps no more of each form than it takes to make that ambiguous.
 func (all *unaliased) add(told *sparkplug.Metric, held *metric) {
-	c, alike := candidate{held: held, form: told.Form()}, 0
-	switch string(told.Name) {
-	case sparkplug.LifeName:
-		life, err := told.Number(0)
-		c.isProtocols, c.values = err == nil, [2]float64{life, life}
-	case sparkplug.RebirthName:
-		c.isProtocols, c.values = true, [2]float64{0, 1}
+	if string(told.Name) == sparkplug.LifeName || string(told.Name) == sparkplug.RebirthName {
+		return // Sparkplug gives these no alias.
 	}
+	c, alike := candidate{held, told.Form()}, 0
 	for _, other := range *all {
-		if other.form == c.form && other.isProtocols == c.isProtocols {
+		if other.form == c.form {
 			alike++
 		}
 	}
@@ -41,7 +34,7 @@ func (all *unaliased) add(told *sparkplug.Metric, held *metric) {
 // find is given a metric with neither a name nor an alias.
 func (all *unaliased) find(told *sparkplug.Metric) (held *metric, found bool) {
 	for _, c := range *all {
-		if !c.form.Fits(told.Form()) || c.isProtocols && !slices.ContainsFunc(c.values[:], told.Holds) {
+		if !c.form.Fits(told.Form()) {
 			continue
 		} else if found && c.held != held {
 			return nil, false

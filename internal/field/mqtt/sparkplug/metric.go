@@ -176,9 +176,6 @@ func (m *Metric) Form() Form {
 // Fits reports whether one metric can have both.
 func (f Form) Fits(other Form) bool { return f == other || f == anyForm || other == anyForm }
 
-// Holds is for a whole number that is not negative.
-func (m *Metric) Holds(number float64) bool { return float64(m.bits) == number }
-
 func finite(v float64) (float64, error) {
 	if math.IsNaN(v) || math.IsInf(v, 0) {
 		return 0, fmt.Errorf("it holds %v", v)

@@ -18,7 +18,7 @@ const (
 )
 
 var knownFailures = map[string]map[uint64]string{
-	"TestCopiesOfBirthsBringNothingBack":                         {9400256: gaplessLoss},
+	"TestCopiesOfBirthsBringNothingBack":                         {2200014: gaplessLoss, 9801140: gaplessLoss},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {900249: gaplessLoss},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {9700520: recentBirth},
 }
@@ -30,7 +30,7 @@ var onceFailed = map[string][]uint64{
 	"TestPaddedAgesDropNoNewerValue":                              {1100088},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068, 9400541, 9400629},
 	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
-	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 2200014, 9400512, 9600635},
+	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 9400256, 9400512, 9600635},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306, 2201482, 9401041, 9700804},
 	"TestConformingNodesWithCoarseClocksStayTrue":                 {9400225, 9400384, 9401751},
 	"TestPublishedSensorsStayTrueWhenClocksDisagree":              {1787, 21004233},
