@@ -274,7 +274,7 @@ func TestUnreachableSensorLosesEvenASampleThatIsStillItsLatest(t *testing.T) {
 func TestProbeIsNotRepeatedToAProcessThatIsBehind(t *testing.T) {
 	b := newBench(t)
 	probe := func(k int64) bool { return b.RecordProbe(midway(k), ProbeRequest{Sensor: rated, From: k, Through: k}) }
-	b.Stations[0].Process.addBacklog(midway(1), 2*mostBacklog)
+	b.Stations[0].Process.backlog.add(midway(1), 2*mostBacklog)
 	if first, repeat, later := probe(1), probe(2), probe(10); !first || repeat || !later {
 		t.Errorf("the first is sent: %v, its repeat: %v, and one when the backlog has faded: %v", first, repeat, later)
 	}

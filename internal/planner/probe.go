@@ -14,6 +14,8 @@ import (
 const (
 	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
 	smallDoubt = 10 * time.Millisecond
+	// congestedRenewal is how often a promise may be renewed in a field that stays congested.
+	congestedRenewal = 30 * time.Second
 )
 
 // Prober turns the wish for a sensor's value into a request, unless one is under way or none can work.
@@ -25,8 +27,12 @@ type Prober struct {
 	sent int
 }
 
-// probe asks a sensor for its samples from the instant on.
+// probe asks a sensor for its samples from the instant on, outside any plan. A congested field makes do with the promises that it has.
 func (pr *Prober) probe(now, instant clock.Time, sensor int32) {
+	last := &pr.store.Probes[sensor]
+	if pr.store.Congested(now, sensor) && pr.store.Sensors[sensor].Promise.Live() && last.Sent && now.Sub(last.SentAt) < congestedRenewal {
+		return
+	}
 	pr.probeAfter(now, evidence.Instant{At: instant}, sensor, 0, 0)
 }
 
@@ -67,6 +73,9 @@ func (pr *Prober) roundTrip(sensor int32) time.Duration {
 func (pr *Prober) copiesFor(sensor int32, left time.Duration, tolerated float64) uint8 {
 	if sampleGroup := &pr.store.SampleGroups[pr.store.Sensors[sensor].SampleGroup]; sampleGroup.Kind != wire.Periodic || sampleGroup.Timed() {
 		return 0
+	}
+	if pr.store.Congested(pr.tickedAt, sensor) {
+		return 0 // They would all wait in the same queue.
 	}
 	return prospect.Copies(pr.roundTrip(sensor), left, tolerated)
 }

@@ -89,7 +89,7 @@ func (s *Setting) Complete(store *evidence.Store, now clock.Time, r Round, sampl
 	s.Round, s.Store, s.Now, s.SampleGroup = r, store, now, &store.SampleGroups[sampleGroup]
 	s.Station, s.View.LatestOnly = &store.Stations[s.SampleGroup.Station], r.Floored
 	if s.SilentAt, s.silentSince = store.SilentAt(s.SampleGroup.Station); s.Station.Synced {
-		s.resumed, s.LinkTrip = store.Resumed(s.Station.Process), s.Station.Process.RoundTrip
+		s.resumed, s.LinkTrip = store.Resumed(s.Station.Process), store.LinkTrip(now, s.Station.Process)
 	}
 	s.probed, s.inHand = s.SampleGroup.LastProbe.Covers(&s.View, s.Instant.At), s.View.InHand()
 	if s.calmLag = -1; now < s.SilentAt {

@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,10 +64,18 @@ func TestFieldWithRoomToSpareRecoversFromARestart(t *testing.T) {
 	}
 }
 
-// This shows an open bug, and is expected to fail. One report of each sensor takes 6 s, but nothing is answered for over 20.
+// One report of each sensor takes 6 s.
+func TestOverloadEndsSoonAfterARestartOfTheField(t *testing.T) {
+	t.Parallel()
+	if shares := answersAroundARestart(t, *firstSeed, 3*time.Millisecond); shares[0] < 0.8 || slices.Min(shares[3:]) < 0.8 {
+		t.Errorf("it answered %.2f", shares)
+	}
+}
+
+// This shows an open bug, and is expected to fail. One report of each sensor takes 8 s, but most queries are refused for about 20.
 func TestKnownBugOverloadOutlastsARestartOfTheField(t *testing.T) {
 	t.Parallel()
-	if shares := answersAroundARestart(t, 1, 3*time.Millisecond); shares[0] < 0.8 || shares[4] > 0.25 {
+	if shares := answersAroundARestart(t, 1, 4*time.Millisecond); shares[0] < 0.8 || slices.Min(shares[3:]) > 0.5 {
 		t.Errorf("it no longer shows the bug: %.2f", shares)
 	}
 }
