@@ -10,7 +10,7 @@ A verdict comes from reading, unless it names a run.
 | `TestPatchMayBeAsLargeAsItsSiteCallsFor`, against `TestExportMayBeLargerThanOtherPatches` | As strict. Every old size is still tried. A 200 MiB patch that only begins like a small site's export is now refused, as the changelog says. |
 | `TestGroupThatLosesItsSensorsStaysOnlyIfItsAlarmWasOn` | Stricter. It checks names and states, not just their number. |
 | Three rows where the pattern `11.0` became `11.+` | As strict. `11.0` now keeps its meaning, and `11.+` still loses it. The old standing question was **put back**, as an edit that must pass. |
-| `TestServerWithNoMajorityGivesTokensOnlyItsHealth` | Slightly weaker. All its checks came about 0.7 s later than before. Only `/metrics` and the status need its new wait. |
+| `TestServerWithNoMajorityGivesTokensOnlyItsHealth` | **Was weaker.** All its checks came about 0.7 s later than before. Now the revoked token's checks wait only for `/metrics` and the status. |
 | `TestKnownBugServerThatIsCutOffHonoursARevokedToken` | Sound. It shows what is left, and a passing test has the rest. |
 | `TestStationFromARehearsedRestoreStopsNoRunningCluster`, and the search's rehearsal | **Narrower.** The old witness, which names no group, now stops the site. That is a stated cost of the fix, but no test showed it. It was **added** to `TestKnownBugStationFromAnUndeclaredRehearsalStopsARestartedSite`. |
 | `TestNoClockTakesARebuildForARehearsal`, `TestLaterRestoreDoesNotMakeARebuildARehearsal` | As strict. The first keeps its old clock errors, and adds two. |
@@ -20,7 +20,12 @@ A verdict comes from reading, unless it names a run.
 | `TestStallsOfALineRestNoLiveUnit`, `TestEarlyHiccupDoesNotHideTheDeathOfANoisyValue`, and two tests of alerts | Stricter. The same seeds must now pass. |
 | `TestTwoNamesOfABrokerAreOneWhileTheyLeadToOneAddress` | As strict. Its rows for TLS and `::1` are in `TestNamesOfOneBrokerAreFoundBeforeTheySubscribe`. |
 | `TestRestartedServerCutsARunAtANoThatItHearsOfLater` | As strict. It still wants an exact run, which is 50 ms shorter and so safer. |
-| The judges of `standing`, `span` and `feeding` | Stricter. Each lost or narrowed an excuse. "Just after a birth" only names a failure, and excuses no seed. |
+| The judges of `standing`, `span` and `feeding` | Stricter. Each lost or narrowed an excuse. |
+| `TestSilenceThatCouldHideABirthRenewsNothing` | **Weaker.** Its node now sends 200 messages first, not 10. With 10, an old value passes as fresh again. `TestKnownBugEarlySilenceHidesABirth` was **added** for that input. |
+| `TestMetricWithNoNameOrAliasIsFoundByItsType` | **Weaker.** Two ambiguous reports that were refused are now believed. `TestKnownBugSparkplugValueSeemsFresh` has the boolean, but not the number beside `bdSeq`. |
+| The expected failures of `feeding` | Sound, but they rose from two seeds to four. Their labels, which now take "a newer value had come", excuse only the named seeds. |
+| `TestMovingValueOnDemandIsReadTwiceAndBothAreBounded` | **Narrower.** Its round trip is 0.9 s, as in the case that it replaces. It fails with the earlier 0.1 s: a quick line is back under the known issue about strays. |
+| `TestWideningOnDemandCoversARegistersStep`, `TestKnownBugOverloadOutlastsARestartOfTheField` | As strict. The first wants the same sizes, as margins. The second's old load must now pass. |
 | Two planted bugs, the clients' situations, and changes of signature | The same checks. |
 
 ## Cases in known/mended
@@ -31,6 +36,7 @@ A verdict comes from reading, unless it names a run.
 | `later-read-undoes-a-waiting-query` | As strict. In a run, it failed on 8a76d5be. |
 | `small-questions-pass-a-budget` | As strict, by another measure. In a run, it failed on 8a76d5be with 490 pushes, where 80 are allowed. |
 | `idle-station-refuses`, `repair-first-names-the-wrong-station` | As strict. Each sensor has its own register, and the checks are the same. |
+| `excursion-erased-by-a-later-read` | As strict in its verdict. Only its set-up takes a wider bound, which still needs a reading outside the limits. In a run, it failed on 8a76d5be. |
 | `state-outgrows-snapshot` | As strict. It sends the same text in smaller patches. |
 | `quicker-datagram-reorders-values` | As strict. It holds by a refusal, which the original allowed too. |
 
@@ -45,7 +51,7 @@ Each was run unchanged, and held three times of three.
 | `older-value-replaces-a-padded-one` | `TestValueWhoseAgeFallsDoesNotReplaceOneThatMayBePadded` | `older-value-replaces-one-padded-once` |
 | `quality-that-was-always-zero` | `TestNumericQualityIsJudgedByAllThatItsBrokerHasShown` | `TestKnownBugPlainMessageThatTellsTooLittleIsBelieved` |
 | `old-disks-repeat-report-numbers` | `TestEpochRisesOnOldDisksThatAreAheadOfTheClock` | `TestKnownBugEpochRepeatsOnOldDisksThatAreMinutesAheadOfTheClock` |
-| `distant-third-server-refuses-a-budget` | `TestDistantServerHoldsUpNoClaimThatLeavesItsShare`. It accepts any refusal but `overloaded`, so it is **weaker** than the case. | `TestKnownBugDistantServerRefusesAClaimOfItsShare` |
+| `distant-third-server-refuses-a-budget` | `TestDistantServerHoldsUpNoClaimThatLeavesItsShare`. It accepted any refusal but `overloaded`, and **now wants an answer**. | `TestKnownBugDistantServerRefusesAClaimOfItsShare` |
 | `idle-crash-damages-sound-time` | `TestGapOfACrashBeginsNoEarlierThanTheLastStop`, `TestNewModeOfAStoppedFolderIsNoGap` | Nothing did. `TestKnownBugNewModeOfEveryFileLooksLikeAGap` was **added**. |
-| `full-restart-denies-a-narrowed-reading` | `TestLimitsThatAreNarrowedAfterARestartWaitForAnUnheardSensor` | **Nothing did.** With the disks emptied, the same case still answers `no` to 700 > 500. |
-| `stray-reply-within-the-noise` | `TestLineThatHasShownAStrayOutvotesSmallOnes` | **Its bug is not fixed.** It fails again if its control comes last. `TestKnownBugStrayWithinTheNoiseIsBelievedUntilOneStandsOut` shows that. |
+| `full-restart-denies-a-narrowed-reading` | `TestLimitsThatAreNarrowedAfterARestartWaitForAnUnheardSensor` | Nothing did. `rebuild-denies-a-narrowed-reading` was **added**. |
+| `stray-reply-within-the-noise` | `TestLineThatHasShownAStrayOutvotesSmallOnes` | **Its bug is not fixed.** It fails again if its control comes last, and is back in that form. |

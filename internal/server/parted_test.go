@@ -103,9 +103,10 @@ func TestServerWithNoMajorityGivesTokensOnlyItsHealth(t *testing.T) {
 	cut(parted, parted%3+1)
 	s.do(leader, "DELETE /v1/tokens/contractor", "", nil)
 	testtool.Eventually(t, "the history is withheld", func() bool { return s.callServer(contractor, parted, "GET /v1/replies/"+earlier.ID, "", nil) != nil })
-	time.Sleep(5 * time.Second) // A scrape keeps its standing questions for up to that much longer.
+	scrapeEnds := time.Now().Add(5 * time.Second) // Only a scrape keeps its standing questions for that much longer.
 
-	for name, caller := range map[string]*client.Client{"the revoked token": contractor, "the first administrator": s.admin} {
+	for i, caller := range []*client.Client{contractor, s.admin} {
+		name := []string{"the revoked token", "the first administrator"}[i]
 		for _, path := range []string{
 			"/v1/replies", "/v1/replies/" + earlier.ID, "/v1/refusals", "/v1/costs", "/v1/catalog", "/v1/inventory?allow_stale=true",
 			"/v1/questions?allow_stale=true", "/v1/questions/harbour?allow_stale=true", "/v1/tokens?allow_stale=true",
@@ -119,6 +120,7 @@ func TestServerWithNoMajorityGivesTokensOnlyItsHealth(t *testing.T) {
 				t.Errorf("%s got %v from %s", name, err, path)
 			}
 		}
+		time.Sleep(time.Until(scrapeEnds))
 		for path, health := range map[string]string{"/v1/status": `"ready":false`, "/metrics": "\nbracket_ready 0"} {
 			var page string
 			if err := s.callServer(caller, parted, "GET "+path, "", &page); !strings.Contains(page, health) || strings.Contains(page, "harbour") {

@@ -113,7 +113,7 @@ func TestDistantServerHoldsUpNoClaimThatLeavesItsShare(t *testing.T) {
 		s.wait(5.3)
 		request := api.Request{Query: fmt.Sprintf(sum, 0), Accuracy: api.Within(0), DeadlineMs: 200}
 		ticket := s.SendAs(Client{Name: "near", Budget: 5}, 1, request)
-		if s.wait(2); s.Record(ticket).Reply.Reason == api.Overloaded {
+		if s.wait(2); s.Record(ticket).Reply.Status != api.Answer {
 			t.Errorf("seed %d: got %+v", seed, s.Record(ticket).Reply)
 		}
 		if _, cost := s.askEachServer(Client{Name: "all", Budget: 9.5}, sum, 3, 1, 1, 1, 2); cost > 100 {
