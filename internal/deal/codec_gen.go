@@ -1930,8 +1930,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.Aim)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1960,6 +1960,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Shed)
 	o = msgp.AppendBool(o, z.Cold)
 	o = msgp.AppendBool(o, z.Respelt)
+	o = msgp.AppendUint64(o, z.Refuted)
 	return
 }
 
@@ -2142,6 +2143,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Refuted, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refuted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2164,7 +2173,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.OutOfRange {
 		s += msgp.StringPrefixSize + len(z.OutOfRange[za0002])
 	}
-	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

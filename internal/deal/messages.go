@@ -137,6 +137,8 @@ type Report struct {
 	Cold bool
 	// Respelt is as in Open.
 	Respelt bool
+	// Refuted changes whenever this replica finds a limit or a rate false at one of the question's stations.
+	Refuted uint64
 }
 
 // Group is a partition's share of one set. The lists are empty unless they were asked for.

@@ -85,3 +85,16 @@ func TestBadReadBlindsABudgetOnlyBriefly(t *testing.T) {
 		t.Errorf("got %+v", reply)
 	}
 }
+
+func TestExtremeThatWasJustReadLeavesAReachablePart(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	m.dead[2] = true
+	m.repeat(8, time.Second, `min(level{id=~"p0[0-2]0"})`, 1, time.Second)
+	m.pass(30 * time.Second)
+	m.age = 20 * time.Second
+	m.ask(`sum(level{id="p000"})`, 0.5, time.Second)
+	m.age = 0
+	if reply := m.ask(`min(level{id=~"p0[0-2]0"})`, 0.5, time.Second); reply.Reachable == nil {
+		t.Errorf("got %+v", reply)
+	}
+}

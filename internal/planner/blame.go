@@ -64,19 +64,23 @@ func (p *replier) blameGroup(g *group, ceiling float64, unheard []tally.Blocker)
 }
 
 // blameDeadbands is for a group whose only blockers have told all they can. Which sensors were probed is then chance,
-// so it names all whose deadbands widen the result as well. It reports whether there were any.
+// so it names all whose deadbands widen the result as well. It reports whether it has named any.
+// If those are just the blockers it names none, since the refusal can then have a reachable part. Only a coordinator can tell that of a dealt round.
 func (p *replier) blameDeadbands(g *group, ceiling float64) bool {
 	var parts []partMembers
-	var found bool
-	if a := p.round.lane.Arithmetic; a.Extreme {
+	a, found, differs := p.round.lane.Arithmetic, false, p.round.dealt != nil
+	if a.Extreme {
 		ceiling = min(ceiling, g.total.Known(a).Hi)
 	}
 	for _, part := range unsettledParts(nil, g) {
 		named, members := partMembers{part: part.part}, g.members[g.parts[part.part].first:]
 		p.reader.visitMembers(p.now, p.round, g, []partMembers{part}, false, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-			if banded := p.store.Sensors[sensor].Deadband(s.SampleGroup) > 0; term.Lo < ceiling && (banded || o.Blocks()) {
+			banded := p.store.Sensors[sensor].Deadband(s.SampleGroup) > 0
+			isNamed := term.Lo < ceiling && (banded || o.Blocks())
+			if isNamed {
 				named.members, found = named.members|1<<slices.Index(members, sensor), found || banded
 			}
+			differs = differs || isNamed != (o.Blocks() && g.total.Matters(a, term.Lo))
 			return true
 		})
 		if named.members != 0 {
@@ -86,7 +90,7 @@ func (p *replier) blameDeadbands(g *group, ceiling float64) bool {
 			break
 		}
 	}
-	if found {
+	if found = found && differs; found {
 		p.blameParts(p.blame, g, ceiling, parts)
 	}
 	return found

@@ -218,6 +218,8 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 	ceilingOfAll := ceiling
 	if t := &g.total; !g.onDemand && t.Spent > 0 && t.Hoped == 0 && t.Blocked.Lo < t.Straddled.Lo && t.Straddled.Width() > target {
 		ceiling = t.Expected.Hi
+	} else if g.onDemand && (t.Unreachable > 0 || r.rereads) && t.Hoped == 0 && min(t.Expected.Lo, t.Blocked.Hi)-t.Blocked.Lo > target {
+		ceiling = t.Expected.Hi // No read can give an answer.
 	}
 	if r.instant.At > now || r.hurried() {
 		scouting = 0 // Reading ahead has only one batch, and so has a query that will not wait.

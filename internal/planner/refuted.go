@@ -23,3 +23,16 @@ func (rd *reader) dropRefuted(now clock.Time, r *round) (changed bool) {
 	}
 	return changed
 }
+
+// lastRefuted is the number of the latest refutation that a round's tallies allow for, among those at its stations.
+func (rd *reader) lastRefuted(r *round) uint64 {
+	if l := r.lane; l.refutations != r.refutations {
+		l.refutations, l.refuted = r.refutations, 0
+		for _, set := range l.layouts {
+			for _, part := range set.parts {
+				l.refuted = max(l.refuted, min(r.refutations, rd.store.Stations[part.station].Refuted))
+			}
+		}
+	}
+	return r.lane.refuted
+}

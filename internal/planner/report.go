@@ -36,7 +36,7 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 	report := &deal.Report{
 		InventoryVersion: w.question.InventoryVersion, Groups: make([]deal.Group, len(r.groups)), Idle: d.idle, Overdrawn: w.overdrawn, Stale: d.stale,
 		Streaming: r.lane.streamingCost, Probed: w.probed, Cost: w.cost, Unreachable: trouble.Unreachable, OutOfRange: trouble.OutOfRange,
-		Respelt: w.question.Respelt,
+		Respelt: w.question.Respelt, Refuted: p.reader.lastRefuted(r),
 	}
 	slowParts := 0
 	for i := range r.groups {

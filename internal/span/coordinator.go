@@ -287,6 +287,9 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 // Each is made when half the time after the last has gone, so a query has few and the last is recent.
 func (c *Coordinator) leaveFallbacks(now clock.Time, r *round, changed bool) {
 	for _, q := range r.waiters {
+		if changed && q.earlier != nil {
+			r.dropRefuted(now, q)
+		}
 		if q.outdated = q.outdated || changed; !q.outdated || now < q.nextFallback || !r.passed || !r.joined {
 			continue
 		}

@@ -66,8 +66,10 @@ type progress struct {
 	// earlier is the tightest refusal of the instants that it has left, or nil. probed and cost are what those spent.
 	earlier   *api.Reply
 	earlierAt clock.Time
-	probed    int
-	cost      float64
+	// refuted is what each partition had reported as Refuted when earlier was kept. Those with zero are left out.
+	refuted map[int]uint64
+	probed  int
+	cost    float64
 	// The sample age of earlier is as of keptAt.
 	keptAt clock.Time
 	// failedAt is the replica that the relay has given up on, if there is one. A coordinator would otherwise wait for it all over again.

@@ -50,7 +50,7 @@ func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, 
 	} else if reply.Status == api.Refusal {
 		q.goal().Refuse(reply, c.blame(now, r, q, reply.Groups))
 	}
-	if !tally.Prefer(q.earlier, reply) {
+	if r.dropRefuted(now, q); !tally.Prefer(q.earlier, reply) {
 		c.finish(r, q, reply)
 		return reply, r.instant
 	}
@@ -176,7 +176,7 @@ func (c *Coordinator) blame(now clock.Time, r *round, q *Query, groups []api.Gro
 			for _, p := range r.lane.places[i] {
 				c.blameShare(now, r, p, unprobed, blame)
 			}
-			if !unprobed && len(blame.Sensors) > named {
+			if !unprobed && (len(blame.Sensors) > named || r.onlySpentMatter(i)) {
 				r.blameSpent(i, blame)
 			}
 		})
@@ -199,6 +199,21 @@ func (c *Coordinator) hasNamedAll(r *round, p place) bool {
 	default:
 		return heldUp == len(own.Spent) || !own.Unprobed && heldUp == len(own.Blockers)
 	}
+}
+
+// onlySpentMatter reports whether all the sensors that the partitions name for a group have told all they can.
+func (r *round) onlySpentMatter(group int) bool {
+	for _, p := range r.lane.places[group] {
+		s := &r.shares[p.part]
+		own := s.group(p.group)
+		for _, b := range own.Blockers {
+			spent := slices.ContainsFunc(own.Spent, func(x tally.Blocker) bool { return x.Sensor == b.Sensor })
+			if s.live() && !spent && r.groups[group].total.Matters(r.Arithmetic, b.Lowest) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // blameSpent is for a group that some sensors block. Its reachable part also lacks those that have told all they can.

@@ -1,0 +1,53 @@
+package chaos
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
+)
+
+func readOnDemand(id string, value, rate float64) meter {
+	return meter{id: id, reads: steady(value), declare: func(row *inventory.Sensor) { row.Read, row.MaxRate = inventory.OnDemand, rate }}
+}
+
+func TestSensorThatCannotBeNarrowLeavesAReachablePart(t *testing.T) {
+	for kind, wide := range map[string]meter{"deadband": fedMeters(2, 90)[0], "on demand": readOnDemand("m0", 90, 5)} {
+		for _, among := range []string{`m[0-2]`, `m.`} {
+			for _, form := range []string{"sum(%s)", "avg(%s)", "max(%s)"} {
+				meters := fedMeters(0, 90, 10, 20, 30)
+				meters[0] = wide
+				for name, s := range besideADeadMeter(t, meters) {
+					text := fmt.Sprintf(form, `load{id=~"`+among+`"}`)
+					for range 3 {
+						s.ask(`sum(load{id=~"m[12]"})`, 0)
+						r := s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000})
+						if slices.Contains(r.Blockers, "m0") && (r.Reachable == nil || r.Reachable.Sensors != 2) {
+							t.Errorf("%s, %s: %s has the blockers %v and the reachable part %+v", kind, name, text, r.Blockers, r.Reachable)
+							break
+						}
+						s.wait(1.3)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestKnownBugRankBesideADeadbandLacksItsReachablePart(t *testing.T) {
+	meters := fedMeters(0, 90, 10, 20)
+	meters[0] = fedMeters(2, 90)[0]
+	s, lacking := newScene(t, meters...), 0
+	for range 5 {
+		s.ask(`sum(load{id!="m0"})`, 0)
+		if s.ask("topk(1, load)", 1).Reachable == nil {
+			lacking++
+		}
+		s.wait(1.3)
+	}
+	if lacking == 0 {
+		t.Error("every refusal has a reachable part, so update docs/known-issues.md")
+	}
+}
