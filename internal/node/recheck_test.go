@@ -98,3 +98,18 @@ func TestExtremeThatWasJustReadLeavesAReachablePart(t *testing.T) {
 		t.Errorf("got %+v", reply)
 	}
 }
+
+func TestSmallBudgetChecksEveryLimitInTurn(t *testing.T) {
+	m, over := newMeters(t, meterCount, 20*ms), api.Request{Query: "max(level) > 150", DeadlineMs: 1000}
+	m.request(over)
+	began := m.now
+	for range 5 {
+		m.pass(70 * time.Second)
+		m.askPaying(over, 0.5)
+	}
+	for meter := range meterCount {
+		if m.node.store.Probes[meter*pointsEach].SentAt < began {
+			t.Errorf("meter %d was never read again", meter)
+		}
+	}
+}

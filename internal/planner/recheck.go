@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -53,10 +55,16 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	}
 	if !s.made || now >= s.next || s.account != nil && s.account != w.account {
 		*s = survey{next: now.Add(surveyEvery), made: true, account: w.account}
+		var wanted []int32
 		for _, set := range l.layouts {
 			for i := 0; i < len(set.parts) && set.onDemand; i++ {
-				s.unread = pr.surveyPart(now, l, w, set, &set.parts[i]) || s.unread
+				s.unread = pr.surveyPart(now, l, w, set, &set.parts[i], &wanted) || s.unread
 			}
+		}
+		// A budget or a line that cannot bear all the reads must not always leave out the same.
+		slices.SortStableFunc(wanted, func(a, b int32) int { return cmp.Compare(pr.lastAsked(a), pr.lastAsked(b)) })
+		for _, sensor := range wanted {
+			pr.readFor(now, w, sensor)
 		}
 		if s.unread = s.unread || w.claim.Outcome() == budget.Pending; s.unread {
 			s.next = now.Add(heldSurveyEvery)
@@ -69,7 +77,15 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	return false
 }
 
-func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part) (unread bool) {
+func (pr *Prober) lastAsked(sensor int32) clock.Time {
+	if last := &pr.store.Probes[sensor]; last.Sent {
+		return last.SentAt
+	}
+	return -clock.Never
+}
+
+// surveyPart adds the sensors that must be read to wanted, and reads those that matter less if the budget has plenty.
+func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part, wanted *[]int32) (unread bool) {
 	sampleGroup := &pr.store.SampleGroups[part.sampleGroup]
 	if sampleGroup.Kind == wire.Periodic || pr.store.Lost(now, part.station) {
 		return false
@@ -104,7 +120,9 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 			continue
 		}
 		due := !last.Sent || now.Sub(last.SentAt) > lasts
-		if due && (relied == decisively || valueless || w.account.Affords(now, pr.store.CostOf(sensor)+keptSeconds*w.Budget)) {
+		if due && (relied == decisively || valueless) {
+			*wanted = append(*wanted, sensor)
+		} else if due && w.account.Affords(now, pr.store.CostOf(sensor)+keptSeconds*w.Budget) {
 			pr.readFor(now, w, sensor)
 		}
 		unread = unread || relied == decisively && overdue && (due || last.InFlight && now.Sub(last.SentAt) < evidence.Overdue)
