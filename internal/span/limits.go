@@ -53,11 +53,18 @@ func blocking(a tally.Arithmetic, terms interval.Interval, magnitude float64, se
 	return t
 }
 
-// blockers names as many of a group's sensors and stations as a reply could.
-// Unless limits settle the whole group, it names even those that they do settle, since a reachable part lacks them all.
+// blockers is nil if limits settle the whole group. Otherwise it has even the sensors that they do settle, since a reachable part lacks them all.
 func (l *limits) blockers(group int) []tally.Blocker {
+	if l.groups[group].Total.Blocked.Width() == 0 && !l.Ranked {
+		return nil
+	}
+	return l.named(group)
+}
+
+// named is as many of a group's sensors and stations as a reply could name.
+func (l *limits) named(group int) []tally.Blocker {
 	g := &l.groups[group]
-	if g.Blockers != nil || g.Total.Blocked.Width() == 0 && !l.Ranked {
+	if g.Blockers != nil {
 		return g.Blockers
 	}
 	var blame tally.Blame

@@ -157,7 +157,7 @@ func (p *lanePart) outOfServiceIn(own int) map[string]bool {
 // blame says what was in the way. Nothing was, in the groups that are answered.
 func (c *Coordinator) blame(now clock.Time, r *round, q *Query, groups []api.Group) *tally.Blame {
 	// Unheard sensors block only some verdicts.
-	allHeard := !slices.ContainsFunc(r.groups, func(g group) bool { return g.unheard.Named != nil })
+	allHeard := !slices.ContainsFunc(r.groups, func(g group) bool { return g.unheard.Sensors > 0 })
 	if r.blame != nil && allHeard && tally.AnsweredAlike(groups, r.blamed) {
 		return r.blame
 	}
@@ -169,7 +169,7 @@ func (c *Coordinator) blame(now clock.Time, r *round, q *Query, groups []api.Gro
 		}
 		var unheard []tally.Blocker
 		if r.withholds(q, i) {
-			unheard = r.groups[i].unheard.Named
+			unheard = c.nameUnheard(r, i)
 		}
 		named := len(blame.Sensors)
 		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, r.groups[i].reachable, unheard, func(unprobed bool) {
@@ -185,6 +185,17 @@ func (c *Coordinator) blame(now clock.Time, r *round, q *Query, groups []api.Gro
 		}
 	}
 	return blame
+}
+
+// nameUnheard includes the sensors of the partitions that have not reported.
+func (c *Coordinator) nameUnheard(r *round, group int) []tally.Blocker {
+	named := slices.Clip(r.groups[group].unheard.Named)
+	for _, p := range r.lane.places[group] {
+		if s := &r.shares[p.part]; s.report == nil && s.unheardIn(r, p.group).Sensors > 0 {
+			named = append(named, s.limitsOf(c.server).named(p.group)...)
+		}
+	}
+	return named
 }
 
 // hasNamedAll reports whether the blockers of a share are all that matter. They may not have been asked for in time, or have been too many.
