@@ -22,7 +22,9 @@ func TestSensorThatCannotBeNarrowLeavesAReachablePart(t *testing.T) {
 				for name, s := range besideADeadMeter(t, meters) {
 					text := fmt.Sprintf(form, `load{id=~"`+among+`"}`)
 					for range 3 {
-						s.ask(`sum(load{id=~"m[12]"})`, 0)
+						if form == "max(%s)" { // A max does not itself tighten those far below it.
+							s.ask(`sum(load{id=~"m[12]"})`, 0)
+						}
 						r := s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000})
 						if slices.Contains(r.Blockers, "m0") && (r.Reachable == nil || r.Reachable.Sensors != 2) {
 							t.Errorf("%s, %s: %s has the blockers %v and the reachable part %+v", kind, name, text, r.Blockers, r.Reachable)
@@ -36,18 +38,22 @@ func TestSensorThatCannotBeNarrowLeavesAReachablePart(t *testing.T) {
 	}
 }
 
-func TestKnownBugRankBesideADeadbandLacksItsReachablePart(t *testing.T) {
-	meters := fedMeters(0, 90, 10, 20)
-	meters[0] = fedMeters(2, 90)[0]
-	s, lacking := newScene(t, meters...), 0
-	for range 5 {
-		s.ask(`sum(load{id!="m0"})`, 0)
-		if s.ask("topk(1, load)", 1).Reachable == nil {
-			lacking++
+func TestKnownBugDeadbandBesideExactSensorsLacksAReachablePart(t *testing.T) {
+	for _, text := range []string{`sum(load{id!="m3"})`, `avg(load{id!="m3"})`, `topk(1, load{id!="m3"})`} {
+		meters := fedMeters(0, 90, 10, 20, 30)
+		meters[0] = fedMeters(2, 90)[0]
+		lacking := 0
+		for _, s := range besideADeadMeter(t, meters) {
+			for range 5 {
+				s.ask(`sum(load{id=~"m[12]"})`, 0)
+				if s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000}).Reachable == nil {
+					lacking++
+				}
+				s.wait(1.3)
+			}
 		}
-		s.wait(1.3)
-	}
-	if lacking == 0 {
-		t.Error("every refusal has a reachable part, so update docs/known-issues.md")
+		if lacking == 0 {
+			t.Errorf("every refusal of %s has a reachable part, so update docs/known-issues.md", text)
+		}
 	}
 }
