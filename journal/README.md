@@ -475,6 +475,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Checks of jumps overfilled a Modbus line](bug-r3-new-checks-of-jumps-overfill-a-line.md)
 - [A cleared scale register multiplied a dead meter's value](bug-r3-new-cleared-scale-register.md)
 - [A client kept a balancer's connection to a server that was cut off](bug-r3-new-client-keeps-a-refusing-connection.md)
+- [A coordinator sent a refusal whose rate had been refuted](bug-r3-new-coordinator-keeps-a-refuted-refusal.md)
 - [A doubt between fed values hid one that was outside the limits](bug-r3-new-doubt-hides-an-excursion.md)
 - [The end of an earlier excursion dropped a marked reading](bug-r3-new-earlier-end-drops-a-marked-reading.md)
 - [One edit ended an alarm wrongly, and another failed to end it](bug-r3-new-edits-and-the-end-of-an-alarm.md)
@@ -491,6 +492,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A jump lost its verdict when its sensor was listed again](bug-r3-new-jump-across-two-lists.md)
 - [A reply rested on a limit that nobody checked](bug-r3-new-limit-that-nobody-checks.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
+- [A refusal lacked its reachable part](bug-r3-new-missing-reachable-part.md)
 - [A newer backup brought a revoked token back](bug-r3-new-newer-backup-revives-a-token.md)
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
@@ -517,6 +519,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A node that could not be decoded blinded its whole request](bug-r3-new-undecodable-node.md)
 - [A wall forgot the other servers](bug-r3-new-wall-forgets-servers.md)
 - [What old disks and wrong clocks leave unknowable](bug-r3-new-what-old-disks-cannot-know.md)
+- [A withheld verdict named no blocker](bug-r3-new-withheld-verdict-names-no-blocker.md)
 - [A process that gained a station lost its witness](bug-r3-new-witness-lost-with-a-new-station.md)
 - [A search in which the truth breaks the inventory](searching-false-limits.md)
 - [Where the round on correctness stands](where-the-round-on-correctness-stands.md)

@@ -14,3 +14,15 @@ A verdict is withheld for a meter with no read since the floor, and for one whos
 The first passed on the old code at first, because another point of its meter was out of range, which had the meter read each period.
 
 **Cost.** One read a minute for each meter near a limit while it is asked about. A decision or extreme that has not been asked for over a minute waits for those reads, for up to half its deadline.
+
+## What the check of this fix found
+
+- **A regression:** with `sampled_after`, a read that was dated before the floor was never repeated, so a sound meter's verdict was withheld. It is now repeated at growing gaps.
+- **A regression:** retries of bad meters drained a budget although they blocked nothing. They now leave half the savings, unless a round was blocked.
+- **A regression:** a decision waited half its deadline for reads that its budget had denied. It no longer waits for those.
+- A small budget always left out the same meters. The one that was asked longest ago now goes first.
+- The wait for new samples used up the half of the deadline in which reads were awaited, so a count left with no read. That share is now of the time that is left.
+
+Each has a test in the same file, which failed first.
+
+**Left.** A verdict still rests on an old check while its budget denies a new one, and an interval does if the read comes too late. Withholding those would refuse every such decision of a small budget.

@@ -13,5 +13,5 @@
 **What failed.** Taking the usual path whenever no further deadband was named made a min's blockers depend on chance.
 
 **Left.** A rank question does not probe a sensor that is already as narrow as its deadband. It is then named, but not tallied as a blocker, so there is no reachable part.
-A sum or average can still lack it too, if another query has just made the others exact. The cause is probably the same. The first test found that form, which is now in `TestKnownBugDeadbandBesideExactSensorsLacksAReachablePart`.
+A sum or average can still lack it too, from about the third time that it is asked. The cause is probably the same. The first test found that form, which is now in `TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart`.
 The fix to try is to tally such a sensor as spent.

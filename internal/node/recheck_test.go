@@ -113,3 +113,44 @@ func TestSmallBudgetChecksEveryLimitInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestReadDatedBeforeTheFloorIsRepeated(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	m.age = 400 * ms
+	if reply := m.request(api.Request{Query: `max(level{id="p000"}) > 150`, DeadlineMs: 3000, SampledAfter: "now"}); reply.Verdict != api.No || m.reads > 4 {
+		t.Errorf("%d reads gave %+v", m.reads, reply)
+	}
+}
+
+func TestCountOnNewSamplesAwaitsItsReadLateInTheDeadline(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	m.ask(`sum(level{id="p000"})`, 1, time.Second)
+	m.offset = 200
+	if reply := m.request(api.Request{Query: `count(level{id="p000"} > 150)`, DeadlineMs: 2000, SampledAfter: "now"}); reply.High < 1 {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestBadMetersThatBlockNothingLeaveABudgetItsSavings(t *testing.T) {
+	m, loose := newMeters(t, meterCount, 20*ms), api.Request{Query: "sum(level)", Accuracy: api.Within(15000)}
+	m.ask(`sum(level{id=~"p1.."})`, 50, time.Second)
+	m.offset = math.NaN()
+	m.ask(`sum(level{id=~"p0.."})`, 50, time.Second)
+	for range 10 {
+		m.askPaying(loose, 1)
+	}
+	m.offset = 0
+	if reply := m.askPaying(api.Request{Query: `sum(level{id=~"p1[0-3]0"})`, Accuracy: api.Within(1)}, 1); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestDecisionAwaitsNoReadThatItsBudgetDenies(t *testing.T) {
+	m, over := newMeters(t, meterCount, 20*ms), api.Request{Query: "max(level) > 150", DeadlineMs: 1000}
+	m.request(over)
+	m.pass(70 * time.Second)
+	m.node.Ask(m.now, 100, Ask{Request: over, Left: 900 * ms, Client: "payer", Budget: 0.3})
+	if m.pass(200 * ms); m.replies[100] == nil {
+		t.Error("it still waits")
+	}
+}

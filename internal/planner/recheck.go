@@ -28,8 +28,9 @@ const (
 
 // survey is the last look at a question's on-demand sensors.
 type survey struct {
-	next clock.Time
-	made bool
+	// first is when the first was made.
+	first, next clock.Time
+	made        bool
 	// unread says that limits would stand in for a sensor whose read is on its way.
 	unread bool
 	// account is the budget that it had to keep to, and so may have left sensors unread.
@@ -53,28 +54,45 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	} else if w.settledByLimits() {
 		s = &l.settledSurvey
 	}
+	if !s.made {
+		s.first = now
+	}
 	if !s.made || now >= s.next || s.account != nil && s.account != w.account {
-		*s = survey{next: now.Add(surveyEvery), made: true, account: w.account}
-		var wanted []int32
+		*s = survey{first: s.first, next: now.Add(surveyEvery), made: true, account: w.account}
+		var wanted []wantedRead
 		for _, set := range l.layouts {
 			for i := 0; i < len(set.parts) && set.onDemand; i++ {
 				s.unread = pr.surveyPart(now, l, w, set, &set.parts[i], &wanted) || s.unread
 			}
 		}
 		// A budget or a line that cannot bear all the reads must not always leave out the same.
-		slices.SortStableFunc(wanted, func(a, b int32) int { return cmp.Compare(pr.lastAsked(a), pr.lastAsked(b)) })
-		for _, sensor := range wanted {
-			pr.readFor(now, w, sensor)
+		slices.SortStableFunc(wanted, func(a, b wantedRead) int { return cmp.Compare(pr.lastAsked(a.sensor), pr.lastAsked(b.sensor)) })
+		for _, read := range wanted {
+			denied := pr.readFor(now, w, read.sensor)
+			s.unread = s.unread || read.awaited && !denied
 		}
+		l.blocked = false
 		if s.unread = s.unread || w.claim.Outcome() == budget.Pending; s.unread {
 			s.next = now.Add(heldSurveyEvery)
 		}
 	}
-	if !s.unread || w.replyBy.Sub(now) < w.deadline()/2 {
+	// A query with a floor has used some of its deadline in waiting for new samples. If limits settle it, its round needs no probes.
+	forRound := w.deadline() / 2
+	if l.floored && w.settledByLimits() {
+		forRound = w.replyBy.Sub(s.first) / 4
+	} else if l.floored {
+		forRound = w.replyBy.Sub(s.first) / 2
+	}
+	if !s.unread || w.replyBy.Sub(now) < forRound {
 		return true
 	}
 	w.notBefore = now
 	return false
+}
+
+type wantedRead struct {
+	sensor  int32
+	awaited bool
 }
 
 func (pr *Prober) lastAsked(sensor int32) clock.Time {
@@ -85,7 +103,7 @@ func (pr *Prober) lastAsked(sensor int32) clock.Time {
 }
 
 // surveyPart adds the sensors that must be read to wanted, and reads those that matter less if the budget has plenty.
-func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part, wanted *[]int32) (unread bool) {
+func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part, wanted *[]wantedRead) (unread bool) {
 	sampleGroup := &pr.store.SampleGroups[part.sampleGroup]
 	if sampleGroup.Kind == wire.Periodic || pr.store.Lost(now, part.station) {
 		return false
@@ -106,8 +124,13 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 		if badFor := l.badFor(now, sensor, valueless); valueless {
 			lasts = retryAfter(badFor)
 		}
-		if !measuredSince(&view, sensor, w.floor) {
-			have, overdue, lasts = state.Limits, true, min(lasts, max(0, now.Sub(w.floor)-sampleGroup.Period))
+		tooOld := !measuredSince(&view, sensor, w.floor)
+		if tooOld {
+			have, overdue, lasts = state.Limits, true, 0
+			// A read that was asked for late enough may still be dated before the floor. It is repeated at growing gaps.
+			if late := last.SentAt.Sub(w.floor) - sampleGroup.Period; late >= 0 {
+				lasts = max(late/2, sampleGroup.Period/4)
+			}
 		}
 		if state.OutOfService || !overdue && age < lasts {
 			continue
@@ -120,12 +143,13 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 			continue
 		}
 		due := !last.Sent || now.Sub(last.SentAt) > lasts
-		if due && (relied == decisively || valueless) {
-			*wanted = append(*wanted, sensor)
+		awaited := relied == decisively && overdue
+		if due && (relied == decisively || valueless && l.blocked) {
+			*wanted = append(*wanted, wantedRead{sensor, awaited})
 		} else if due && w.account.Affords(now, pr.store.CostOf(sensor)+keptSeconds*w.Budget) {
 			pr.readFor(now, w, sensor)
 		}
-		unread = unread || relied == decisively && overdue && (due || last.InFlight && now.Sub(last.SentAt) < evidence.Overdue)
+		unread = unread || awaited && (tooOld && !due || last.InFlight && now.Sub(last.SentAt) < evidence.Overdue)
 	}
 	return unread
 }
@@ -178,17 +202,21 @@ func (l *lane) badFor(now clock.Time, sensor int32, bad bool) time.Duration {
 }
 
 // readFor counts a read as the query's own, since its round will find it under way and ask for no other.
-func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) {
+func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) (denied bool) {
 	before, cost := pr.sent, pr.store.CostOf(sensor)
 	atOnce := w.floor != clock.Never && !pr.store.Probes[sensor].InFlight
-	if !atOnce && !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, 0) || w.pay(now, cost) != budget.Granted {
-		return
+	if !atOnce && !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, 0) {
+		return false
+	}
+	if outcome := w.pay(now, cost); outcome != budget.Granted {
+		return outcome == budget.Denied
 	}
 	if pr.probe(now, now, sensor); pr.sent == before {
 		w.claim.Refund(cost)
 	} else {
 		w.probed, w.cost, w.readFirst = w.probed+1, w.cost+cost, append(w.readFirst, pr.store.Layout.ProbedAs(sensor))
 	}
+	return false
 }
 
 // Recheck reads a silent on-demand sensor that nobody may be asking about.

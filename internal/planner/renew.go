@@ -16,12 +16,16 @@ import (
 const renewEvery = time.Second
 
 // blockedFor reports whether the blockers will keep a waiter that has no budget from being met.
+// For the others it tells the lane, whose next survey charges them for the reads.
 func (r *round) blockedFor(g *group) bool {
 	if r.dealt != nil {
+		r.lane.blocked = r.lane.blocked || r.dealt.target(g).Blockers
 		return r.dealt.target(g).Blocked
 	}
 	return slices.ContainsFunc(r.waiters, func(w *waiter) bool {
-		return w.account == nil && !w.goal().In(g.index).Expects(r.lane.Arithmetic, &g.total)
+		blocked := !w.goal().In(g.index).Expects(r.lane.Arithmetic, &g.total)
+		r.lane.blocked = r.lane.blocked || blocked
+		return blocked && w.account == nil
 	})
 }
 
