@@ -37,6 +37,7 @@ A verdict comes from reading, unless it names a run.
 | `small-questions-pass-a-budget` | As strict, by another measure. In a run, it failed on 8a76d5be with 490 pushes, where 80 are allowed. |
 | `idle-station-refuses`, `repair-first-names-the-wrong-station` | As strict. Each sensor has its own register, and the checks are the same. |
 | `excursion-erased-by-a-later-read` | As strict in its verdict. Only its set-up takes a wider bound, which still needs a reading outside the limits. In a run, it failed on 8a76d5be. |
+| `slow-link-hides-a-backlog` | As strict. Each link has its own topic, at the same rate. In a run, it failed on 8a76d5be. |
 | `state-outgrows-snapshot` | As strict. It sends the same text in smaller patches. |
 | `quicker-datagram-reorders-values` | As strict. It holds by a refusal, which the original allowed too. |
 
