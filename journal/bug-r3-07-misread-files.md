@@ -40,3 +40,6 @@ Asking for a count or a closing row would refuse those same files until they wer
 
 **The second reader** agrees about the first pair, a patch that is cut between rows, and the third pair. The second pair is rejected. The released manual nowhere says that a file may lack its final line break, and the refusal ends as soon as one is added.
 That is the price that `9.875` already pays. What is left to try is to refuse every file with no stamp that stops in an unquoted cell with no line break. It needs a step in the changelog, since some scripts write such files.
+
+**That refusal was not made.** RFC 4180 says that the last record of a CSV file may lack its line break. Every file from a program that writes it so would be refused, each time, and a script has nobody to add the break.
+The second reader has not seen this answer, so the form counts as open, and not as unfixable.

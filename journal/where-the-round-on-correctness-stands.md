@@ -5,15 +5,15 @@ The numbers are those of the list of bugs at 8a76d5be. "Fixed" means that the li
 | bugs | state |
 | --- | --- |
 | 1, 6, 9, 20, 22 to 24, 28 to 30, 37, 38 | Fixed. |
-| 2 to 5, 7, 8, 10 to 17, 19, 26, 27, 31 | Fixed, but other forms are open. |
-| 18 | Open: `old-disks-repeat-report-numbers`. |
+| 2 to 5, 7, 8, 10 to 19, 26, 27, 31 | Fixed, but other forms are open. |
 | 21 | Open. Its three deleted cases are back in known/. |
-| 25 | Open: `TestKnownBugOverloadOutlastsARestartOfTheField`. Three cures failed. |
+| 25 | Mostly fixed in simulation. A heavier form is open: `TestKnownBugOverloadOutlastsARestartOfTheField`. |
 | 32 | Fixed. A restart of all the servers still refills a budget. |
 | 33 | Open: `report-numbers-fall-after-a-move`, `idle-station-not-counted` and, now and then, `dividing-uncounts-a-dead-meter`. |
-| 34 | Open: `first-read-on-demand-is-too-slow`, `edit-refuses-its-neighbours`, and many of the older known issues. |
+| 34 | Its four cases hold, and site 7335 and `tail -seed 6113 --plain` are mended. `edit-refuses-its-neighbours` and many of the older known issues are open. |
 | 36 | Its three cases hold, but other forms are open. |
-| 35, 39 to 41 | Partly done. |
+| 40 | [Each disagreement is settled](bug-r3-40-pages-disagree.md). |
+| 35, 39, 41 | Partly done. |
 
 No whole bug has been shown to be unfixable. A second reader agreed that these forms have the same bytes as a sound site:
 
@@ -24,21 +24,21 @@ No whole bug has been shown to be unfixable. A second reader agreed that these f
 - 17: a key of the feed under two stations.
 - 18, 19 and 21: old disks that reach nobody, two logs that no majority holds, and disks that take no write.
 
-That reader rejected the arguments for these, so each has a fix left to try:
+That reader rejected the arguments for the forms below. This is what has become of each:
 
-| wrong answer | what to try |
-| --- | --- |
-| `lost-birth-leaves-no-gap` | Ask for a birth after a break in a node's pace, or another node's gap. |
-| `first-list-is-partial` | Treat two sources of one entry as twins. |
-| `quality-that-was-always-zero` | Share what is learnt among a broker's topics. Doubt a value of 0 with a quality of 0. |
-| `older-value-replaces-a-padded-one` | Give an interval that holds every value which may be the newest. |
-| two names of a broker with TLS | Connect to both with one spare client id. |
-| a file that is cut inside its last value | Require a final line break. |
-| `stray-reply-within-the-noise` | Read twice, and bound both. |
-| `two-clocks-stand-still` | Ask each station that a reply uses for its time. |
-| a rebuild that is taken for a rehearsal | Stop unless it was declared one. |
-| `old-disks-repeat-report-numbers` | Let the epoch's lead shrink. |
-| `full-restart-denies-a-narrowed-reading` | Store last readings. No argument was offered, and nothing was tried. |
+| wrong answer | what was done | what is left to try |
+| --- | --- | --- |
+| `lost-birth-leaves-no-gap` | A break in a node's pace, or another node's gap, brings a birth. The case gives neither sign. | A node whose pace is not yet learnt. |
+| `first-list-is-partial` | Fixed. A lone source is the agreed form above. | |
+| `quality-that-was-always-zero` | Fixed. | A value that is not 0, at a broker with no other quality. |
+| `older-value-replaces-a-padded-one` | Fixed for a steady padding. Doubting every fall blinded sound programs. | An interval that holds every value which may be the newest. |
+| two names of a broker with TLS | Fixed for one IP address. | A roll call across addresses. |
+| a file that is cut inside its last value | [Not changed](bug-r3-07-misread-files.md), since the standard allows such a file. | A second reader's verdict on that. |
+| `stray-reply-within-the-noise` | Fixed once a stray has stood out. Bounding both replies refused sound, noisy meters on quick lines. | |
+| `two-clocks-stand-still` | [Three attempts failed](bug-r3-21-more-than-one-witness.md). | Asking only the stations that a reply uses. |
+| a rebuild that is taken for a rehearsal | Fixed. An undeclared rehearsal can now stop a site that 8a76d5be would have kept running. | |
+| `old-disks-repeat-report-numbers` | Fixed for a lead of 9 minutes to 37 hours. | Other leads. |
+| `full-restart-denies-a-narrowed-reading` | Fixed. | A rebuild, a lost partition and a large move. |
 
 ## Cases whose set-up is outdated
 
@@ -49,10 +49,13 @@ That reader rejected the arguments for these, so each has a fix left to try:
 | `broken-rate-is-forgotten`, `later-read-undoes-a-waiting-query` | Whole numbers on demand are wider. | The meter gives hundredths. |
 | `idle-station-refuses` | Its sensors share one register. | Each has its own. |
 | `state-outgrows-snapshot` | A patch's limit follows the site's size. | It sends each patch in four parts. |
-| `repair-first-names-the-wrong-station` | Two of its stations share registers. | It has none yet. |
+| `repair-first-names-the-wrong-station` | Two of its stations share registers. | Each has its own. |
 | `small-questions-pass-a-budget` | It counts exact rows as narrow bands. | It counts probes, and allows 80 pushes. |
+| `excursion-erased-by-a-later-read` | A live value outside its limits is now widened by its rate. | It waits for that wider bound. |
+| `slow-link-hides-a-backlog` | Its two rows read one topic, and are now twins. | Each has its own topic. |
 
-All the successors hold. A second reader has checked only the last.
+The successors are in known/mended, but for the second, which is a test of `sheet`. They hold, and [a second reader](replaced-tests-checked.md) found those nine as strict.
+All 410 older cases were run on f69443de. That showed one regression, `two-periods-in-a-sum`, which is [mended](bug-r3-new-markers-delay-a-sample.md). Three could not run, for want of nginx or an old build.
 
 ## What the fixes cost
 
@@ -70,34 +73,47 @@ A later comparison was made in the same way, with seed 88142. All twelve runs we
 | --- | --- | --- | --- | --- |
 | field cost a second | 7,261 to 7,293 | 7,236 to 7,284 | 21,460 to 22,024 | 21,807 to 22,404 |
 
+A third used seed 99253. All twelve runs were valid, and none was starved.
+
+| | `day`, 8a76d5be | `day`, 52e198c1 | `tail`, 8a76d5be | `tail`, 52e198c1 |
+| --- | --- | --- | --- | --- |
+| field cost a second | 6,964 to 6,980 | 6,966 to 6,993 | 21,428 to 21,864 | 21,293 to 21,798 |
+| answered | 100% | 100% | 71.0 to 71.1% | 71.0 to 71.1% |
+| p99 | 116 to 119 ms | 118 to 128 ms | 971 ms | 971 ms |
+
+## The searches
+
+| search | new seeds | failures |
+| --- | --- | --- |
+| Disks and clocks | 4,000 | None. |
+| Brokers, nine tests | 2,000 each | 12 losses with no gap, 2 refusals just after a birth, and `SoundNodes` 9800733, which is not traced. |
+| Fed values, six tests | 2,000 each | `ExactAges` 9400053, which is the known restart after a stopped clock. |
+| False limits | About 1,730 | 9401119, which is fixed. 9410633 seems to be the judge's mistake, and the judge is unchanged. |
+
 ## Leads
 
 Suspected wrong answers come first.
 
-- An on-demand reading outside the limits is not widened by its rate, so the live value lay about 0.2 outside 12 recorded replies.
-- `sample_age_ms` was about 30 ms too low in three recorded replies on a divided site.
-- A short stop of the clock after a fed sensor's last sample may leave its interval too narrow.
-- A station that wakes to only a spare server never proves its stop, so a backlog is not dated back.
+- One `explain` missed a rising on-demand value outside its limits by 0.02. That was before such values were widened, and has not been tried since.
+- That widening allows for 5 s of the rate at once, so a reading of 800 with a rate of 400 gives about 2,900. Widening by the read's real age would be tighter.
+- By reading: a full disk marks at most 10,000 breaches, and skips the rest.
+- After two rebuilds, a newer backup no longer revokes a token that an older one restored. Two servers that still run 8a76d5be can undo a rollback.
+- After an unbounded stop of its clock, a server can date both an old hold and its no too late. `cleared_age_seconds` vanished after restarts with one server away.
+- The case of a Mosquitto bridge's third copy failed once in 14 runs, perhaps because two runs shared ports.
+- One run of `trip` in seven had 387 late replies after [the change of scheduling](bug-r3-34-looks-starve-other-queries.md), with no sign of a starved machine.
+- A stored reading outside the limits briefly became unbounded again while other sensors were edited.
+- Seed 8810012 of the healed linked site is traced. Having an idle station show its clock's stop at once cures it, but a planted bug then needs a test of its own.
+- A broker that is paused during a roll call costs its neighbour about 3 s. One dropped interrogation blinds an RTU that ignores group 16 for about 30 s.
 - An edit that returns to a broken `max_rate` trusts it again, as the manual says. Remembering it would need a new level.
-- The brokers' searches fail 6 runs on seeds 7310000 to 7310399, and `ConformingNodesWithCoarse` fails 8830145. Those that were traced are losses with no gap.
-- By reading: old and new servers rank logs differently after a rollback, and their witnesses can tie.
-- Needless refusals: `HaveOldStamps` seed 2201482 and `Padded` seed 8840110. A steady Sparkplug metric seems to keep an old lateness.
-- The Modbus driver makes four requests for a first read on demand, where the manual says two.
 - An RTU with 12 groups that its gateway slowly refuses costs its neighbour half its answers. So does a slow refusal of group 16, for short deadlines. Many dead units may fill a line, since a rest is at most a minute.
-- With `GOMEMLIMIT=256MiB`, a site of 100,000 sensors runs, but empty servers refuse its backup. A paused server adds 1 s to each whole file that is applied.
-- On a very busy machine, five runs of random restarts each had one round that was not ready within 25 s. It did not repeat. The limit of 20 s for a hung write spans several syncs, so it may fail a disk that is only slow.
-- `tail -seed 6113 --plain` and `trip` are valid in replays. Their bad refusals under `bracket bench` have not been traced.
-  On 16 cores each, for 100 s, neither was valid in three runs of 35baba72. At 8a76d5be, only one run of `tail` was. Four of the six pairs were starved of CPU, so this does not show or rule out a regression.
-  The bad refusals of `tail` gather at 42 to 45 s, with nothing probed even in 5 s. Those of `trip` gather at 32 s.
-- `member remove` sometimes takes 5 to 11 s.
-- With only a balancer's address, clients give some `no_server` refusals for 5 s after a server pauses. Python refuses a request of 7 MB, where it should raise an error.
-- A pause that a station shares with one server of several may still mark a sound rate. `ClockStopsJustBeforeASample` marks a sound sensor in seed 2065, alone among its first 4,200. That is not traced.
+- A paused server adds 1 s to each whole file that is applied.
+- On a very busy machine, five runs of random restarts each had one round that was not ready within 25 s. It did not repeat.
+- A pause that a station shares with one server of several may still mark a sound rate.
 - The replay of `failover` costs 4.5% more than at 8a76d5be, for an untraced cause.
-- One `GET /v1/questions/NAME` had no `parts` under heavy load, and did not repeat.
 
 ## Not yet tested
 
-- These open bugs have no test that is expected to fail: two names of a broker with TLS, a bridge's third copy, the last IEC 104 forms, a full server's crash at a founding,
-  the record's gap after a snapshot, a refilled budget, slow alert rules, and several of the refusals.
+- These open bugs have no test that is expected to fail: limits that a small budget leaves unchecked, a number that gets the reports of `bdSeq`, RTUs that reply out of order, and several of the refusals.
 - The simulations still excuse a raced query's `no_server`, and demand answers only once faults have healed. The feeders' simulation does not demand a reply.
-- Budgets have not been tried across mixed releases. No tester has tried the fixes for the regressions in IEC 104, Modbus, OPC UA and unheard sensors.
+- No tester has tried the cure for the overload, the change of scheduling, the new alert rules, the record's gaps, or the cures for the last testers' finds in the checks of limits, Modbus, MQTT and the feed.
+- No tester has run the C library, or the device folders of OPC UA, IEC 104 and MQTT across releases.
