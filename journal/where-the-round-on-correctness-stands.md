@@ -56,7 +56,7 @@ That reader rejected the arguments for the forms below. This is what has become 
 
 The successors are in known/mended, but for the second, which is a test of `sheet`. They hold, and [a second reader](replaced-tests-checked.md) found those nine as strict.
 All 410 older cases were run on f69443de. That showed one regression, `two-periods-in-a-sum`, which is [mended](bug-r3-new-markers-delay-a-sample.md).
-On 8d3e8900, 396 hold. Eight of those needed a second run, after a clash of ports or a failed control. Seven are outdated, as above, and five fail as known issues.
+On 8d3e8900, 395 hold. Eight of those needed a second run, after a clash of ports or a failed control. Eight are outdated, as above, and five fail as known issues.
 `proxy-without-readyz` lacked nginx, and `overload-outlasts-a-field-restart` failed its control.
 
 ## What the fixes cost
