@@ -14,11 +14,14 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-var stopSeeds = flag.Uint64("seeds", 60, "how many seeds to run with a field clock that stands still")
+var (
+	stopSeeds     = flag.Uint64("seeds", 60, "how many seeds to run with a field clock that stands still")
+	firstStopSeed = flag.Uint64("seed", 0, "the first of them")
+)
 
 // Every reply is held to the live values, which move on while the station's machine stands still.
 func TestReadsAgeWhileTheirStationsClockStandsStill(t *testing.T) {
-	for seed := range *stopSeeds {
+	for seed := *firstStopSeed; seed < *firstStopSeed+*stopSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 2))

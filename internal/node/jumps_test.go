@@ -11,7 +11,7 @@ import (
 // The simulated field has no real meters that are read on demand, so their jumps are searched here.
 func TestJumpOfALiveMeterIsLoggedBeforeItIsShown(t *testing.T) {
 	const point, leap = `avg(level{id="p000"})`, 30
-	for seed := range *stopSeeds {
+	for seed := *firstStopSeed; seed < *firstStopSeed+*stopSeeds; seed++ {
 		random := rand.New(rand.NewPCG(seed, 3))
 		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
 		m := newMeters(t, meterCount, 10*ms+upTo(200*ms))

@@ -8,8 +8,9 @@ import (
 )
 
 var (
-	deep  = flag.Bool("deep", false, "also search the bounds that take minutes")
-	walks = flag.Int("walks", 300, "how many random walks to take within each of the wide bounds")
+	deep      = flag.Bool("deep", false, "also search the bounds that take minutes")
+	walks     = flag.Int("walks", 300, "how many random walks to take within each of the wide bounds")
+	firstWalk = flag.Uint64("seed", 0, "the seed of the first walk")
 )
 
 var three, five = []int{1, 2, 3}, []int{1, 2, 3, 4, 5}
@@ -129,7 +130,7 @@ func TestRandomWalksKeepTheInvariant(t *testing.T) {
 	for _, b := range wideBounds {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(*walks) {
+			for seed := *firstWalk; seed < *firstWalk+uint64(*walks); seed++ {
 				if way, err := walk(b, seed); err != nil {
 					t.Fatalf("seed %d: %v after %v", seed, err, way.shortened(b, err))
 				}

@@ -12,7 +12,10 @@ import (
 	"halden.example/bracket/internal/lab/testtool"
 )
 
-var seeds = flag.Uint64("seeds", 20, "how many seeds each search runs")
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed")
+	seeds     = flag.Uint64("seeds", 20, "how many seeds each search runs")
+)
 
 // exam sends random queries to all the servers for a while, and judges every reply against the truth.
 func (s *site) exam(t *testing.T, lasts time.Duration, meanwhile func()) (calls []*call) {
@@ -38,7 +41,7 @@ func (s *site) exam(t *testing.T, lasts time.Duration, meanwhile func()) (calls 
 }
 
 func search(t *testing.T, trial func(t *testing.T, seed uint64, s *site)) {
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSite(seed, 1+int(seed%4))
