@@ -23,25 +23,37 @@ func TestKnownBugSparkplugValueSeemsFresh(t *testing.T) {
 	unstamped := func(kind string, seq uint64, sent int64, more ...[]byte) []byte {
 		return fromNode(kind, seq, append(more, sentAgo(sent))...)
 	}
-	flag := func(name string, value uint64) []byte {
-		return sized(2<<3|2, sized(1<<3|2, []byte(name)), whole(4, 11), whole(14, value))
-	}
 	first := said("NBIRTH", 0, 10, 8, 8)
 	for form, c := range map[string]struct {
 		messages [][]byte
 		want     string
 	}{
-		"a lost birth with other aliases":                    {[][]byte{first, uptime("NDATA", 1, 0, int16Metric("", 1, 33))}, "33 of 0s"},
-		"256 lost messages of an unknown pace":               {[][]byte{first, uptime("NDATA", 1, 7), uptime("NDATA", 2, 0)}, "10 of 0s"},
-		"a copy in place of a lost birth":                    {[][]byte{first, uptime("NDATA", 1, 7), said("NBIRTH", 0, 20, 5, 5), uptime("NDATA", 1, 0)}, "20 of 0s"},
-		"a payload stamped after its queue":                  {[][]byte{unstamped("NBIRTH", 0, 60, int16Metric("m", 1, 10)), unstamped("NDATA", 1, 0, int16Metric("m", 1, 20))}, "20 of 0s"},
-		"a command with alias 0 beside an unaliased boolean": {[][]byte{fromNode("NBIRTH", 0, flag(sparkplug.RebirthName, 0), flag("m", 1)), fromNode("NDATA", 1, flag("", 0))}, "0 of 0s"},
-		"a birth that repeats a cache":                       {[][]byte{first, uptime("NDATA", 1, 7), said("NBIRTH", 0, 10, 0, 8)}, "10 of 0s"},
+		"a lost birth with other aliases":      {[][]byte{first, uptime("NDATA", 1, 0, int16Metric("", 1, 33))}, "33 of 0s"},
+		"256 lost messages of an unknown pace": {[][]byte{first, uptime("NDATA", 1, 7), uptime("NDATA", 2, 0)}, "10 of 0s"},
+		"a copy in place of a lost birth":      {[][]byte{first, uptime("NDATA", 1, 7), said("NBIRTH", 0, 20, 5, 5), uptime("NDATA", 1, 0)}, "20 of 0s"},
+		"a payload stamped after its queue":    {[][]byte{unstamped("NBIRTH", 0, 60, int16Metric("m", 1, 10)), unstamped("NDATA", 1, 0, int16Metric("m", 1, 20))}, "20 of 0s"},
+		"a birth that repeats a cache":         {[][]byte{first, uptime("NDATA", 1, 7), said("NBIRTH", 0, 10, 0, 8)}, "10 of 0s"},
 	} {
 		y := newYard(metricSource + "m")
 		y.tell(Received, slices.Concat(c.messages...))
 		expectBug(t, form, y.shown(metricSource+"m"), c.want)
 	}
+}
+
+func TestKnownBugControlThatTurnsTrueUnaskedPassesForABoolean(t *testing.T) {
+	n := &terseNode{source: metricSource + "m&rebirth=wait", control: sparkplug.RebirthName, controlHasZero: true}
+	n.start()
+	n.live(time.Minute)
+	n.send("NDATA", n.metric("", 1))
+	expectBug(t, "a control that no birth follows", n.shown(n.source), "1 of")
+}
+
+func TestKnownBugBooleanWithAliasZeroAwaitsABirthThatIsNotAskedFor(t *testing.T) {
+	n := &terseNode{source: metricSource + "m&rebirth=wait", control: sparkplug.RebirthName, value: 1}
+	n.start()
+	n.change(0)
+	n.live(time.Minute)
+	expectBug(t, "its first fall", n.shown(n.source), errMayBeControls.Error())
 }
 
 func TestKnownBugPlainMessageThatTellsTooLittleIsBelieved(t *testing.T) {

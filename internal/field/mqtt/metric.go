@@ -3,6 +3,7 @@ package mqtt
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -30,6 +31,7 @@ type metric struct {
 	stampIsBirths bool
 	changedAt     clock.Time
 	lateness      lateness
+	claim         claim
 	// While it stands, the sampler has the number given. It has had none as of later than vouched.
 	everGiven, stands bool
 	given             float64
@@ -69,6 +71,14 @@ func (held *metric) change(r *report, told *sparkplug.Metric, stamp time.Time) {
 		held.bad = errDisordered
 	}
 	held.stamp = later(held.stamp, was.stamp)
+}
+
+// value is NaN if it is bad.
+func (held *metric) value() float64 {
+	if held.bad != nil {
+		return math.NaN()
+	}
+	return held.number
 }
 
 // needsBirth reports whether nothing else is likely to make it known again.

@@ -225,7 +225,7 @@ func TestMetricWithNoNameOrAliasIsFoundByItsType(t *testing.T) {
 	}{
 		"a command's":     {[][]byte{off(sparkplug.RebirthName), number("m", 10)}, off(""), "did not declare"},
 		"its own boolean": {[][]byte{off(sparkplug.RebirthName), off("m")}, off(""), "0 of"},
-		"like its life's": {[][]byte{number("bdSeq", 3), number("m", 10)}, number("", 3), "3 of"},
+		"like its life's": {[][]byte{number("bdSeq", 3), number("m", 10)}, number("", 3), errMayBeControls.Error()},
 		"its own":         {[][]byte{number("bdSeq", 3), off("Node Control/Reboot"), number("m", 10)}, number("", 20), "20 of"},
 	} {
 		y := newYard(metricSource + "m")
