@@ -37,5 +37,25 @@ It costs a refused request in each period, or a second interrogation, for an RTU
 
 **Left.** Two replies that wait inside an RTU which ignores groups: asking n+1 times passes over n, and nothing bounds n. A refusal that a converter makes while the RTU behind it holds the confirmation. A line with no room for the check.
 
-`TestKnownBugRTUWithNoGroupsPassesOffAWaitingReply` shows the first and the last of these. Two cures are left to try. A read of one point could serve as the marker, since its reply or refusal follows earlier confirmations.
-The station could also listen briefly after its second interrogation, for a confirmation that shows its own reply to be still on the way.
+`TestKnownBugRTUWithNoGroupsPassesOffAWaitingReply` shows the first and the last of these.
+
+## A read that brings out waiting replies
+
+Two cures were left to try, and both were built.
+
+**A read as the marker works** (`iec104/flush.go`). The RTU refuses a read of object address 0 only after it has sent the confirmations that were waiting, so the ledger then lists them all. A refusal is short, so it also fits a line that has no room for a second interrogation.
+No source can have that address, so a late refusal passes for nothing. No reply is trusted because of it, and the second interrogation stays.
+
+`TestRefusedReadBringsOutTheRepliesThatWaitInsideAnRTU` has 1 to 12 waiting replies. Ten of its twelve RTUs gave 27 to 141 old values before, and none gives any now.
+
+It costs one refused read in each period, once another master has been seen. The first is a trial that nothing waits for, so an RTU that ignores it loses no sample (`TestFlushesCostASoundRTUFewSamples`).
+An RTU with no other master is sent none. That is a choice of caution: such RTUs are the oldest, and none was at hand to try the read on.
+
+**Listening after the reply failed.** The prototype listened for one and a half times the reply's own time, and read again if anything came.
+Sound RTUs that take 300, 400 or 700 ms then gave 150 samples of 300. An RTU that paused for 100 ms between two replies still gave 30 old values in 30 tries.
+
+**Left.** `TestKnownBugRepliesPassIfNoFlushBringsThemOut` has an RTU that ignores reads too, a line with no room even for a read, and a master whose very first interrogations are held up. An RTU that needs a pause between requests gets no such read either.
+`TestKnownBugRTUWithNoGroupsPassesOffAWaitingReply` also stays. Its RTU keeps our own reply back until the next request, so it sends [the same bytes](bug-r3-21-polled-values-with-no-sign-of-age.md) as a sound one whose load changes later.
+
+`TestKnownBugRTUThatRepliesOutOfOrderGivesAnOldValue` shows an RTU that ends an interrogation after a later marker. Up to the end of that old reply, it sends the same bytes as a sound RTU that lost one request and has a steady load.
+Never trusting a marker would cure it, but every loss would then add a request to each later reading, until the RTU was unknown for good.

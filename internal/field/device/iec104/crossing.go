@@ -71,6 +71,11 @@ func (c *crossing) endReading(outcome state) {
 	c.trusted, c.seen = c.trusted && (!c.seen || outcome != silent) || outcome == taken && !c.seen, false
 }
 
+func (a *account) noteLatest(s subject) {
+	copy(a.latest[1:], a.latest[:])
+	a.latest[0] = s
+}
+
 // precedesAll reports whether f left the RTU before any of our last n requests for its subject had reached it.
 func (a *account) precedesAll(f frame, crossed, n uint64) bool {
 	var behind uint64

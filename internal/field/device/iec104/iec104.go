@@ -16,6 +16,7 @@
 //
 // Another master's reply may be on its way unseen. So an RTU that numbers nothing gets a marker before each interrogation, if its line
 // has the time. Even its refusal follows every earlier confirmation. An RTU that does not answer markers is interrogated twice instead.
+// Once another master has been seen, it is also sent a read of no object first, if it refuses those.
 // With any RTU, a frame that does not acknowledge our request is no reply to it.
 //
 // An RTU that serves no group needs two assumptions more. What no ledger lists on a new connection comes within Options.Wait.
@@ -118,6 +119,7 @@ func (o *outstation) Connect(ctx context.Context) error {
 		return err
 	}
 	o.hearHeld()
+	o.rtus.noteCutByTrial()
 	o.rtus.endTurn()
 	frames, received := make(chan arrival, framesHeld), new(counts)
 	open, lose := context.WithCancelCause(context.Background())
@@ -203,6 +205,9 @@ func (o *outstation) hearHeld() {
 // hear reports whether an ASDU is data to keep for the reading in hand.
 func (o *outstation) hear(a arrival) (keep bool) {
 	f, _ := frameOf(a.ASDU)
+	if r := o.rtus.byCommon[a.CommonAddr]; r != nil && f.subject == noObject {
+		r.flush.answered()
+	}
 	p := o.parts.ByID[part{a.CommonAddr, f.subject}]
 	if p == nil && f.byRead {
 		return false

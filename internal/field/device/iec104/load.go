@@ -9,6 +9,9 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
+// mostLoad is how much of a line checks may fill.
+const mostLoad = 0.9
+
 // use is what the requests for one subject take of their line.
 type use struct {
 	// usual is the quicker of the last two, so that a stall does not turn off the check which it calls for.
@@ -42,13 +45,28 @@ func (r *rtu) withCheck(s subject) time.Duration {
 	}
 }
 
-// loadWithChecks is the share of the line's time that all such readings would take.
-func (s *rtus) loadWithChecks() (load float64) {
+// withFlush is how long a reading takes with the checks that it has now, and with a flush where that is needed.
+func (r *rtu) withFlush(s subject) time.Duration {
+	took := r.uses[s].usual
+	if r.checksEach {
+		took = r.withCheck(s)
+	}
+	if r.needsFlush(s) {
+		took += r.flush.usual
+	}
+	return took
+}
+
+func (s *rtus) loadWithChecks() float64  { return s.load((*rtu).withCheck) }
+func (s *rtus) loadWithFlushes() float64 { return s.load((*rtu).withFlush) }
+
+// load is the share of the line's time that all its readings would take.
+func (s *rtus) load(takes func(*rtu, subject) time.Duration) (load float64) {
 	now := time.Now()
 	for _, r := range s.byCommon {
 		for of, u := range r.uses {
 			if now.Sub(u.at) < u.period+line.LongestRest {
-				load += r.withCheck(of).Seconds() / u.period.Seconds()
+				load += takes(r, of).Seconds() / u.period.Seconds()
 			}
 		}
 	}
@@ -58,7 +76,7 @@ func (s *rtus) loadWithChecks() (load float64) {
 // roomForChecks is how high that load may be. Second interrogations are dear, so they get less until another master is seen.
 func (r *rtu) roomForChecks() float64 {
 	if r.Masters || r.Markers[groupMarker].Answered {
-		return 0.9
+		return mostLoad
 	}
 	return 0.5
 }

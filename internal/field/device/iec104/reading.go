@@ -162,8 +162,7 @@ func (a *account) request(s subject) step {
 	a.trimUnconfirmed(s)
 	r.confirmed = r.confirmed && a.owed(r.subject) > 0 // With nothing owed, it was another master's or is over.
 	r.last = frame{subject: s, number: a.numberFor(s)}
-	copy(a.latest[1:], a.latest[:])
-	a.latest[0] = s
+	a.noteLatest(s)
 	r.numbers = append(slices.Clip(r.numbers), r.last.number)
 	r.waiting, r.unique, r.numbered, r.dataNumbered = true, !a.lists(r.last), false, false
 	r.overtaken, r.acknowledges = false, a.Unacknowledged

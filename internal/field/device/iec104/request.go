@@ -53,9 +53,14 @@ func (o *outstation) request(ctx context.Context, object source.Object, declared
 		return reply{}, line.Broken{Cause: errClosedByRTU}
 	}
 	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), period: period, began: time.Now()}
-	r, s, options := x.rtu, subjectFor(object), o.network.Options
+	s := subjectFor(object)
+	return x.flushed(ctx, s, func() (reply, error) { return x.read(ctx, s, declared) })
+}
+
+func (x *exchange) read(ctx context.Context, s subject, declared source.Habits) (reply, error) {
+	r, options := x.rtu, x.network.Options
 	r.busy.age()
-	r.checksEach = !s.byRead && r.busy.worthWaiting(period, options.Wait) && o.rtus.loadWithChecks() <= r.roomForChecks()
+	r.checksEach = !s.byRead && r.busy.worthWaiting(x.period, options.Wait) && x.rtus.loadWithChecks() <= r.roomForChecks()
 	if r.begin(s, declared, x.began); !r.owesForGood(s) || options.Visitor {
 		return x.runPatiently(ctx)
 	}
@@ -116,17 +121,20 @@ func (x *exchange) timedOut() {
 }
 
 func (x *exchange) send(ctx context.Context) error {
-	wait := x.network.Options.Wait
 	if err := x.rtus.save(x.rtu); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rtuParams(wait, 0).T1)
+	x.sentAt, x.confirmed, x.rested, x.idle = time.Now(), false, false, min(time.Since(x.rtu.terminatedAt), time.Hour)
+	x.repeated = x.rtu.reading.interrogates() && x.rtu.terminated == x.rtu.reading.subject && x.idle < x.rtu.pace.Pause+shortestPause
+	return x.transmit(ctx, x.rtu.reading.last)
+}
+
+func (x *exchange) transmit(ctx context.Context, request frame) error {
+	ctx, cancel := context.WithTimeout(ctx, rtuParams(x.network.Options.Wait, 0).T1)
 	defer cancel()
 	x.network.Requests.Add(1)
 	x.crossing.send(x.rtu.common)
-	x.sentAt, x.confirmed, x.rested, x.idle = time.Now(), false, false, min(time.Since(x.rtu.terminatedAt), time.Hour)
-	x.repeated = x.rtu.reading.interrogates() && x.rtu.terminated == x.rtu.reading.subject && x.idle < x.rtu.pace.Pause+shortestPause
-	if err := x.client.Send(ctx, x.rtu.reading.last.commandTo(x.rtu.common)); err != nil {
+	if err := x.client.Send(ctx, request.commandTo(x.rtu.common)); err != nil {
 		return line.Broken{Cause: err}
 	}
 	return nil
@@ -163,17 +171,21 @@ func (x *exchange) replyDue() time.Time {
 	return x.sentAt.Add(within)
 }
 
-// hearOne waits for a frame, and calls otherwise if none comes in time.
 func (x *exchange) hearOne(ctx context.Context, until time.Time, otherwise func()) error {
+	return x.nextFrame(ctx, until, x.hear, otherwise)
+}
+
+// nextFrame waits for a frame, and calls otherwise if none comes in time.
+func (x *exchange) nextFrame(ctx context.Context, until time.Time, hear func(arrival), otherwise func()) error {
 	if len(x.frames) > 0 && time.Since(until) < repeatsWithin { // A flood of frames must not keep the line for ever.
-		x.hear(<-x.frames)
+		hear(<-x.frames)
 		return nil
 	}
 	timer := time.NewTimer(time.Until(until))
 	defer timer.Stop()
 	select {
 	case a := <-x.frames:
-		x.hear(a)
+		hear(a)
 	case <-timer.C:
 		otherwise()
 	case <-ctx.Done():

@@ -23,6 +23,7 @@ type rtu struct {
 	markerTook time.Duration
 	busy       busy
 	pace       pace
+	flush      flush
 	// terminatedAt is when it last ended an interrogation, which was of terminated.
 	terminatedAt time.Time
 	terminated   subject
@@ -88,6 +89,8 @@ type rtus struct {
 	listeningSince time.Time
 	// firstNumber is random, since an RTU may repeat the last reply to an earlier process.
 	firstNumber uint8
+	// cutByTrial says that the trial of a flush may have ended a connection.
+	cutByTrial bool
 }
 
 // stored is an RTU's record.
@@ -157,7 +160,7 @@ func (s *rtus) missedFrames() {
 	s.listeningSince = time.Now()
 	for _, r := range s.byCommon {
 		r.missedFrames()
-		r.unsureSince = s.listeningSince
+		r.unsureSince, r.flush.owed = s.listeningSince, 0
 	}
 }
 
