@@ -2,6 +2,7 @@ package iec104
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
@@ -17,6 +18,27 @@ type use struct {
 	// usual is the quicker of the last two, so that a stall does not turn off the check which it calls for.
 	usual, latest, period time.Duration
 	at                    time.Time
+}
+
+// markerTime is how long an RTU's markers of a group take.
+type markerTime struct {
+	quickest time.Duration
+	// latest are of those that waited for no other reply, and led to a value. The newest was at that time.
+	latest [4]time.Duration
+	at     time.Time
+}
+
+func (m *markerTime) add(took time.Duration) {
+	copy(m.latest[1:], m.latest[:])
+	m.latest[0], m.at = took, time.Now()
+}
+
+// expected soon forgets a slow spell, since only another marker can show that it is over.
+func (m *markerTime) expected() time.Duration {
+	if time.Since(m.at) > line.LongestRest {
+		return m.quickest
+	}
+	return max(m.quickest, slices.Min(m.latest[:]))
 }
 
 // periodOf is 0 for a request that is made on demand, which has no steady share of the line.
@@ -39,7 +61,7 @@ func (r *rtu) withCheck(s subject) time.Duration {
 	case s.byRead || !r.mayHideAReply():
 		return took
 	case r.Markers[groupMarker].Answered:
-		return took + r.markerTook + r.busy.usual
+		return took + r.markerTime.expected() + r.busy.usual
 	default:
 		return 2 * (took + r.busy.usual + r.pace.Pause)
 	}

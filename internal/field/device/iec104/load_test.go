@@ -152,3 +152,49 @@ func TestIgnoredGroupsDoNotKeepASoundOneFromReturning(t *testing.T) {
 		}
 	})
 }
+
+func TestMarkersThatBecomeSlowTakeLittleOfTheLine(t *testing.T) {
+	for _, refuses := range []bool{true, false} {
+		withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+			slows := time.Now().Add(time.Minute)
+			g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+				time.Sleep(10 * time.Millisecond)
+				frames := replyTo(request, 0, float(1, 7))
+				if slow := time.Since(slows); request.CommonAddr == 2 && isMarker(request) && slow >= 0 && slow < outage {
+					if time.Sleep(3 * time.Second); refuses {
+						frames[0].Negative = true
+						return frames[:1]
+					}
+				}
+				return frames
+			}
+			s := g.open(t, line.Options{}, "/1/1", "/2/1")
+			expectOthersAreRead(t, s, 2, slows)
+			requests := &s.Readers[0].Network.Requests
+			requests.Store(0)
+			if s.Read(); requests.Load() != 4 {
+				t.Error("the markers did not return once they were quick again")
+			}
+		})
+	}
+}
+
+func TestMarkersThatWaitBehindAnotherMastersRepliesGoOn(t *testing.T) {
+	withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+		var waiting []*asdu.ASDU
+		load := float32(100)
+		g.serve = func(request *asdu.ASDU) (frames []*asdu.ASDU) {
+			if g.locked(func() { frames, waiting = waiting, nil }); frames != nil {
+				g.send(t, frames...)
+				time.Sleep(3 * time.Second)
+			}
+			g.locked(func() { frames = replyTo(request, 0, float(1, load)) })
+			return frames
+		}
+		s := g.open(t, line.Options{}, "/1/1")
+		for range 20 {
+			devicetest.Expect(t, s.Read(), float64(load))
+			g.locked(func() { waiting, load = replyTo(frame{subject: wholeStation}.commandTo(1), 0, float(1, load)), load+1 })
+		}
+	})
+}

@@ -37,6 +37,9 @@ type exchange struct {
 	repeated, rested bool
 	data             []*asdu.ASDU
 	last             *asdu.ASDU
+	// markerTook is zero until a marker of a group has ended. crowded says that other replies came while one was awaited.
+	markerTook time.Duration
+	crowded    bool
 }
 
 // reply is data that was asked for after its reading began.
@@ -209,8 +212,11 @@ func (x *exchange) hear(a arrival) {
 	if x.confirmed && r.interrogates() && a.CommonAddr == x.rtu.common && (f.role == confirmation || f.role == refusal) {
 		x.rtu.pace.answeredAfter(x.idle)
 	}
+	x.crowded = x.crowded || r.last.subject != r.subject && (a.CommonAddr != x.rtu.common || f.subject != r.last.subject)
 	if ended := r.marked && f.role == termination || f.role == refusal; ended && a.CommonAddr == x.rtu.common && f.isMarkerGroup() {
-		x.rtu.markerTook = min(time.Since(x.sentAt), cmp.Or(x.rtu.markerTook, time.Hour))
+		m := &x.rtu.markerTime
+		x.markerTook = time.Since(x.sentAt)
+		m.quickest = min(x.markerTook, cmp.Or(m.quickest, time.Hour))
 	}
 	if r.state == open && !r.waiting && time.Since(x.began) > 2*interrogationWaits*x.network.Options.Wait {
 		r.state = tooManyOwed
@@ -222,6 +228,9 @@ func (x *exchange) outcome() (reply, error) {
 	case taken:
 		x.rtu.took(r.subject, time.Since(x.sentAt))
 		x.rtu.used(r.subject, time.Since(x.sentAt), x.period)
+		if x.markerTook > 0 && !x.crowded {
+			x.rtu.markerTime.add(x.markerTook)
+		}
 		x.warnOfDebts()
 		return reply{x.data, time.Since(x.sentAt) * time.Duration(1+min(x.rtu.owed(r.subject), mostRequests))}, nil
 	case refused:

@@ -18,9 +18,8 @@ type rtu struct {
 	*account
 	common asdu.CommonAddr
 	// slowest is the longest that the reply to an interrogation, and to a read, has taken. It is zero before the first.
-	slowest [2]time.Duration
-	// markerTook is how long its quickest marker of a group took.
-	markerTook time.Duration
+	slowest    [2]time.Duration
+	markerTime markerTime
 	busy       busy
 	pace       pace
 	flush      flush
