@@ -12,4 +12,13 @@
 
 **Cost.** One small file for each URL, read at each connection. Accepting a renumbered namespace may take one deleted file for each name. A lesson that was unlearnt under the new name comes back from the old one after a restart, until the value has changed three times.
 
-**Still open.** A server that changes its name and its IP address at once is taken for a new one.
+## A new name and a new address at once
+
+Such a server was taken for a new one. But a frozen node identifies itself, by the exact stamp at which it stopped. A lesson now has that stamp, and a node of any server that first shows the same name and stamp takes the lesson up (`opcua/frozen.go`).
+
+`TestFrozenValueIsKnownByItsStampAtANewNameAndAddress` failed before. It costs one write of the server's lessons for each freeze of over three periods.
+In `TestFrozenValueStaysUnknownUnderAnotherNameOfItsServer`, the other controller had the frozen one's very stamp, which made it the same bytes as this bug. Its stamp now differs by a microsecond, and it must still be read.
+
+**Still open.** A node that freezes during the move, or within three periods before it, is answered (`TestKnownBugNewNameAndAddressThawAFrozenValue`).
+A second controller of the same make, which stamps only changes and has a steady value, sends the same bytes from the new address. Refusing both would blind that one for as long as its value is steady.
+What a namespace's index meant is also still forgotten in such a move.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
@@ -41,6 +42,9 @@ func TestFrozenValueStaysUnknownUnderAnotherNameOfItsServer(t *testing.T) {
 		if c.restart {
 			s.restartStation()
 		}
+		if c.known { // Another controller has a stamp of its own.
+			s.stamp = s.stamp.Add(-time.Microsecond)
+		}
 		s.request = requestOn(s.request.network, "plc.yard?node=i=1")
 		s.request.recognise(c.identity)
 		s.run(3, func() {}, func(r line.Reading) {
@@ -52,6 +56,44 @@ func TestFrozenValueStaysUnknownUnderAnotherNameOfItsServer(t *testing.T) {
 	}
 }
 
+func TestFrozenValueIsKnownByItsStampAtANewNameAndAddress(t *testing.T) {
+	for _, c := range []struct{ restart, sibling bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		s := newCachingServer(t.TempDir(), 1)
+		s.request.recognise("at one address")
+		s.run(10, func() { s.put(61) }, func(line.Reading) {})
+		s.run(5, func() {}, func(line.Reading) {})
+		if c.sibling { // It has the same names, and stamps only changes.
+			s.stamp = s.stamp.Add(-tick)
+		}
+		for _, name := range []string{"plc.yard", "plc.yard", "plc.hall"} {
+			if c.restart {
+				s.restartStation()
+			}
+			s.request = requestOn(s.request.network, name+"?node=i=1")
+			s.request.recognise(name)
+			s.run(5, func() {}, func(r line.Reading) {
+				if (r.Err == nil) != c.sibling {
+					t.Fatalf("%+v: at %s, a value with an old stamp gave %+v", c, name, r)
+				}
+			})
+		}
+		s.run(3, func() { s.put(61) }, func(r line.Reading) { testtool.Must(t, r.Err) })
+	}
+}
+
+func TestSlowPollerIsNotStoredAsFrozen(t *testing.T) {
+	s := newCachingServer(t.TempDir(), 1)
+	s.run(300, func() {
+		if s.now%(10*time.Second) == 0 {
+			s.put(61)
+		}
+	}, func(line.Reading) {})
+	if l := s.request.lessons().all()["i=1"]; l.Run == 0 || l.FrozenAt != 0 {
+		t.Errorf("its lesson is %+v", l)
+	}
+}
+
+// It freezes only after its last read at the old address.
 func TestKnownBugNewNameAndAddressThawAFrozenValue(t *testing.T) {
 	s := newCachingServer(t.TempDir(), 1)
 	s.request.recognise("at one address")

@@ -18,12 +18,16 @@ import (
 	"halden.example/bracket/internal/inventory/source"
 )
 
-const saveAgainAfter = 10 * time.Second
+const (
+	saveAgainAfter = 10 * time.Second
+	lessonsFolder  = "stamps"
+)
 
 // lessons has the history of each node of one server, and keeps their lessons in the device folder. No read waits for a write.
 type lessons struct {
 	mu        sync.Mutex
 	histories map[string]*history
+	frozen    *frozenNodes
 	// path is empty if nothing is to be written.
 	path            string
 	stored, unsaved map[string]lesson
@@ -41,8 +45,10 @@ func lessonsOf(n *line.Network, endpoint source.Endpoint) *lessons {
 		return l
 	}
 	l.histories, l.stored, l.unsaved = map[string]*history{}, map[string]lesson{}, map[string]lesson{}
+	l.frozen = line.Learnt[frozenNodes](n, "")
+	l.frozen.loaded.Do(func() { l.frozen.load(n.Options.Dir) })
 	if n.Options.Dir != "" {
-		file := filepath.Join(n.Options.Dir, "stamps", fileName(address+path)+".json")
+		file := filepath.Join(n.Options.Dir, lessonsFolder, fileName(address+path)+".json")
 		if l.stored = loadLessons(file); !n.Options.Visitor {
 			l.path = file
 		}
@@ -96,8 +102,14 @@ func (l *lessons) judge(name string, data *ua.DataValue, node source.Node, c ser
 		h = &history{polls: polling{lesson: l.stored[name]}}
 		l.histories[name] = h
 	}
+	if h.polls.stamp.stamp.IsZero() && !h.polls.followsPolls() {
+		if elsewhere, found := l.frozen.find(frozenNode{name, data.SourceTimestamp.UnixNano()}); found {
+			h.polls.lesson = elsewhere
+		}
+	}
 	r := h.judge(data, node, c, period)
 	if now := h.polls.toStore(l.stored[name]); now != l.stored[name] && l.path != "" {
+		l.frozen.replace(name, l.stored[name], now)
 		l.stored[name], l.unsaved[name] = now, now
 	}
 	return r

@@ -33,6 +33,8 @@ type lesson struct {
 	Dither float64 `json:",omitempty"`
 	// Skew is how far the source's clock seems to be behind the server's.
 	Skew time.Duration `json:",omitempty"`
+	// FrozenAt is the stamp at which its polls last stopped, in Unix nanoseconds.
+	FrozenAt int64 `json:",omitempty"`
 }
 
 // polling dates one node's value by its source's stamp.
@@ -59,6 +61,8 @@ type polling struct {
 	pauses, unstamped int
 	// stood says that the last read found the stamp unmoved, and paused that it was then over a period old.
 	stood, paused bool
+	// stopped says that it was too old for a hiccup, or for a poller that is only slow.
+	stopped bool
 }
 
 // followsPolls is the one rule: some run of renewals has been longer than chance explains.
@@ -96,6 +100,7 @@ func (p *polling) date(data *ua.DataValue, c serverClock, period time.Duration) 
 	if age = p.stamp.of(stamp, age, c); p.stamp.isOfThisTick(c) {
 		age = 0
 	}
+	p.stopped = !moved && age > 3*period && (p.even < slowRun || age > 2*p.step)
 	if p.value, p.last, p.stood, p.paused = value, c, !moved, !moved && age > period; !p.followsPolls() {
 		age = 0
 	}
@@ -150,8 +155,11 @@ func (p *polling) toStore(stored lesson) (l lesson) {
 		}
 		return l
 	}
-	if l = (lesson{Run: shortRun, Skew: stored.Skew}); (p.Skew - l.Skew).Abs() > skewSlack {
+	if l = (lesson{Run: shortRun, Skew: stored.Skew, FrozenAt: stored.FrozenAt}); (p.Skew - l.Skew).Abs() > skewSlack {
 		l.Skew = p.Skew
+	}
+	if p.stopped {
+		l.FrozenAt = p.stamp.stamp.UnixNano()
 	}
 	if p.Dither <= -mostCredit/2 {
 		l.Dither = -mostCredit
