@@ -49,4 +49,9 @@ Its two peers were cut off next, and it judged a max of 100 by its own last read
 
 **Wrong guess.** We first mended only the copy, which had that gap too, as `TestCopyReplacesALastReadingFromBeforeItsServerWasAway` shows. But this replica had made none.
 
-Seed 9410633 also fails, and seems to be the judge's mistake. It takes the end of a band at 80.5 for a showing of the 80.5 that came a second later. The judge is unchanged.
+## Seed 9410633 was the judge's mistake
+
+A fed sensor read 80, and a reply at 3.02 s gave its band of 79.5 to 80.5. It then read 20.375, was moved and narrowed to 60, and became 80.5 at 4 s.
+The judge took the band's end for a showing of that later value, so it faulted a reply that trusted the 60. But a list of all frames shows that no station ever told of it.
+
+The judge looks one second ahead, to allow for drift. It now counts a value of that second only if some station told of it. The seed is in `TestSeedsThatOnceDeniedAReading`.

@@ -40,7 +40,7 @@ func TestSeedsThatOnceDeniedAReading(t *testing.T) {
 	for name, seed := range map[string]uint64{
 		"a move to a lost partition": 2783, "a stale trace": 1003, "three quick edits": 2463, "two excursions in one report": 2261,
 		"a move back to a station": 5101007, "a value that no station heard": 5100398, "a silent sensor beside a fed one": 5101178,
-		"an old last reading on a server that was away": 9401119,
+		"an old last reading on a server that was away": 9401119, "a band that ends at the next value": 9410633,
 	} {
 		if err := newFalseTrial(seed, nil).run(); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -269,8 +269,8 @@ func (f *falseTrial) judge() error {
 			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 && !f.mayBeOpenForAnEarlier(truth[:r.Received/time.Second+1]) {
 				show(shownValue{x.Sensor, truth[r.Received/time.Second]}, r.Received+100*time.Millisecond)
 			}
-			// A bound may happen to equal a value that is yet to come.
-			if slices.Contains(f.truths[x.Sensor][:r.Received/time.Second+2], x.High) {
+			// A bound may happen to equal a value that is yet to come. That of the next second is shown only if a station told of it.
+			if truth, next := f.truths[x.Sensor], r.Received/time.Second+1; slices.Contains(truth[:next], x.High) || truth[next] == x.High && f.told[x.High] {
 				show(shownValue{x.Sensor, x.High}, r.Received)
 			}
 		}
