@@ -7,7 +7,8 @@
 **Cause.** Its station's clock had stood still for 0.7 s. The servers see a stop in the station's next frame, and void every linked sample that began before that frame.
 Nobody asked about this station, so its next frame was the reply to the first question. That voided the very sample that was asked for.
 
-**Still open.** We had each station with linked or fed sensors send a frame as soon as `compareClocks` proved a stop. That cured the seed, and the simulations passed.
-But no seed then caught the planted bug about a clock that stands at a sample's very start. That bug needs a test of its own first.
+**Fix.** Each station with linked or fed sensors sends a frame as soon as `compareClocks` proves a stop. A stop that no server's message proves is still shown only by the next frame.
 
-**Test.** `TestKnownBugHealedLinkedSiteIsRefused`. Two scenes of one idle station did not show the bug. Seed 8830066 had already stopped failing, so it was not traced.
+**Tests.** `TestIdleStationShowsAStopThatCanVoidItsSamples`, and that seed in `TestHealedLinkedSiteIsAnswered`. Two scenes of one idle station did not show the bug. Seed 8830066 had already stopped failing, so it was not traced.
+
+With the fix, no seed caught the planted bug about a clock that stands at a sample's very start. `TestStopAtTheVeryStartOfALinkedSampleVoidsIt` now does, whatever the timing.

@@ -72,3 +72,18 @@ func TestValueFromJustAfterAStopMayBeOfABacklog(t *testing.T) {
 		}
 	}
 }
+
+// The link rounds a frame's clock down, so the stop may have come up to a tick after the reading that shows it.
+func TestStopAtTheVeryStartOfALinkedSampleVoidsIt(t *testing.T) {
+	for before, want := range map[time.Duration]interval.Interval{0: limits, wire.Tick - 1: limits, wire.Tick: interval.Point(50)} {
+		b := &fedBench{bench: newBench(t)}
+		b.edit(func(s *inventory.Sensor) { s.Source = "sensor://d/p" })
+		b.hear(1, wire.Frame{Snapshot: true, Incarnation: 2, Timings: []wire.Timing{{Sensor: rated}}})
+		b.send(midway(9), wire.Frame{})
+		b.lost = 2 * time.Second
+		b.send(clock.StartOf(10, time.Second).Add(-before), wire.Frame{})
+		if b.sample(10, 0); b.at(midway(10)) != want {
+			t.Errorf("after a stop that showed %v before its sample, it is in %v", before, b.at(midway(10)))
+		}
+	}
+}

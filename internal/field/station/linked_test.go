@@ -37,3 +37,24 @@ func TestRequestForTheTimeProvesAStop(t *testing.T) {
 		t.Error("the station has missed it")
 	}
 }
+
+func TestIdleStationShowsAStopThatCanVoidItsSamples(t *testing.T) {
+	for source, shows := range map[string]bool{"sensor://d/p": true, "feed://m": true, "modbus://meter": false} {
+		for _, stop := range []time.Duration{0, time.Second} {
+			y := newYard()
+			meter := wire.Spec{ID: "m", Max: 100, Period: time.Minute, Source: source}
+			y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{meter}}})
+			y.Tick(y.now)
+			for _, lost := range []time.Duration{0, 0, stop} {
+				y.frames()
+				down := status(y.inUse)
+				down.Sent, down.Orders = y.now.Add(lost), []wire.Order{{Station: "s", Ack: y.stations[0].sent}}
+				y.Receive(y.now, y.inUse, down)
+				y.pass(100 * time.Millisecond)
+			}
+			if sent := y.frames(); (len(sent) > 0) != (shows && stop > 0) {
+				t.Errorf("with %s and a stop of %v, it sent %+v", source, stop, sent)
+			}
+		}
+	}
+}

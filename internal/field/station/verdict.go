@@ -40,6 +40,7 @@ func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Dow
 	stops.Hear(now, down.Sent)
 	if h.stops += stops.Proven() - proven; stops.Proven() > proven {
 		h.excuseJumps(now)
+		h.showStop(now)
 	}
 }
 
@@ -103,6 +104,16 @@ func (s *station) judgeRates(acked uint64, sampling clock.Time, stood func(since
 				continue
 			}
 			s.giveVerdict(r, r.excess > lost, sampling)
+		}
+	}
+}
+
+// showStop has each station speak whose samples a stop can void. The servers know only that it came before the next frame,
+// so an idle station would lose the samples that it is first asked for, however much later.
+func (h *Host) showStop(now clock.Time) {
+	for index := range h.stations {
+		if s := &h.stations[index]; s.any(func(m *member) bool { return m.linked || m.heartbeat > 0 }) {
+			s.speakBy, h.due[index] = min(s.speakBy, h.Driver.Sampling(index, now)), now
 		}
 	}
 }

@@ -54,6 +54,6 @@ var linkBugs = []bug{
 	{
 		"a device's sample counts if its station's clock stood at its very start",
 		[]edit{{"evidence/leads.go", "leads.stoppedBy.Add(wire.Tick)", "leads.stoppedBy"}},
-		catcher{"lab/sim/feeding", "JustBeforeASample", "said to be"},
+		test("evidence", "TestStopAtTheVeryStartOfALinkedSampleVoidsIt"),
 	},
 }
