@@ -49,6 +49,29 @@ Its two peers were cut off next, and it judged a max of 100 by its own last read
 
 **Wrong guess.** We first mended only the copy, which had that gap too, as `TestCopyReplacesALastReadingFromBeforeItsServerWasAway` shows. But this replica had made none.
 
+## A move to a partition that stays lost
+
+**Cause.** A replica with no majority takes no inventory, so it could not adopt the traces of the sensors that moved to it. The site's node dropped those after 30 s.
+The reading was then denied, even if the partition had come back before the limits were narrowed.
+
+**Fix.** A server keeps the traces for each of its partitions until that is ready, and uses the newest inventory. Its site's node goes on judging edits by them.
+
+**Test.** `TestLastReadingWaitsForAPartitionThatIsLost`.
+
+**Still open, by reading.** No server keeps them if the partition has lost all three of its own, which a site of seven can outlive. A trace also does not follow a sensor that moves on before the partition is back.
+
+## Two attempts for a rebuild
+
+A rebuilt site whose station is away cannot be told from a new one, so both must be treated alike.
+
+- Admitting forgotten readings in the first generation too did not cure `rebuild-denies-a-narrowed-reading`.
+- Admitting them also for each sensor that an inventory adds did, in 3 runs of 3.
+
+Neither was kept. With the second, no sensor can be narrowed before its first value. So correcting a limit during commissioning would name a sound meter as out of range, and leave the old limit in force until it is wired.
+A state that keeps the old limits without naming the sensor might be bearable, but the log would need a new kind of entry.
+
+Nothing was tried for a large move between partitions that share no server. Its traces could be sent in parts, to the new partition's servers alone.
+
 ## Seed 9410633 was the judge's mistake
 
 A fed sensor read 80, and a reply at 3.02 s gave its band of 79.5 to 80.5. It then read 20.375, was moved and narrowed to 60, and became 80.5 at 4 s.

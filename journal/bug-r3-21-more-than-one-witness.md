@@ -12,6 +12,15 @@ A second reader proposed asking more machines for their time. We built three for
 
 The last column is `TestFarProcessDoesNotHoldUpALoneServersCheck`. Each form also failed `TestLoneServerAnswersWhicheverOtherProcessesAreCutOff`. None was kept.
 
-**Not built:** asking only the processes that a reply uses, and only where its deadline allows. That would spare those refusals, at one exchange with each such process for each check.
-It would not change the third column. A station that is silent for the whole deadline must either be given up, which lets its old sample through, or stand at its limits.
+**A fourth form** also asks each process that a round uses, and waits until it has answered or is 400 ms late. The case held in 3 runs of 3, and the simulations of a lone server passed.
+But 3 of 3 replies were still wrong with a deadline of 1 s. We also asked eight processes for a loose sum, about 17 times a second for 10 s, with a deadline of 200 ms:
+
+| | field cost | refused once a station is cut off |
+| --- | --- | --- |
+| one witness | 262 | 0 of 171 |
+| the fourth form | 1,380 | 2 of 156 |
+
+It takes one exchange with each process for each query, and leaves out the partitions of a divided site. It was not kept.
+
+A station that is silent for the whole deadline must either be given up, which lets its old sample through, or stand at its limits.
 The second is true, but it ends the use of `max_rate` for every silent station, which the fifth promise gives. None of the forms helps several servers on one host.

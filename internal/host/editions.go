@@ -91,6 +91,17 @@ func (h *Host) unjudged() bool {
 	return slices.ContainsFunc(h.Runners()[1:], func(r *Runner) bool { return r.judged != newest })
 }
 
+// lagging is this server's partitions that are not yet using the newest inventory. One that has no majority takes none.
+func (h *Host) lagging() (partitions []uint64) {
+	newest := h.Newest().Version
+	for _, r := range h.Runners()[1:] {
+		if status := r.Status(); !status.Ready || status.Catalog.Version < newest {
+			partitions = append(partitions, r.Partition)
+		}
+	}
+	return partitions
+}
+
 func (r *Runner) gridOf(e *edition) *node.Grid {
 	grid := e.grids[r.Partition]
 	if site := e.grids[wire.SitePartition]; grid == nil {

@@ -121,6 +121,7 @@ func (r *Runner) Turn() (behind bool) {
 	}
 	r.Node.WantCheck(h.wantedCheck())
 	r.Node.SetUnjudged(h.unjudged())
+	r.Node.SetLagging(h.lagging())
 	behind = r.Node.Tick(now)
 	h.tendPartitions(now, news)
 	// The status comes first, so that the front never has a barrier without the breaches that it brought.

@@ -15,8 +15,8 @@ import (
 // This file is what passes between a store and the site's node on the same server, so that no sensor's past depends on one partition.
 
 const (
-	// A trace waits for traceLife for its new partition to be placed and to start.
-	traceLife = 30 * time.Second
+	// A trace waits for traceLife for its new partition to be placed and to start, and then for as long as that lags.
+	traceLife, expireEvery = 30 * time.Second, time.Second
 	// mostToldTraces bounds a message. A split moves every sensor, and each server has most of those traces from its own replicas.
 	mostToldTraces = 2000
 	// A store lists its unlogged breaches at most once in listingPause for each, so that a storm takes a bounded share of its time.
@@ -51,6 +51,9 @@ type finding struct {
 	adopted       *departure
 	// departures is the site's recent ones, oldest first. It is replaced and never changed.
 	departures *[]*departure
+	// lagging is as in SetLagging.
+	lagging    []uint64
+	nextExpiry clock.Time
 }
 
 // TakeFindings is nil unless a partition's node has something for the site's to Learn.
@@ -97,6 +100,31 @@ func (n *Node) keepTraces(at evidence.Moment, traces []evidence.Trace) {
 	if len(traces) > 0 {
 		n.departures = new(append(slices.Clip(n.recentDepartures()), &departure{at, traces}))
 	}
+}
+
+// SetLagging tells the site's node which of this server's partitions may have yet to take the sensors that moved to them.
+func (n *Node) SetLagging(partitions []uint64) { n.lagging = partitions }
+
+// expireTraces takes all the old departures at once, so that no sensor's trace outlasts a newer one for the same partition.
+func (n *Node) expireTraces() {
+	isOld := func(d *departure) bool { return n.now.Sub(d.at.Latest) > traceLife }
+	all := n.recentDepartures()
+	if len(all) == 0 || !isOld(all[0]) || n.now < n.nextExpiry {
+		return
+	}
+	unwanted := func(t evidence.Trace) bool { return !slices.Contains(n.lagging, t.Partition) }
+	var kept []*departure
+	for _, d := range all {
+		if isOld(d) && len(n.lagging) == 0 {
+			continue
+		} else if isOld(d) && slices.ContainsFunc(d.traces, unwanted) {
+			d = &departure{d.at, slices.DeleteFunc(slices.Clone(d.traces), unwanted)}
+		}
+		if len(d.traces) > 0 {
+			kept = append(kept, d)
+		}
+	}
+	n.departures, n.nextExpiry = &kept, n.now.Add(expireEvery)
 }
 
 // Foresee judges this node's sensors by a later inventory. The grid is nil if that lacks its partition.
@@ -156,9 +184,7 @@ func (n *Node) exchangeFindings() {
 			n.Learn(n.now, own)
 		}
 		n.tendUnlogged()
-		if all := n.recentDepartures(); len(all) > 0 && n.now.Sub(all[0].at.Latest) > traceLife {
-			n.departures = new(slices.Clone(all[1:]))
-		}
+		n.expireTraces()
 	}
 	if known := n.knownUnlogged(); known != n.heardUnlogged {
 		n.heardUnlogged = known

@@ -165,7 +165,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 		n.gateway.SetManyLinks(config.ManyLinks)
 	}
 	n.ledger, n.fromLog, n.unlogged.breaches = &breach.Ledger{}, &breach.Ledger{}, &breach.Ledger{}
-	n.nextListing, n.nextEnds = now, now
+	n.nextListing, n.nextEnds, n.nextExpiry = now, now, now
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }

@@ -104,3 +104,28 @@ func TestIdleDeviceTellsOfAnExcursionAndAJump(t *testing.T) {
 	s.wait(9.5)
 	s.keepAsking(`sum(load{id="jumpy0"})`, 0, s.Now().Seconds()+1, api.Answer)
 }
+
+// The device has vouched for its band in this period, and a new session may not take that sample again.
+func TestKnownBugLinkedDeviceIsRefusedWithTimeLeft(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := linkedScene(t, time.Second, meter{id: "m", station: "s", reads: steady(50), declare: func(s *inventory.Sensor) {
+			s.Source, s.Period = "sensor://d/m?signals=free", 10*time.Second
+		}})
+		s.RunUntil(12 * time.Second)
+		if s.keepAsking("sum(load)", 20, 31, api.Answer); restarts {
+			s.SensorLink.Restarts = 1
+		}
+		s.wait(1.5)
+		s.SensorLink.Restarts = 0
+		s.wait(3)
+		exact := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 3000}
+		if reply := s.request(exact); reply.Status != api.Answer && !restarts {
+			t.Errorf("with no restart, got %+v", reply)
+		} else if reply.Status == api.Answer && restarts {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+		if s.RunUntil(41 * time.Second); s.request(exact).Status != api.Answer {
+			t.Error("it is refused in its next period too")
+		}
+	}
+}

@@ -14,35 +14,69 @@ import (
 	"halden.example/bracket/internal/lab/workload"
 )
 
-// So many traces fit no message, and of five servers, only one may be in both partitions.
-// The world is made by hand, since the judge of scenes takes the limits to be true.
-func TestLastReadingsOfALargeMoveReachEveryReplica(t *testing.T) {
-	t.Parallel()
-	rows := make([]inventory.Sensor, 3500)
+// traceScene has five servers, whose sensors have all been answered as 70.
+type traceScene struct {
+	scene
+	rows []inventory.Sensor
+}
+
+// newTraceScene makes its world by hand, since the judge of scenes takes the limits to be true.
+func newTraceScene(t *testing.T, perStation int, partitions map[string]uint64) traceScene {
+	rows := make([]inventory.Sensor, perStation*len(partitions))
 	for i := range rows {
-		rows[i] = inventory.Sensor{ID: fmt.Sprint("m", i), Station: fmt.Sprint("s", i/700), Quantity: "load", Limits: breachLimits, Period: time.Second, MaxRate: math.Inf(1), Cost: 1}
+		rows[i] = inventory.Sensor{ID: fmt.Sprint("m", i), Station: fmt.Sprint("s", i/perStation), Quantity: "load", Limits: breachLimits, Period: time.Second, MaxRate: math.Inf(1), Cost: 1}
 	}
-	v := testtool.MustGet(inventory.New(slices.Clone(rows), nil))
+	v, truth := testtool.MustGet(inventory.New(slices.Clone(rows), nil)), slices.Repeat([]workload.Series{{Values: []float64{70}}}, len(rows))
 	s := scene{NewWorld(Site{
-		Seed: *firstSeed, Servers: 5, Policy: demand.Names()[0], Inventory: v, Processes: 5,
-		Truth: slices.Repeat([]workload.Series{{Values: []float64{70}}}, len(rows)), Readings: slices.Repeat([]workload.Series{{Values: []float64{70}}}, len(rows)),
-		Split: testtool.MustGet(inventory.SiteOf(v).Moved(map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 2})),
+		Seed: *firstSeed, Servers: 5, Policy: demand.Names()[0], Inventory: v, Processes: len(partitions),
+		Truth: truth, Readings: truth, Split: testtool.MustGet(inventory.SiteOf(v).Moved(partitions)),
 	}), t}
 	s.wait(2)
 	s.ask("sum(load)", 0)
+	return traceScene{s, rows}
+}
+
+// narrowAndAsk lowers a sensor's max to 50, and has a server say whether it is over 60.
+func (s traceScene) narrowAndAsk(sensor, server int) *api.Reply {
+	s.rows[sensor].Limits.Hi = 50
+	s.publishWhole(testtool.MustGet(inventory.New(slices.Clone(s.rows), nil)).Following(s.whole), nil, 0)
+	s.wait(2)
+	asked := s.sendAgain(server, api.Request{Query: fmt.Sprintf("max(load{id=%q}) > 60", s.rows[sensor].ID), DeadlineMs: 500}, 0)
+	s.wait(2)
+	return s.Record(asked).Reply
+}
+
+// So many traces fit no message, and of five servers, only one may be in both partitions.
+func TestLastReadingsOfALargeMoveReachEveryReplica(t *testing.T) {
+	t.Parallel()
+	s := newTraceScene(t, 700, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 2})
 	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0", "s1", "s2"}})
 	s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": 2, "s1": 2, "s2": 2})), nil, 0)
 	s.wait(32)
 	for paused := 1; paused <= 5; paused++ {
 		s.strike(4, workload.Fault{Kind: workload.Pause, Server: paused})
 		s.wait(1)
-		rows[paused].Limits.Hi = 50
-		s.publishWhole(testtool.MustGet(inventory.New(slices.Clone(rows), nil)).Following(s.whole), nil, 0)
-		s.wait(2)
-		asked := s.sendAgain(paused%5+1, api.Request{Query: fmt.Sprintf("max(load{id=%q}) > 60", rows[paused].ID), DeadlineMs: 500}, 0)
-		s.wait(2)
-		if reply := s.Record(asked).Reply; reply == nil || reply.High < 70 {
+		if reply := s.narrowAndAsk(paused, paused%5+1); reply == nil || reply.High < 70 {
 			t.Errorf("without server %d, got %+v", paused, reply)
 		}
+	}
+}
+
+// The second partition is on servers 1, 4 and 5.
+func TestLastReadingWaitsForAPartitionThatIsLost(t *testing.T) {
+	for name, lostFor := range map[string]float64{"back again": 37, "still lost": 100} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newTraceScene(t, 1, map[string]uint64{"s0": 1, "s1": 1, "s2": 2})
+			s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0"}})
+			s.strike(lostFor, workload.Fault{Kind: workload.Kill, Server: 4})
+			s.strike(lostFor, workload.Fault{Kind: workload.Kill, Server: 5})
+			s.wait(3)
+			s.move("s0", 2)
+			s.wait(42)
+			if reply := s.narrowAndAsk(0, 2); reply == nil || reply.High < 70 {
+				t.Errorf("got %+v", reply)
+			}
+		})
 	}
 }
