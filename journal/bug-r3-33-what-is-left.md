@@ -5,6 +5,7 @@ None of these was fixed. This is where to begin.
 **`dividing-uncounts-a-dead-meter`** failed 7 runs of 36 on a busy machine. Four lost one reply, and three lost 5 s. All the replies that we looked at came from the last server to restart, beginning with its first.
 By reading, a server that helps to found a generation serves before `recollect` has brought the others' traces, which would explain the single replies.
 `adoptSilence` also ignores a trace if the sensor has been heard and is not yet silent again. That may explain the 5 s, since those first replies had probed the meter.
+But letting it take the trace of a sensor that reads badly did not help: three runs of four failed on a very busy machine, one of them for 5 s.
 
 **`report-numbers-fall-after-a-move`.** A station's first incarnation rises with its own roster, so the one that gains a sensor may be below the one that lost it.
 The sum of all rosters would order them with nothing new to store. But once that sum is 32,768 above a station's own, a server of 8a76d5be takes the incarnation for implausible. So it needs a new level.
