@@ -17,6 +17,7 @@ type Details struct {
 // Finish adds to a reply's bounds all else that it says of its sensors. Every reply from the evidence passes here, whoever makes it.
 func Finish(reply *api.Reply, request *api.Request, a tally.Arithmetic, outOfRange []string, detailsOf func(set int) Details) {
 	reply.OutOfRange = outOfRange[:min(len(outOfRange), api.MaxBlockers)]
+	tally.BlameRange(reply)
 	if request.Explain {
 		reply.Explain = make([]api.Explanation, 0, reply.Sensors)
 	}

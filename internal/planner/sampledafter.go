@@ -29,6 +29,11 @@ func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) { p.send(w, p.atLim
 func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
 	q := w.question
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), tally.ArithmeticOf(q)
+	if w.floor != clock.Never {
+		var blame tally.Blame
+		blame.AddUnsampled(q, w.replyBy.Sub(w.floor))
+		w.goal().Refuse(reply, &blame)
+	}
 	deal.Finish(reply, &w.Request, a, reply.OutOfRange, func(set int) deal.Details {
 		share, whole := new(deal.Group), a.None()
 		share.ListAtLimits(&w.Request, a, set, p.Stretched(), api.WhyTooSlow)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -287,6 +288,26 @@ func (c *Catalog) selected(text string, pause Pause, find func(*meter) (*selecti
 		e.bytes = e.selection.bytes()
 	}
 	return c.cache.add(e)
+}
+
+// SampledEvery yields the question's sensors that have at least that period.
+func (q *Question) SampledEvery(period time.Duration) iter.Seq[inventory.Sensor] {
+	return func(yield func(inventory.Sensor) bool) {
+		for _, part := range q.Parts {
+			for row := range part.Question.SampledEvery(period) {
+				if !yield(row) {
+					return
+				}
+			}
+		}
+		for _, set := range q.Sets {
+			for _, sensor := range set.Members {
+				if q.inventory.Numbers(sensor).Period >= period && !yield(q.inventory.At(sensor)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // TimeToSample is how long it takes until all of the question's sensors take a new sample.

@@ -65,8 +65,10 @@ func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, 
 		return reply, r.instant
 	}
 	kept := c.repeat(now, q)
-	if kept.Probed, kept.Cost = r.spent(q); kept.Reason == api.Overloaded { // It was a replica's fallback, which blames nothing.
+	// A replica's fallback blames nothing. Nor does a round that moved before it had asked for its blockers.
+	if kept.Probed, kept.Cost = r.spent(q); kept.Status == api.Refusal && len(kept.Blockers) == 0 {
 		kept.Reason, kept.Blockers, kept.BlockedStations = reply.Reason, reply.Blockers, reply.BlockedStations
+		tally.BlameRange(kept)
 	}
 	return kept, q.earlierAt
 }
@@ -172,7 +174,9 @@ func (c *Coordinator) blame(now clock.Time, r *round, q *Query, groups []api.Gro
 		return r.blame
 	}
 	blame := new(tally.Blame)
-	r.blame, r.blamed = blame, groups
+	if r.blame, r.blamed = blame, groups; r.unsampled {
+		blame.AddUnsampled(q.Question, r.replyBy.Sub(q.Floor))
+	}
 	for i := 0; i < len(r.groups) && !r.unsampled; i++ {
 		if groups != nil && groups[i].Status == api.Answer {
 			continue

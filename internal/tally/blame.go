@@ -2,6 +2,7 @@ package tally
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/query"
@@ -64,6 +65,15 @@ func (b *Blame) Add(x *Blocker) {
 	station := &b.Stations[at]
 	if station.SilentMs = max(station.SilentMs, x.SilentMs); b.HasRoom() {
 		b.Sensors, station.Sensors = append(b.Sensors, x.Sensor), append(station.Sensors, x.Sensor)
+	}
+}
+
+// AddUnsampled takes the sensors that need not take a new sample within a time. If all would, it takes the slowest, which left no time to ask.
+func (b *Blame) AddUnsampled(q *query.Question, within time.Duration) {
+	for row := range q.SampledEvery(min(within, q.TimeToSample())) {
+		if b.Add(&Blocker{Sensor: row.ID, Station: row.Station}); !b.HasRoom() {
+			return
+		}
 	}
 }
 

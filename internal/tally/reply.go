@@ -76,6 +76,13 @@ func (g Goal) Refuse(reply *api.Reply, b *Blame) {
 	}
 }
 
+// BlameRange corrects the reason of a refusal with a blocker that is outside its limits, whatever else keeps that one wide.
+func BlameRange(reply *api.Reply) {
+	if reply.Reason == api.TooSlow && slices.ContainsFunc(reply.OutOfRange, func(id string) bool { return slices.Contains(reply.Blockers, id) }) {
+		reply.Reason = api.Unreachable
+	}
+}
+
 // Prefer reports whether a reply about an earlier instant, which may be nil, should be sent in place of the latest.
 func Prefer(earlier, latest *api.Reply) bool {
 	return earlier != nil && latest.Status != api.Answer && (earlier.Status == api.Answer || earlier.Looseness() < latest.Looseness())

@@ -21,7 +21,7 @@ func TestSensorThatCannotBeNarrowLeavesAReachablePart(t *testing.T) {
 				meters[0] = wide
 				for name, s := range besideADeadMeter(t, meters) {
 					text := fmt.Sprintf(form, `load{id=~"`+among+`"}`)
-					for range 2 { // Later ones show the known bug below.
+					for range 3 {
 						if form == "max(%s)" { // A max does not itself tighten those far below it.
 							s.ask(`sum(load{id=~"m[12]"})`, 0)
 						}
@@ -38,22 +38,32 @@ func TestSensorThatCannotBeNarrowLeavesAReachablePart(t *testing.T) {
 	}
 }
 
-func TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart(t *testing.T) {
-	for _, text := range []string{`sum(load{id!="m3"})`, `avg(load{id!="m3"})`, `topk(1, load{id!="m3"})`} {
-		meters := fedMeters(0, 90, 10, 20, 30)
-		meters[0] = fedMeters(2, 90)[0]
-		lacking := 0
-		for _, s := range besideADeadMeter(t, meters) {
-			for range 5 {
-				s.ask(`sum(load{id=~"m[12]"})`, 0)
-				if s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000}).Reachable == nil {
-					lacking++
-				}
-				s.wait(1.3)
+// lackReachable counts the refusals with no reachable part, of five on each kind of site.
+func lackReachable(t *testing.T, text string) (lacking int) {
+	meters := fedMeters(0, 90, 10, 20, 30)
+	meters[0] = fedMeters(2, 90)[0]
+	for _, s := range besideADeadMeter(t, meters) {
+		for range 5 {
+			s.ask(`sum(load{id=~"m[12]"})`, 0)
+			if part := s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000}).Reachable; part == nil || part.Sensors != 2 {
+				lacking++
 			}
+			s.wait(1.3)
 		}
-		if lacking == 0 {
-			t.Errorf("every refusal of %s has a reachable part, so update docs/known-issues.md", text)
+	}
+	return lacking
+}
+
+func TestRepeatedRefusalForADeadbandHasAReachablePart(t *testing.T) {
+	for _, text := range []string{`sum(load{id!="m3"})`, `avg(load{id!="m3"})`} {
+		if n := lackReachable(t, text); n > 0 {
+			t.Errorf("%d refusals of %s have no reachable part", n, text)
 		}
+	}
+}
+
+func TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart(t *testing.T) {
+	if lackReachable(t, `topk(1, load{id!="m3"})`) == 0 {
+		t.Error("every refusal has a reachable part, so update docs/known-issues.md")
 	}
 }
