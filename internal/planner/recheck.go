@@ -52,11 +52,12 @@ const (
 // readEnough is heardEnough for on-demand sensors. It also has those read that stand at a limit or are silent.
 func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	s := &l.survey
-	if l.floored {
+	switch {
+	case l.floored:
 		s = &w.survey
-	} else if w.settledByLimits() {
+	case w.settledByLimits():
 		s = &l.settledSurvey
-	} else if w.decides() {
+	case w.decides():
 		s = &l.decidingSurvey
 	}
 	if !s.made {

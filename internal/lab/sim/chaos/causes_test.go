@@ -7,18 +7,22 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/workload"
 )
 
-func TestSilentBlockerOutsideItsLimitsIsUnreachableAtOnce(t *testing.T) {
-	for name, s := range besideADeadMeter(t, steadyMeters(150, 10, 20)) {
-		s.ask(`sum(load{id!="m2"})`, 0)
-		s.wait(2)
-		s.strike(4, workload.Fault{Kind: workload.Cut, Stations: []string{"s0"}})
-		s.wait(1.5)
-		if r := s.ask(`sum(load{id!="m2"})`, 0); r.Reason != api.Unreachable || !slices.Equal(r.Blockers, r.OutOfRange) {
-			t.Errorf("%s: got %+v", name, r)
+func TestBlockerOutsideItsLimitsIsNeverJustSlow(t *testing.T) {
+	f, blocked := newFalseTrial(880057, nil), 0
+	if err := f.run(); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range f.Records {
+		if r.Reply != nil && slices.ContainsFunc(r.Reply.Blockers, func(id string) bool { return slices.Contains(r.Reply.OutOfRange, id) }) {
+			if blocked++; r.Reply.Reason != api.Unreachable {
+				t.Fatalf("at %v, got %+v", r.Sent, r.Reply)
+			}
 		}
+	}
+	if blocked == 0 {
+		t.Error("no blocker was outside its limits")
 	}
 }
 
