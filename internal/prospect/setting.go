@@ -74,7 +74,7 @@ type Setting struct {
 	calmLag time.Duration
 	// probed says that some sensor's latest probe covers the instant.
 	probed bool
-	// inHand says that the station has read all of the sample group's devices.
+	// inHand says that the station has read all of the sample group's devices, or the one that the setting is for.
 	inHand bool
 }
 
