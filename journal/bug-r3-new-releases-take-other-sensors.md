@@ -16,3 +16,6 @@ A number with a unit or a comma is now an ordinary near miss: it is an error onl
 
 **The check of the fixes** found two more forms. My narrower rule let `kv!="11,33"` and `kv!="kV11"` exclude nothing, so a sensor's number anywhere in such a value is now a near miss.
 And `kv=~"0.4|11.0"` had always missed 11, since an unescaped point made it no plain list. In a pattern that only lists numbers, a point is now a point. A scope's `kv!~"11.0"` therefore keeps its sensors, and its test has `"11.+"` as the pattern that does not.
+
+**The next check of the core** found that this held only if every value was a number, so `kv=~"1.5|"` took 115. The cause was a second definition of a list.
+Now each point between digits is tried as a decimal point, and the usual `names` says whether that makes a list. `TestPointIsDecimalInEveryListOfNumbers` failed first. In any other pattern, a point is still a wildcard.

@@ -26,7 +26,7 @@ type filter struct {
 
 func newFilter(m matcher, column *inventory.SiteColumn) filter {
 	if m.isPattern() {
-		m.value = withPlainPoints(norm.NFC.String(m.value), column)
+		m.value = norm.NFC.String(m.value)
 	} else if spelled, held := find(column, m.value); held {
 		m.value = spelled
 	}
@@ -56,7 +56,13 @@ func (f *filter) prepare(m *meter) error {
 	if err != nil {
 		return err
 	}
-	if values := names(tree); values != nil {
+	values := names(tree)
+	if values == nil {
+		if values, err = f.decimalsListed(f.column, m); err != nil {
+			return err
+		}
+	}
+	if values != nil {
 		return f.list(values, m)
 	}
 	return f.compile(tree, m)

@@ -8,14 +8,21 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-var listOfNumbers = regexp.MustCompile(`^\^?\(?-?\d+(\.\d+)?(\|-?\d+(\.\d+)?)*\)?\$?$`)
+var pointBetweenDigits = regexp.MustCompile(`(\d)\.(\d)`)
 
-// withPlainPoints escapes the points of a pattern that only lists numbers. Otherwise 1.5 would match 115, and 11.0 would miss 11.
-func withPlainPoints(pattern string, column *inventory.SiteColumn) string {
-	if !inventory.IsNumberColumn(column.Name()) || !listOfNumbers.MatchString(pattern) {
-		return pattern
+// decimalsListed is names for a pattern that is a list once each point between digits is a decimal point.
+// Otherwise 1.5 would match 115, and 11.0 would miss 11.
+func (m *matcher) decimalsListed(column *inventory.SiteColumn, work *meter) ([]string, error) {
+	if !inventory.IsNumberColumn(column.Name()) || strings.Contains(m.value, `\Q`) || !pointBetweenDigits.MatchString(m.value) {
+		return nil, nil
 	}
-	return strings.ReplaceAll(pattern, ".", `\.`)
+	escaped := *m
+	escaped.value = pointBetweenDigits.ReplaceAllString(m.value, `$1\.$2`)
+	tree, err := parsePattern(&escaped, work)
+	if err != nil {
+		return nil, err
+	}
+	return names(tree), nil
 }
 
 // respells reports whether a matcher would take other sensors if their numbers were compared as text.
@@ -35,18 +42,22 @@ func (st *statement) respells(site *inventory.Site, m *meter) (bool, error) {
 }
 
 func (m *matcher) respells(column *inventory.SiteColumn, work *meter) (bool, error) {
-	values, plain := []string{m.value}, *m
+	values, wildcards := []string{m.value}, false
 	if m.isPattern() {
-		plain.value = withPlainPoints(m.value, column)
-		tree, err := parsePattern(&plain, work)
+		tree, err := parsePattern(m, work)
 		if err != nil {
 			return false, err
 		}
 		values = names(tree)
+		if wildcards = values == nil; wildcards {
+			if values, err = m.decimalsListed(column, work); err != nil {
+				return false, err
+			}
+		}
 	}
 	return slices.ContainsFunc(values, func(value string) bool {
 		spelled, held := find(column, value)
 		asWildcard := func(digit rune) bool { return column.Has(strings.Replace(value, ".", string(digit), 1)) }
-		return held && spelled != value || plain.value != m.value && strings.Contains(value, ".") && strings.ContainsFunc("0123456789", asWildcard)
+		return held && spelled != value || wildcards && strings.Contains(value, ".") && strings.ContainsFunc("0123456789", asWildcard)
 	}), nil
 }
