@@ -25,4 +25,15 @@ The first passed on the old code at first, because another point of its meter wa
 
 Each has a test in the same file, which failed first.
 
-**Left.** A verdict still rests on an old check while its budget denies a new one, and an interval does if the read comes too late. Withholding those would refuse every such decision of a small budget.
+## Two later forms
+
+**A verdict rested on an old check while its budget denied a new one.** That was left at first, to spare small budgets their refusals. But it is a wrong verdict.
+Such a sensor now counts as unheard for that query alone. A verdict that the others prove is still given. Any other is refused as `overloaded`, with no wait for the read.
+Decisions also have their own survey, since one that was made for an interval wanted no such read. The tests are in the chaos simulation's `unpaid_test.go`, and `TestVerdictRestsOnNoLimitWhoseCheckIsUnpaid` failed first.
+
+The cost is that a token is refused until it has paid for every overdue read. One that asks seldom, and cannot save up for them all, is always refused.
+
+**A count of a range never checked a limit.** The check of the core found it. A count was taken to rest on no limit if a sensor's term was narrower than at its limits, but a read may settle one side of a range and a limit the other.
+The rule now asks whether the term would change without the limit. `TestLimitThatSettlesOneSideOfARangeIsChecked` failed first.
+
+**Left.** An interval still rests on an unpaid check (`TestKnownBugIntervalRestsOnALimitWhoseCheckIsUnpaid`). Any reply rests on the old check if the new read takes over half its deadline.

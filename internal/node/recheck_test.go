@@ -154,3 +154,21 @@ func TestDecisionAwaitsNoReadThatItsBudgetDenies(t *testing.T) {
 		t.Error("it still waits")
 	}
 }
+
+func TestLimitThatSettlesOneSideOfARangeIsChecked(t *testing.T) {
+	for _, budget := range []float64{0, 0.05} {
+		m, outside := newMeters(t, meterCount, 20*ms), api.Request{Query: `count(level{id="p009"} < 20 or > 150) > 0`}
+		m.offset = 75
+		reply := m.askPaying(outside, 0)
+		if reply.Verdict != api.No {
+			t.Fatalf("within its limits, got %+v", reply)
+		}
+		m.offset = 200
+		for range 67 {
+			reply = m.askPaying(outside, budget)
+		}
+		if reply.Verdict == api.No {
+			t.Errorf("with a budget of %v, got %+v", budget, reply)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -103,6 +104,7 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 type wantedRead struct {
 	set     int
 	sensor  int32
+	have    interval.Interval
 	awaited bool
 }
 
@@ -118,6 +120,9 @@ func (pr *Prober) noteUnpaid(now clock.Time, l *lane, w *waiter, s *survey, read
 	one, all := tally.Unheard{Unpaid: 1}, &s.unpaid[read.set]
 	if !unheard { // Otherwise its round counts it.
 		one.Sensors, one.Terms = 1, l.Term(read.sensor, pr.store.Sensors[read.sensor].Limits)
+		if l.Question.Aggregate == query.Count {
+			one.Terms = l.Term(read.sensor, read.have) // A limit may settle one side of a range, and its last read the other.
+		}
 		if all.Named == nil {
 			one.Named = []tally.Blocker{pr.nameUnheard(now, read.sensor)}
 		}
@@ -175,7 +180,7 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set int, part *
 		due := !last.Sent || now.Sub(last.SentAt) > lasts
 		awaited := relied == decisively && overdue
 		if due && (relied == decisively || valueless && l.blocked) {
-			*wanted = append(*wanted, wantedRead{set, sensor, awaited})
+			*wanted = append(*wanted, wantedRead{set, sensor, have, awaited})
 		} else if due && w.account.Affords(now, pr.store.CostOf(sensor)+keptSeconds*w.Budget) {
 			pr.readFor(now, w, sensor)
 		}
@@ -190,7 +195,8 @@ func (l *lane) relianceOn(w *waiter, sensor int32, have, limits interval.Interva
 	switch {
 	case atLimits.Width() == 0:
 		return decisively
-	case l.Question.Aggregate == query.Count && term != atLimits, term.Lo > atLimits.Lo && term.Hi < atLimits.Hi:
+	case l.Question.Aggregate == query.Count && term != atLimits && term == l.Term(sensor, pastLimits(have, limits)),
+		term.Lo > atLimits.Lo && term.Hi < atLimits.Hi:
 		return notAtAll
 	case l.Extreme && !l.Ranked && term.Lo > atLimits.Lo:
 		return slightly // A min rests on an upper limit only if no other sensor is lower.
@@ -198,6 +204,17 @@ func (l *lane) relianceOn(w *waiter, sensor int32, have, limits interval.Interva
 		return decisively
 	}
 	return slightly
+}
+
+// pastLimits opens each end of an interval that only a limit holds.
+func pastLimits(have, limits interval.Interval) interval.Interval {
+	if have.Lo <= limits.Lo {
+		have.Lo = -math.MaxFloat64
+	}
+	if have.Hi >= limits.Hi {
+		have.Hi = math.MaxFloat64
+	}
+	return have
 }
 
 // retryAfter is the gap between the reads of a sensor that has been failing for a time.
