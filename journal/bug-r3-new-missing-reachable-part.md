@@ -12,6 +12,7 @@
 
 **What failed.** Taking the usual path whenever no further deadband was named made a min's blockers depend on chance.
 
-**Left.** A rank question does not probe a sensor that is already as narrow as its deadband. It is then named, but not tallied as a blocker, so there is no reachable part.
-A sum or average can still lack it too, from about the third time that it is asked. The cause is probably the same. The first test found that form, which is now in `TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart`.
-The fix to try is to tally such a sensor as spent.
+**A sum or an average lacked it from the third time that it was asked.** By then the sensor's band was as narrow as its deadband, so it was not probed, and not tallied as a blocker.
+A round that is still too wide when it has nothing left to send now tallies such sensors as if they had been probed. Doing that always would make them blockers of loose sums too. `TestRepeatedRefusalForADeadbandHasAReachablePart` failed first.
+
+**Left.** The same change did not help a rank question, which is still in `TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart`.

@@ -65,8 +65,7 @@ func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, 
 		return reply, r.instant
 	}
 	kept := c.repeat(now, q)
-	// A replica's fallback blames nothing. Nor does a round that moved before it had asked for its blockers.
-	if kept.Probed, kept.Cost = r.spent(q); kept.Status == api.Refusal && len(kept.Blockers) == 0 {
+	if kept.Probed, kept.Cost = r.spent(q); kept.Reason == api.Overloaded { // It was a replica's fallback, which blames nothing.
 		kept.Reason, kept.Blockers, kept.BlockedStations = reply.Reason, reply.Blockers, reply.BlockedStations
 		tally.BlameRange(kept)
 	}

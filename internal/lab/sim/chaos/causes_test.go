@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/check"
 )
 
 func TestBlockerOutsideItsLimitsIsNeverJustSlow(t *testing.T) {
@@ -35,5 +36,19 @@ func TestDeadlineTooShortForNewSamplesNamesTheSlowSensors(t *testing.T) {
 		if r.Reason != api.TooSlow || !slices.Equal(slices.Sorted(slices.Values(r.Blockers)), []string{"m0", "m2"}) {
 			t.Errorf("%s: got %+v", name, r)
 		}
+	}
+}
+
+// Its coordinator runs out of time before the partitions have named their blockers.
+func TestKnownBugShortRefusalAcrossPartitionsNamesNoBlocker(t *testing.T) {
+	f := newFalseTrial(880003, nil)
+	f.unexplained = true
+	if err := f.run(); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(f.Records, func(r check.Record) bool {
+		return r.Reply != nil && r.Reply.Reason == api.TooSlow && r.Reply.Blockers == nil
+	}) {
+		t.Log("the seed no longer shows the bug, though any change of timing can hide it")
 	}
 }

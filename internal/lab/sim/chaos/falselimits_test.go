@@ -67,6 +67,8 @@ type falseTrial struct {
 	alarms  *breachTrial
 	// told has each value that some station has sent.
 	told map[float64]bool
+	// unexplained has the queries ask for no explanation, which leaves little to judge.
+	unexplained bool
 }
 
 func newFalseTrial(seed uint64, trace io.Writer) *falseTrial {
@@ -216,7 +218,7 @@ func (f *falseTrial) declare(rows []inventory.Sensor) {
 }
 
 func (f *falseTrial) ask(request api.Request, age time.Duration) {
-	request.Explain = true
+	request.Explain = !f.unexplained
 	f.sendAgain(1+f.IntN(f.Servers), request, age)
 	f.reached = append(f.reached, f.Now()+age)
 }
