@@ -23,7 +23,6 @@ const (
 	stretchMark = markPrefix + "%x,low=%g,high=%g,at=%x-%x-%x-%x-%x"
 	rateMark    = markPrefix + "%x,rate=%g,period=%d"
 	blankMark   = "unlogged"
-	maxMarks    = 10_000
 )
 
 // marks keeps breaches in the names of empty files, which most full disks still take.
@@ -55,17 +54,13 @@ func (m *marks) add(breaches []breach.Breach) (err error) {
 	put := func(format string, key breach.Key, values ...any) {
 		at := markKey{format, hashOf(key)}
 		path, earlier := filepath.Join(m.dir, fmt.Sprintf(format, append([]any{at.sensor}, values...)...)), m.latest[at]
-		switch {
-		case err != nil || path == earlier || earlier == "" && len(m.latest) >= maxMarks:
+		if path == earlier {
 			return
-		case earlier == "":
-			if os.Link(filepath.Join(m.dir, blankMark), path) != nil {
-				err = os.WriteFile(path, nil, 0o600)
-			}
-		default:
-			err = os.Rename(earlier, path)
 		}
-		if err == nil {
+		// A folder with no room for one name may have it for another.
+		if failure := m.name(path, earlier); failure != nil {
+			err = failure
+		} else {
 			m.latest[at], last = path, path
 		}
 	}
@@ -84,6 +79,17 @@ func (m *marks) add(breaches []breach.Breach) (err error) {
 		return err
 	}
 	return errors.Join(err, durable.SyncName(last))
+}
+
+// name makes a mark, in place of the earlier one unless that is empty.
+func (m *marks) name(path, earlier string) error {
+	if earlier != "" {
+		return os.Rename(earlier, path)
+	}
+	if os.Link(filepath.Join(m.dir, blankMark), path) == nil {
+		return nil
+	}
+	return os.WriteFile(path, nil, 0o600)
 }
 
 // endStretch removes this process's mark of an excursion that is over.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -94,5 +95,32 @@ func TestMarkedReadingIsEndedOnlyByALaterValue(t *testing.T) {
 		if read := m.read(site).Breaches[0].Stretch; earlier.Ends(read) || !later.Ends(read) {
 			t.Errorf("the mark of %+v has %+v", at, read.At)
 		}
+	}
+}
+
+// There are more than the 65,000 names that ext4 lets one file have.
+func TestEveryBreachOfALargeSiteIsMarked(t *testing.T) {
+	t.Parallel()
+	m, breaches := &marks{dir: t.TempDir()}, make([]breach.Breach, 66_000)
+	for i := range breaches {
+		breaches[i] = breach.Breach{Key: breach.Key{ID: strconv.Itoa(i)}, Stretch: overRange.Stretch}
+	}
+	m.reserve()
+	if testtool.Must(t, m.add(breaches)); len(m.names()) != len(breaches) {
+		t.Errorf("%d of %d are marked", len(m.names()), len(breaches))
+	}
+}
+
+func TestMarkThatFailsDoesNotHoldUpTheOthers(t *testing.T) {
+	site, m := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(sensorsCSV)))), &marks{dir: t.TempDir()}
+	first := breach.Breach{Key: breach.Key{ID: "gone"}, Stretch: overRange.Stretch}
+	testtool.Must(t, m.add([]breach.Breach{first}))
+	testtool.Must(t, os.Remove(filepath.Join(m.dir, m.names()[0])))
+	first.Stretch = &breach.Stretch{Low: 150, High: 200}
+	if m.add([]breach.Breach{first, overRange}) == nil {
+		t.Error("the failure is not reported")
+	}
+	if got := m.read(site).Breaches; !reflect.DeepEqual(got, []breach.Breach{overRange}) {
+		t.Errorf("the marks have %+v", got)
 	}
 }
