@@ -13,3 +13,12 @@
 This was a further lead. If Tuesday's backup had revoked the token, it stayed, since Monday's restore had given it a new secret.
 A restored token now remembers its fingerprint in the backup, and ends if a later backup has revoked that and lacks the name. Going by the name alone would end a token that was added anew.
 See `TestNewerBackupEndsARestoredTokenThatItHasRevoked`, which failed first. A token that an earlier release restored remembers nothing.
+
+## Two rebuilds hid the revocation
+
+This was a lead too. Each rebuild changes the secret, so the remembered fingerprint matched only if the newer backup came from the same cluster as the older.
+The rule that leaves a token out now also runs the other way: a restored token ends if the backup lacks its name, and has a revocation of that name which the cluster lacks.
+See `TestNewerBackupEndsARestoredTokenAfterTwoRebuilds`, of whose four forms two failed first.
+
+It errs towards revoking, if two clusters gave one name to different tokens. The restore names what it revokes.
+8a76d5be leaves no mark of the name, so its revocations still miss: `TestKnownBugEarlierReleasesRevocationMissesATokenAfterTwoRebuilds`. That needs each token's earlier fingerprints in the backup, whose checksum that release checks.

@@ -115,9 +115,8 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 
 // revokeRestored ends the tokens that an earlier restore gave new secrets, and that this backup has revoked and not added again.
 func (r *replacement) revokeRestored(state *registry.State, saved *registry.Backup, change *registry.Change) {
-	then := &registry.State{Revoked: saved.Revoked}
 	for _, token := range state.Tokens {
-		if then.Revokes(token.RestoredFrom) && !slices.ContainsFunc(saved.Tokens, func(t registry.Token) bool { return t.Name == token.Name }) {
+		if state.RevokedBy(saved, token) && !slices.ContainsFunc(saved.Tokens, func(t registry.Token) bool { return t.Name == token.Name }) {
 			change.Revoked, r.TokensRevoked = append(change.Revoked, token.Fingerprint()), append(r.TokensRevoked, token.Name)
 		}
 	}

@@ -126,3 +126,45 @@ func TestNewerBackupEndsARestoredTokenThatItHasRevoked(t *testing.T) {
 		}
 	}
 }
+
+func TestNewerBackupEndsARestoredTokenAfterTwoRebuilds(t *testing.T) {
+	names := []string{"first", "second", "third"}
+	for _, from := range []int{0, 1} {
+		for _, revokedIn := range []int{0, 1} {
+			var sites []*Admin
+			for _, name := range names {
+				a, _ := newAdmin(t)
+				a.Cluster = namedCluster{a.Cluster, name}
+				sites = append(sites, a)
+			}
+			restore := func(from, to int) (tokens int) {
+				perform(t, sites[to], &rpc.Call{Operation: Restore, Body: testtool.MustGet(sites[from].Registry.State().Backup(names[:from+1]))})
+				return len(sites[to].Registry.State().Tokens)
+			}
+			perform(t, sites[0], &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"desk"}`)})
+			if restore(0, 1) != 1 || restore(from, 2) != 1 || restore(revokedIn, 2) != 1 {
+				t.Fatal("a token that nobody revoked is gone")
+			}
+			if perform(t, sites[revokedIn], &rpc.Call{Operation: RevokeToken, Name: "desk"}); restore(revokedIn, 2) != 0 {
+				t.Errorf("the token from the %s cluster outlasts its revocation in the %s", names[from], names[revokedIn])
+			}
+		}
+	}
+}
+
+// An earlier release revoked only a fingerprint, and a backup does not say which one a restored token once had.
+func TestKnownBugEarlierReleasesRevocationMissesATokenAfterTwoRebuilds(t *testing.T) {
+	first, _ := newAdmin(t)
+	perform(t, first, &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"desk"}`)})
+	last := first
+	for range 2 {
+		next, _ := newAdmin(t)
+		perform(t, next, &rpc.Call{Operation: Restore, Body: backupOf(last)})
+		last = next
+	}
+	newer := *first.Registry.State()
+	newer.Tokens, newer.Revoked = nil, []string{newer.Tokens[0].Fingerprint()}
+	if perform(t, last, &rpc.Call{Operation: Restore, Body: testtool.MustGet(newer.Backup([]string{"lost"}))}); len(last.Registry.State().Tokens) == 0 {
+		t.Error("the token is revoked, so update docs/known-issues.md")
+	}
+}

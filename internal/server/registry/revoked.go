@@ -24,10 +24,20 @@ func (s *State) Revoking(t Token, cluster string) []string {
 
 // RevokedSince reports whether a backup's token has been revoked after the backup was made, under any secret. clusters are those that s has been in.
 func (s *State) RevokedSince(b *Backup, t Token, clusters []string) bool {
+	return s.RevokesToken(t) || s.revokesBeyond(&State{Revoked: b.Revoked}, t.Name, clusters)
+}
+
+// RevokedBy reports whether a backup has revoked a token that an earlier restore brought to s. Each rebuild in between has changed its secret.
+func (s *State) RevokedBy(b *Backup, t Token) bool {
 	saved := &State{Revoked: b.Revoked}
-	return s.RevokesToken(t) || s.Revokes(nextRevocation(t.Name, saved.Revokes)) || slices.ContainsFunc(clusters, func(cluster string) bool {
-		mark := revocationIn(cluster, t.Name)
-		return s.Revokes(mark) && !saved.Revokes(mark)
+	return t.RestoredFrom != "" && (saved.Revokes(t.RestoredFrom) || saved.revokesBeyond(s, t.Name, b.Clusters))
+}
+
+// revokesBeyond reports whether s has a revocation of the name that the other lacks. clusters are those that s has been in.
+func (s *State) revokesBeyond(other *State, name string, clusters []string) bool {
+	return s.Revokes(nextRevocation(name, other.Revokes)) || slices.ContainsFunc(clusters, func(cluster string) bool {
+		mark := revocationIn(cluster, name)
+		return s.Revokes(mark) && !other.Revokes(mark)
 	})
 }
 
