@@ -11,4 +11,14 @@ In two of the eight mixes the site stopped, and had not come back after 25 s. In
 
 **Test.** `TestEarlierReleaseRanksLogsAlikeAcrossARollback`, which failed first.
 
-**Left.** If server 3 and one of the others both run the last release, that release's own bug can still undo the rollback. The later changes are set aside, and the status names them.
+## Two servers of the last release undid it
+
+This was a lead, and the fixer showed it on real servers. With only the follower upgraded, the site answered 20 for 30, in two runs of two.
+The leader stood aside for server 3, by its own release's rule, and the two were a majority.
+
+**Fix.** That release founds nothing on a log that a witness contradicts. So an upgraded server's seeks now show the log that was given up a witness of the first change since the rollback.
+No message changed, and this release ignores such a witness. Twelve runs of twelve held, over all seven mixes with an upgraded server. Five were of the mix that had failed.
+
+**Test.** `TestEarlierReleaseIsWarnedOffALogThatWasGivenUp`.
+
+**Left.** Nothing can stop the two while no upgraded server that has the change is in their reach.

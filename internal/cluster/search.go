@@ -127,6 +127,7 @@ func (m *Member) runSearch() {
 
 func (m *Member) sendSeek(to int) {
 	seek := m.ownSeek()
+	seek.Witnesses = slices.Concat(seek.Witnesses, m.heard.Warning(m.now, to, &seek.Disk))
 	seek.Disk = m.heard.Telling(m.now, to, seek.Disk, false)
 	m.config.Network.Send(to, encode(kindSeek, &seek), false)
 }

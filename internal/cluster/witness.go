@@ -85,7 +85,9 @@ func (m *Member) HearNoWitness() { m.fieldKeepsNone = true }
 func (m *Member) hearWitnessed(msg *lineage.Seek) {
 	m.voidWitnessesBelow(msg.RolledBack)
 	for _, w := range msg.Witnesses {
-		m.HearWitness(w)
+		if !w.IsWarning() {
+			m.HearWitness(w)
+		}
 	}
 	if s := m.seat; s != nil && s.applied > 0 && msg.Forsaken == s.group {
 		if m.forgetRehearsals(m.seat.group); m.ownSummary().Behind {

@@ -91,16 +91,38 @@ func (h Heard) LeadsElsewhere(now clock.Time, server int) bool {
 // Telling is what to tell a server of this one's disk. Earlier releases rank logs only by their confirmed changes, so two releases would each wait for
 // the other if a rollback reversed that order. Across a rollback, a leader that wins tells all its changes as confirmed, and a loser none.
 func (h Heard) Telling(now clock.Time, server int, own Summary, leads bool) Summary {
-	i := slices.IndexFunc(h, func(w *Word) bool { return w.Server == server && !w.Stray && now.Sub(w.At) < DiskMemory })
-	if i < 0 {
-		return own
-	}
-	switch theirs := &h[i].Disk; {
-	case theirs.Cluster != own.Cluster || theirs.History.RolledBack == own.History.RolledBack:
+	switch theirs := h.acrossRollback(now, server, &own); {
+	case theirs == nil:
 	case leads && own.Outranks(theirs): // A seeker that did so could leave nobody willing to found.
 		own.History.Confirmed = own.History.Last()
 	case theirs.Outranks(&own):
 		own.History.Confirmed = Position{}
 	}
 	return own
+}
+
+// Warning is what to show a server whose log a rollback has given up, or nothing. Two servers of an earlier release would found on that log,
+// unless a witness contradicts it. This one names only the first change since the rollback, since the last may not be committed.
+func (h Heard) Warning(now clock.Time, server int, own *Summary) []Witness {
+	theirs := h.acrossRollback(now, server, own)
+	if theirs == nil || !own.Voter || !own.Outranks(theirs) {
+		return nil
+	}
+	for _, run := range own.History.Runs {
+		if run.Term >= own.History.RolledBack && theirs.History.Lacks(run) {
+			run.Index = theirs.History.Since + 1 // A log with any change of the run has this.
+			return []Witness{{Cluster: own.Cluster, Epoch: own.History.RolledBack, Last: run, Confirmed: run, Full: true}}
+		}
+	}
+	return nil
+}
+
+// acrossRollback returns a server's disk if it is of the same cluster, and its last rollback is another.
+func (h Heard) acrossRollback(now clock.Time, server int, own *Summary) *Summary {
+	for _, w := range h {
+		if w.Server == server && !w.Stray && now.Sub(w.At) < DiskMemory && w.Disk.Cluster == own.Cluster && w.Disk.History.RolledBack != own.History.RolledBack {
+			return &w.Disk
+		}
+	}
+	return nil
 }

@@ -35,6 +35,9 @@ func (w *Witness) Serial() uint64 {
 	return serial
 }
 
+// IsWarning reports whether it comes straight from Heard.Warning. Only earlier releases need those.
+func (w *Witness) IsWarning() bool { return w.Full && w.Group == 0 }
+
 // Contradicts reports whether a log has lost what the witness saw, and no rollback has given that up.
 func (w *Witness) Contradicts(disk *Summary, rolledBack uint64) bool {
 	h := &disk.History
