@@ -15,7 +15,7 @@ type Ledger struct {
 	Inventory uint64
 	// Breaches is in the order of their keys.
 	Breaches []Breach
-	// Closed is in the same order, and has only sensors of the inventory. It travels in the log, and not in an Update.
+	// Closed is in the same order. It travels in the log, and not in an Update.
 	Closed []Closed
 }
 
@@ -93,11 +93,7 @@ func (l *Ledger) Under(v Rows, version uint64) *Ledger {
 			}
 		}
 	}
-	closed, retired := l.closedWith(mended), func(c Closed) bool { return c.rowIn(v) == nil }
-	if slices.ContainsFunc(closed, retired) {
-		closed = slices.DeleteFunc(slices.Clone(closed), retired)
-	}
-	return l.next(version, changed, closed)
+	return l.next(version, changed, forgetRetired(l.closedWith(mended), v))
 }
 
 func (b Breach) in(v Rows) Breach {

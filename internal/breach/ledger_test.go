@@ -67,14 +67,33 @@ type rows map[string]*inventory.Sensor
 
 func (r rows) Sensor(id string) *inventory.Sensor { return r[id] }
 
-func TestKnownBugAbsentServerBringsBackTheBreachOfARetiredSensor(t *testing.T) {
-	site := rows{"m": {ID: "m", MaxRate: 1}}
-	away := new(Ledger).Amended(&Amendment{Breaches: []Breach{{Key: KeyOf(site["m"]), Rate: new(RateOf(site["m"]))}}})
-	addedAgain := away.Under(rows{}, 2).Under(site, 3)
-	if len(addedAgain.Breaches) > 0 {
-		t.Error("retiring the sensor left its breach")
+func breakRates(l *Ledger, site rows) *Ledger {
+	var a Amendment
+	for _, row := range site {
+		a.Breaches = append(a.Breaches, Breach{Key: KeyOf(row), Rate: new(RateOf(row))})
 	}
-	if len(addedAgain.Lacking(away).Breaches) == 0 {
-		t.Error("it stays ended, so update docs/known-issues.md")
+	return l.Amended(&a)
+}
+
+func TestAbsentServerDoesNotBringBackTheRateOfARetiredSensor(t *testing.T) {
+	site := rows{"m": {ID: "m", MaxRate: 1}}
+	away := breakRates(new(Ledger), site)
+	addedAgain := away.Under(rows{}, 2).Under(rows{}, 3).Under(site, 4)
+	if len(addedAgain.Breaches)+len(addedAgain.Lacking(away).Breaches) > 0 {
+		t.Error("the breach outlasts the sensor's retirement")
+	}
+	if len(addedAgain.Lacking(breakRates(addedAgain, site)).Breaches) != 1 {
+		t.Error("a later breach is taken for the one that was retired")
+	}
+}
+
+func TestOnlyTheLatestRetirementsAreRemembered(t *testing.T) {
+	many, last := rows{}, rows{"last": {ID: "last", MaxRate: 1}}
+	for i := range maxRetired {
+		many[fmt.Sprint(i)] = &inventory.Sensor{ID: fmt.Sprint(i), MaxRate: 1}
+	}
+	away := breakRates(breakRates(new(Ledger), many).Under(last, 2), last)
+	if l := away.Under(rows{}, 3); len(l.Closed) > maxRetired || len(l.Lacking(away).Breaches) > 0 {
+		t.Errorf("%d are remembered, and %d come back", len(l.Closed), len(l.Lacking(away).Breaches))
 	}
 }
