@@ -35,8 +35,13 @@ Stopping for both would let any station from a rehearsal stop a sound site. So t
 The lead now shrinks. A log that is over 2^19 ms ahead notes when the clock will catch up, and until then foundings follow a line to that point, which rises by one epoch in 256 ms. Later foundings inherit the line, so restarts do not add to the lead.
 `TestEpochRisesOnOldDisksThatAreAheadOfTheClock` failed in all its eight forms before. It costs under nine more minutes of lead, once.
 
-It is not a whole cure. A restart uses 65 epochs, which the line takes 17 s to pass, or 4 minutes if a server was missing. Leads under 9 minutes or over 37 hours are as they were.
-A steeper or longer line would lengthen the time in which a loss of every disk makes `version` fall. See `TestKnownBugEpochRepeatsOnOldDisksThatAreMinutesAheadOfTheClock`.
+It is not a whole cure. A restart uses 65 epochs, which the line takes 17 s to pass, or 4 minutes if a server was missing.
+A steeper or longer line would lengthen the time in which a loss of every disk makes `version` fall. See `TestKnownBugEpochRepeatsOnOldDisksThatComeBackQuickly`.
+
+Leads under 9 minutes or over 37 hours were at first left as they were. There are now four lines, which cover 4 s to 69 years, and a founding takes the shortest that lasts. Each at most doubles the lead.
+The test gained leads of 2 and 5 minutes, 3 days and 10 years, which all failed first. A line whose length follows the lead exactly cannot work, since two foundings would then draw different lines.
+For the same reason, the later of two foundings can still be the lower if the lead has fallen past 4 s, 13 minutes, 37 hours or 198 days between them.
+`TestLateWitnessOfTheSameEpochInAnotherGroupRenews` had used this bug to get one epoch twice. It now sets the clock back between its foundings, and demands the same.
 
 ## A lead that was real
 
@@ -84,3 +89,15 @@ Each ran as `go test ./internal/cluster -run NAME -seed FIRST -seeds COUNT -time
 **Tests.** `TestNoClockTakesARebuildForARehearsal` was the expected failure. See also `TestStationFromARehearsalLeavesTheSiteServing`. The search's rehearsals no longer get right clocks.
 
 **Cost.** The station of an undeclared rehearsal stops a site that was founded again since the backup, or whose backup an earlier release made or restored. A rollback ends that.
+
+### A second attempt at that cost
+
+**What held.** A cluster's first group is older than any backup of it, so it now ignores a restore that names no group. That covers an earlier release's backup, for a site that has never been founded again.
+See `TestFirstGroupIgnoresARehearsalOfAnEarlierReleasesBackup`, which failed first. A group counts as the first if no earlier one made a change, and this release has not founded it on a log.
+
+**What did not.** A site that has restarted since its backup has just the disks that a lost one has. These were worked through, and not built:
+
+- Keeping the names of earlier groups. Lost disks have the same names.
+- Comparing the group's age with the time since the station got its witness. The station restarts in between, so that is a wall clock again.
+- Shutting out only the station when the clocks suggest a rehearsal. Lost disks with slow clocks would answer from their old inventory, which is the wrong answer that was cured.
+- Having the spare note the groups that stations have shown it before the restore. That is a proof, but only if a station reached the spare first, and it needs a second group in the witness.

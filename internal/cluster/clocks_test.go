@@ -98,14 +98,35 @@ func TestNoClockTakesARebuildForARehearsal(t *testing.T) {
 	}
 }
 
-// The site's group is older than a restore that was not declared a rehearsal. The backup names an earlier group, or none.
+func TestFirstGroupIgnoresARehearsalOfAnEarlierReleasesBackup(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		w := newWorld(t, 1, 3)
+		w.quiet = true
+		if w.settle(10 * time.Second); lost { // No change tells of the first group.
+			w.startOnly(-time.Hour, w.hosts...)
+		}
+		w.change(w.leader(), true)
+		spare := lineage.Witness{Cluster: "spare", Supersedes: w.leader().member.stored.Identity(), Epoch: w.leader().epoch + 1}
+		restarted := w.follower()
+		restarted.kill()
+		restarted.disk = disk.NewMemory()
+		restarted.start()
+		forEach(w, func(h *host) { h.member.HearWitness(spare) })
+		if w.run(3 * time.Second); !lost {
+			w.settle(0)
+		} else if w.leader() != nil {
+			t.Error("lost disks serve")
+		}
+	}
+}
+
+// The site's group is older than a restore that was not declared a rehearsal, but is not its first. The backup names an earlier group, or none.
 func TestKnownBugStationFromAnUndeclaredRehearsalStopsARestartedSite(t *testing.T) {
-	for form, restarted := range map[string]bool{"a restart": true, "an earlier release's backup": false} {
+	for form, named := range map[string]bool{"a restart": true, "an earlier release's backup": false} {
 		w, savedBy := quietWorld(t, 3), uint64(0)
 		saved := w.leader().member.Witness()
-		if restarted {
+		if w.startOnly(0, w.hosts...); named {
 			savedBy = saved.Group
-			w.startOnly(0, w.hosts...)
 		}
 		spare := lineage.Witness{Cluster: "spare", Supersedes: saved.Cluster, Epoch: w.leader().member.unixMs(), SavedBy: savedBy}
 		forEach(w, func(h *host) { h.member.HearWitness(spare) })
@@ -140,7 +161,10 @@ func TestKnownBugEpochFallsOnceNoDiskRecallsAFastClock(t *testing.T) {
 }
 
 func TestEpochRisesOnOldDisksThatAreAheadOfTheClock(t *testing.T) {
-	for _, ahead := range []time.Duration{time.Hour, 24 * time.Hour} {
+	const day = 24 * time.Hour
+	for ahead, added := range map[time.Duration]time.Duration{
+		2 * time.Minute: 0, 5 * time.Minute: 0, 10 * time.Minute: 0, time.Hour: 10 * time.Minute, day: 10 * time.Minute, 3 * day: day, 3650 * day: 100 * day,
+	} {
 		for form := range 4 {
 			w := quietWorld(t, 3)
 			if w.startOnly(ahead, w.hosts...); form&1 != 0 {
@@ -156,21 +180,23 @@ func TestEpochRisesOnOldDisksThatAreAheadOfTheClock(t *testing.T) {
 			if w.startOnly(0, w.hosts...); w.leader().epoch <= before {
 				t.Errorf("%v ahead, form %d: the epoch went from %d to %d", ahead, form, before, w.leader().epoch)
 			}
-			if lead := time.Duration(w.leader().epoch-w.leader().member.unixMs()) * ms; lead > ahead+10*time.Minute {
+			if lead := time.Duration(w.leader().epoch-w.leader().member.unixMs()) * ms; lead > ahead+added {
 				t.Errorf("%v ahead, form %d: the lead grew to %v", ahead, form, lead)
 			}
 		}
 	}
 }
 
-func TestKnownBugEpochRepeatsOnOldDisksThatAreMinutesAheadOfTheClock(t *testing.T) {
+// The epochs that the forgotten group used outnumber those that the slow clock has passed since.
+func TestKnownBugEpochRepeatsOnOldDisksThatComeBackQuickly(t *testing.T) {
 	w := quietWorld(t, 3)
 	w.startOnly(5*time.Minute, w.hosts...)
-	old := copyDisks(w.hosts...)
 	w.startOnly(0, w.hosts...)
+	old := copyDisks(w.hosts...)
+	w.startOnly(0, w.hosts[:2]...)
 	before := w.leader().epoch
 	putBack(old, w.hosts...)
-	if w.startOnly(0, w.hosts...); w.leader().epoch > before {
+	if w.startOnly(0, w.hosts[:2]...); w.leader().epoch > before {
 		t.Error("the epoch rises, so update docs/known-issues.md")
 	}
 }

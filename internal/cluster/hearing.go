@@ -115,7 +115,11 @@ func (m *Member) onWelcome(from int, msg welcome) {
 }
 
 func (m *Member) onCall(w *lineage.Word, call *welcome) {
-	m.forgetRehearsals(w.Disk.Group)
+	log := m.ownSummary() // It tells more of its founding than a call does.
+	if log.Log.Empty() {
+		log = &w.Disk
+	}
+	m.forgetRehearsals(w.Disk.Group, log)
 	m.actOn(w)
 	switch {
 	case m.ownSummary().Foreign(w.Disk.Cluster):

@@ -46,7 +46,7 @@ func TestServerJoinsOnlyAGenerationAboveItsDisks(t *testing.T) {
 	}
 }
 
-// While the clocks are a little behind the disks, two foundings on the same disks arrive at the same number.
+// While the clocks are a little behind the disks, two foundings on the same disks at the same time of day arrive at the same number.
 func TestLateWitnessOfTheSameEpochInAnotherGroupRenews(t *testing.T) {
 	w := quietWorld(t, 1)
 	w.run(time.Second)
@@ -60,6 +60,7 @@ func TestLateWitnessOfTheSameEpochInAnotherGroupRenews(t *testing.T) {
 	}
 	putBack()
 	first := h.member.Witness()
+	h.clockError -= 2 * time.Second
 	putBack()
 	h.member.HearWitness(h.member.Witness())
 	if w.run(time.Second); h.member.Witness().Epoch != first.Epoch {

@@ -90,7 +90,7 @@ func (m *Member) hearWitnessed(msg *lineage.Seek) {
 		}
 	}
 	if s := m.seat; s != nil && s.applied > 0 && msg.Forsaken == s.group {
-		if m.forgetRehearsals(m.seat.group); m.ownSummary().Behind {
+		if m.forgetRehearsals(m.seat.group, m.ownSummary()); m.ownSummary().Behind {
 			m.forsake()
 		}
 	}
@@ -133,15 +133,18 @@ func (m *Member) heedWitnesses() {
 	}
 }
 
-func (m *Member) forgetRehearsals(running uint64) {
-	if kept := slices.DeleteFunc(m.witnesses, func(w lineage.Witness) bool { return w.IsOfRehearsal(running) }); len(kept) < len(m.witnesses) {
+func (m *Member) forgetRehearsals(running uint64, log *lineage.Summary) {
+	rehearsed := func(w lineage.Witness) bool {
+		return w.IsOfRehearsal(running) || log.Group == running && w.WasSavedByFirstGroup(log)
+	}
+	if kept := slices.DeleteFunc(m.witnesses, rehearsed); len(kept) < len(m.witnesses) {
 		m.witnesses, m.summary = kept, nil
 	}
 }
 
 func (m *Member) groupIsContradicted() bool {
 	m.noteElsewhere(m.witnessedElsewhere())
-	m.forgetRehearsals(m.seat.group)
+	m.forgetRehearsals(m.seat.group, m.ownSummary())
 	own := m.ownSummary()
 	return slices.ContainsFunc(m.witnesses, func(w lineage.Witness) bool {
 		// A change of its own group may be on its way. The leader lacks one only if its machine was put back with its memory.

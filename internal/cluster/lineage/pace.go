@@ -1,7 +1,16 @@
 package lineage
 
-// These give about four epochs a second for a day and a half, and add under nine minutes to the lead.
-const paceRoom, msPerPacedEpoch = 1 << 19, 256
+import "slices"
+
+const (
+	msPerPacedEpoch = 256
+	// paceClearance is the most that a founding adds to its disks' epoch, which the floor must pass.
+	paceClearance = 1024
+)
+
+// paceRooms are what pacing may add to a lead: 4 s, 9 minutes, 19 hours or 99 days. Each lasts some 200 times as long.
+// They are few, since two foundings on copies of the same disks are in order only if they choose the same one.
+var paceRooms = []uint64{1 << 12, 1 << 19, 1 << 26, 1 << 33}
 
 // PaceEpochs returns the least epoch of a group that is founded now.
 //
@@ -9,11 +18,18 @@ const paceRoom, msPerPacedEpoch = 1 << 19, 256
 // leaves the epochs above it. The floor then rises slowly, until the clock catches up with it at MeetsClock.
 func (h *History) PaceEpochs(nowMs uint64) uint64 {
 	// A shorter lead ends sooner if it is left alone.
-	if h.FoundedAbove > max(h.MeetsClock, nowMs+paceRoom) {
-		h.MeetsClock = h.FoundedAbove + paceRoom
+	if h.FoundedAbove > max(h.MeetsClock, nowMs+paceRooms[0]) {
+		lasts := func(room uint64) bool { return paced(h.FoundedAbove+room, nowMs) > h.FoundedAbove+paceClearance }
+		if i := slices.IndexFunc(paceRooms, lasts); i >= 0 {
+			h.MeetsClock = h.FoundedAbove + paceRooms[i]
+		}
 	}
-	if nowMs >= h.MeetsClock {
+	return paced(h.MeetsClock, nowMs)
+}
+
+func paced(meetsClock, nowMs uint64) uint64 {
+	if nowMs >= meetsClock {
 		return nowMs
 	}
-	return h.MeetsClock - (h.MeetsClock-nowMs)/msPerPacedEpoch
+	return meetsClock - (meetsClock-nowMs)/msPerPacedEpoch
 }

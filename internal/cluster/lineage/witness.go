@@ -63,3 +63,11 @@ func (w *Witness) supersedes(cluster string) bool {
 // IsOfRehearsal reports whether the witness's cluster was restored from a backup that was made by a group which still runs.
 // Lost disks that turn up found a new group, so they can never pass for that one.
 func (w *Witness) IsOfRehearsal(running uint64) bool { return w.SavedBy != 0 && w.SavedBy == running }
+
+// WasSavedByFirstGroup is IsOfRehearsal for an earlier release's backup, which names no group. It takes the running group's log.
+// A group that has made every change of its cluster is older than any backup of it.
+func (w *Witness) WasSavedByFirstGroup(running *Summary) bool {
+	h := &running.History
+	first := h.FoundedAbove == 0 && h.Since == 0 && len(h.Runs) > 0 && h.Runs[0].Group == running.Group
+	return first && w.SavedBy == 0 && w.supersedes(running.Cluster)
+}
