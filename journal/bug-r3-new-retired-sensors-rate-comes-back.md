@@ -7,5 +7,6 @@
 **Fix.** It keeps the notes of the latest retired sensors whose rates were broken. No format changed.
 
 **Tests.** `TestAbsentServerDoesNotBringBackTheRateOfARetiredSensor` and `TestOnlyTheLatestRetirementsAreRemembered`, which failed first.
+`TestBreachLastsUntilItsRowIsMended` had demanded that the note be dropped. It now demands just that one note.
 
 **Left.** At most 10,000 notes are kept, by whole edits, and a server of the last release drops them. A breach that comes back only widens an interval.

@@ -88,6 +88,9 @@ func TestAbsentServerDoesNotBringBackTheRateOfARetiredSensor(t *testing.T) {
 }
 
 func TestOnlyTheLatestRetirementsAreRemembered(t *testing.T) {
+	if ended := (&Ledger{Closed: []Closed{{InsideAt: Place{Station: "s"}}}}); len(ended.Under(rows{}, 2).Closed) > 0 {
+		t.Error("a sensor that never broke its rate is remembered")
+	}
 	many, last := rows{}, rows{"last": {ID: "last", MaxRate: 1}}
 	for i := range maxRetired {
 		many[fmt.Sprint(i)] = &inventory.Sensor{ID: fmt.Sprint(i), MaxRate: 1}

@@ -58,7 +58,8 @@ func TestBreachLastsUntilItsRowIsMended(t *testing.T) {
 	}
 	row.Source = "modbus://meter/holding/0"
 	apply(nil)
-	if r.Apply(amendment); len(r.State().Breaches.Breaches)+len(r.State().Breaches.Closed) > 0 {
+	mended := []breach.Closed{{Key: both.Key, RateEdited: 5}}
+	if r.Apply(amendment); len(r.State().Breaches.Breaches) > 0 || !reflect.DeepEqual(r.State().Breaches.Closed, mended) {
 		t.Errorf("a new source and a late amendment left %+v", r.State().Breaches)
 	}
 }
