@@ -421,6 +421,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The Go client spun for ever once a query's time was spent](bug-r3-24-go-client-spins.md)
 - [A mistake hung a pool of Python processes](bug-r3-24-mistake-hangs-a-pool.md)
 - [A handled signal could hang a Python query](bug-r3-24-signal-hangs-a-query.md)
+- [Dividing a site moves every station at once](bug-r3-25-dividing-in-steps.md)
 - [One caller's work stopped the answers for all](bug-r3-25-one-caller-stops-the-others.md)
 - [A revocation could be held off, or did not end what it should](bug-r3-26-revocations.md)
 - [A revoked token kept its waiting queries and its connections](bug-r3-26-revoked-token-in-hand.md)
@@ -492,6 +493,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A jump lost its verdict when its sensor was listed again](bug-r3-new-jump-across-two-lists.md)
 - [A reply rested on a limit that nobody checked](bug-r3-new-limit-that-nobody-checks.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
+- [A full disk marked only 10,000 breaches](bug-r3-new-marks-stop-at-ten-thousand.md)
 - [A refusal lacked its reachable part](bug-r3-new-missing-reachable-part.md)
 - [A newer backup brought a revoked token back](bug-r3-new-newer-backup-revives-a-token.md)
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)
@@ -503,6 +505,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A device that restarted in mid-handshake was locked out](bug-r3-new-restart-in-mid-handshake.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)
+- [A retired sensor's broken rate came back](bug-r3-new-retired-sensors-rate-comes-back.md)
 - [An operator with a scope could use up the site's columns](bug-r3-new-scoped-operator-takes-every-column.md)
 - [A second interrogation blinded a busy RTU](bug-r3-new-second-interrogation-refused.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)

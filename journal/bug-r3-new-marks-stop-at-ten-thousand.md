@@ -1,6 +1,6 @@
 # A full disk marked only 10,000 breaches
 
-**Found by** reading, and shown by the fixer in a test. Of 66,000 readings outside their limits, 10,000 were marked, and no error was reported. A restart would have denied the rest.
+**Found by** reading, and shown by the fixer on a real server. Its disk filled, 12,000 meters read 150 against a limit of 100, and it restarted with their station away. It answered at most 1,700,000 for 1,800,000.
 
 **Cause.** The marks had a fixed limit, and skipped what was past it. The first mark that failed also ended the pass, so one that always failed kept all later ones from being made.
 
