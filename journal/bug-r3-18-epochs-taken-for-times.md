@@ -36,7 +36,7 @@ The lead now shrinks. A log that is over 2^19 ms ahead notes when the clock will
 `TestEpochRisesOnOldDisksThatAreAheadOfTheClock` failed in all its eight forms before. It costs under nine more minutes of lead, once.
 
 It is not a whole cure. A restart uses 65 epochs, which the line takes 17 s to pass, or 4 minutes if a server was missing.
-A steeper or longer line would lengthen the time in which a loss of every disk makes `version` fall. See `TestKnownBugEpochRepeatsOnOldDisksThatComeBackQuickly`.
+A steeper or longer line would lengthen the time in which a loss of every disk makes `version` fall. See `TestKnownBugEpochRepeatsOnOldDisksThatAreMinutesAheadOfTheClock`.
 
 Leads under 9 minutes or over 37 hours were at first left as they were. There are now four lines, which cover 4 s to 69 years, and a founding takes the shortest that lasts. Each at most doubles the lead.
 The test gained leads of 2 and 5 minutes, 3 days and 10 years, which all failed first. A line whose length follows the lead exactly cannot work, since two foundings would then draw different lines.

@@ -91,12 +91,26 @@ func TestOnlyTheLatestRetirementsAreRemembered(t *testing.T) {
 	if ended := (&Ledger{Closed: []Closed{{InsideAt: Place{Station: "s"}}}}); len(ended.Under(rows{}, 2).Closed) > 0 {
 		t.Error("a sensor that never broke its rate is remembered")
 	}
-	many, last := rows{}, rows{"last": {ID: "last", MaxRate: 1}}
-	for i := range maxRetired {
-		many[fmt.Sprint(i)] = &inventory.Sensor{ID: fmt.Sprint(i), MaxRate: 1}
-	}
+	many, last := manyRows(maxRetired), rows{"last": {ID: "last", MaxRate: 1}}
 	away := breakRates(breakRates(new(Ledger), many).Under(last, 2), last)
 	if l := away.Under(rows{}, 3); len(l.Closed) > maxRetired || len(l.Lacking(away).Breaches) > 0 {
 		t.Errorf("%d are remembered, and %d come back", len(l.Closed), len(l.Lacking(away).Breaches))
 	}
+}
+
+// One edit retires more such sensors than are remembered.
+func TestKnownBugAbsentServerBringsBackTheBreachOfARetiredSensor(t *testing.T) {
+	site := manyRows(maxRetired + 1)
+	away := breakRates(new(Ledger), site)
+	if len(away.Under(rows{}, 2).Under(site, 3).Lacking(away).Breaches) == 0 {
+		t.Error("they stay ended, so update docs/known-issues.md")
+	}
+}
+
+func manyRows(count int) rows {
+	all := rows{}
+	for i := range count {
+		all[fmt.Sprint(i)] = &inventory.Sensor{ID: fmt.Sprint(i), MaxRate: 1}
+	}
+	return all
 }

@@ -188,7 +188,7 @@ func TestEpochRisesOnOldDisksThatAreAheadOfTheClock(t *testing.T) {
 }
 
 // The epochs that the forgotten group used outnumber those that the slow clock has passed since.
-func TestKnownBugEpochRepeatsOnOldDisksThatComeBackQuickly(t *testing.T) {
+func TestKnownBugEpochRepeatsOnOldDisksThatAreMinutesAheadOfTheClock(t *testing.T) {
 	w := quietWorld(t, 3)
 	w.startOnly(5*time.Minute, w.hosts...)
 	w.startOnly(0, w.hosts...)
