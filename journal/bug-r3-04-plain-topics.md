@@ -82,3 +82,10 @@ Stopping the date while messages follow each answer closely would blind any busy
 - A quality of 0 is believed beside a value other than 0, until that mark has said good in another way at that broker. A sound OPC UA gateway sends the same bytes.
 - A bridge's copy that comes within a heartbeat of the last message is believed. A steady publisher sends the same bytes.
 - A backlog shows only once a sampled message is overdue, and not at all if payloads repeat.
+
+## An attempt at a lone 0 beside another value
+
+We tried believing a quality of 0 only once some value beside it had moved. That cured both forms in `TestKnownBugPlainMessageThatTellsTooLittleIsBelieved`, and refused six sound rows of the tests of qualities.
+Among them were a steady value, a feeder that is switched off, and an idle feeder beside a loaded one. Nothing would ever end that for a gateway of set points or switches whose 0 is good, as in OPC UA. So it was left out.
+
+That gateway and a classic one with a lost meter both repeat `{"v": 480, "quality": 0}`, and a plain topic cannot be asked for more.

@@ -76,3 +76,19 @@ That cures `older-value-replaces-a-padded-one`. `TestValueWhoseAgeFallsDoesNotRe
 **A regression.** A tester found that true ages of 2 s, 2 s and 1 s left a sensor unknown until its next value, although the program answered `resend`. Those are the bytes of the case, up to that answer.
 So a program that repeats the doubted value when it is asked again now ends this kind of doubt. `TestAnswerToResendEndsADoubtAboutPadding` failed before.
 One that repeats an older value then is believed, as it was before this rule. One that ignores `resend` is still unknown until its next value.
+
+## Two more attempts at a value that is padded once
+
+**The interval.** We built the set of values that may be the newest, and gave it the sound programs of `TestLaggingProgramsAreSeldomDoubted`. These are the shares of time for which it held several, so that no exact answer could be given.
+
+| program | every such value | only those whose age was greater |
+| --- | --- | --- |
+| a steady lag | 100% | 0 |
+| batches | 96 to 100% | 96 to 100% |
+| a polled cache | 99% | 80% |
+| a value a second, 2 to 3 s late | 100% | 67% |
+| the same, 2 to 2.3 s late | 100% | 37% |
+
+Those programs follow the released manual, and would lose their exact answers for good. So we did not go on to give the link a form for it.
+
+**A doubt at a key's first fall in age.** That made the case hold three times in three. But it cures only the first such line since the station started, and a sound batch of two has the same bytes, so it is doubted too. It was left out.

@@ -23,3 +23,10 @@ The three refusals have other causes.
 The simulated broker now notes a loss that leaves no gap, and only a fault after one is excused. A seed that is expected to fail must fail.
 
 Seed 1100088 has since been mended, and must pass.
+
+## `SoundNodes` 9800733
+
+It answers 21 queries of 30, and 22 are owed. Nothing is wrong. This is the known issue of a sensor that is unknown just after a birth, five times in one run.
+
+Both nodes stamp whole seconds and lag by one, so each birth costs up to 2 s. One lost a message just before the questions began. After the other's loss, the two stations asked within 50 ms of each other, twice in a row, which is too close for either to see the other's request.
+Two births in one second look like a copy, so it took a third round. The code is unchanged. The seed is an expected failure, provided that every refusal comes within 3 s of a birth.

@@ -60,9 +60,10 @@ func TestSoundNodesAreAnsweredBesideAnotherStation(t *testing.T) {
 				answers++
 			}
 		}
-		if answers < owed || len(w.faults) > 0 {
-			t.Errorf("seed %d: %d of %d queries were answered; %v", seed, answers, queries, w.faults[:min(1, len(w.faults))])
+		if answers < owed {
+			w.failf("%d of %d queries were answered", answers, queries)
 		}
+		w.judge(t, seed)
 	}
 }
 

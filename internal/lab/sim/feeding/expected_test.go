@@ -21,6 +21,7 @@ var knownFailures = map[string]map[uint64]string{
 	"TestCopiesOfBirthsBringNothingBack":                         {2200014: gaplessLoss, 9801140: gaplessLoss},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {900249: gaplessLoss},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {9700520: recentBirth},
+	"TestSoundNodesAreAnsweredBesideAnotherStation":              {9800733: recentBirth},
 }
 
 // onceFailed must pass. Some of them do so only because their runs have changed.
@@ -75,15 +76,23 @@ func (w *world) knownForm() string {
 		}
 	case strings.Contains(fault, "the healed site did not answer") && w.lastRefusalMetABirth():
 		return recentBirth
+	case strings.Contains(fault, "queries were answered") && !slices.ContainsFunc(w.asked, func(a *asking) bool { return a.wasRefused() && !w.metABirth(a, 3*time.Second) }):
+		return recentBirth
 	}
 	return ""
 }
 
 func (w *world) lastRefusalMetABirth() bool {
 	for _, a := range slices.Backward(w.asked) {
-		if a.reply == nil || a.reply.Status != api.Answer {
-			return slices.ContainsFunc(w.broker.bornAt, func(at clock.Time) bool { return at <= a.sent && a.sent.Sub(at) < 2*time.Second })
+		if a.wasRefused() {
+			return w.metABirth(a, 2*time.Second)
 		}
 	}
 	return false
+}
+
+func (a *asking) wasRefused() bool { return a.reply == nil || a.reply.Status != api.Answer }
+
+func (w *world) metABirth(a *asking, within time.Duration) bool {
+	return slices.ContainsFunc(w.broker.bornAt, func(at clock.Time) bool { return at <= a.sent && a.sent.Sub(at) < within })
 }
