@@ -74,6 +74,21 @@ Our first cure for the tie believed a birth that its own data had overtaken (see
 
 Seed 9601252 showed another open form: one change that is queued for under a second ages its device's values for a minute.
 
+## A birth that is lost early
+
+A silence counted only once its node had been watched for three times as long. It now also counts if it breaks an even pace of six messages and 3 s. `TestEarlySilenceThatCouldHideABirthRenewsNothing` failed before.
+
+We first doubted any such silence after 2 s of data. That brought back `pause-between-scans-is-taken-for-a-loss`, with 93 answers of 115. These are the extra births of sound nodes in their first five minutes, as a mean of 30 runs:
+
+| node | before | after any 2 s | after an even pace |
+| --- | --- | --- | --- |
+| random gaps of 1 s | 0.03 | 0.17 | 0.03 |
+| random gaps of 10 s | 0 | 1.5 | 0 |
+| five messages, then a pause | 0 | 3 | 0 |
+| two timers | 0 | 0.6 | 0 |
+
+A node whose scans are even and longer than 3 s is asked for one birth, at its first pause. A loss among a node's first five messages, or before an uneven node has been watched for long, still shows nothing.
+
 ## What remains
 
 - A metric's first delay looks like steadiness, and a birth may only repeat a gateway's cache. A steady device sends the same bytes.

@@ -23,4 +23,14 @@ All connect at once with one spare id. Each that is ousted then connects again, 
 The tests are in `mqtt/identity_test.go`. On Mosquitto with TLS, a total of 112 was answered as 212 before, and is now refused.
 
 Such brokers get one more connection for about a second at each reconnection, and subscribe only after it. One that allows a user a single connection loses the main one twice, and is then left out for an hour.
-Names that lead to different IP addresses are still not compared, nor is a broker that refuses the spare connection.
+A broker that refuses the spare connection is still not compared.
+
+## Across IP addresses
+
+The roll call now covers all the brokers of a process that have a topic in common. On one Mosquitto at two addresses, a total of 112 was answered as 212 before, and is now refused.
+
+Many sound sites have a broker in each gateway, all with the same topics. Three rules protect them, each with a test in `mqtt/identity_test.go`:
+
+- A broker with an address of its own waits at most 3 s, so a stuck neighbour cannot blind it. One that answers more slowly can count twice until it has answered.
+- Two at different addresses that have proven apart are not called again, unless one's address changes. Otherwise each reconnection would dial them all.
+- A broker that refuses its spare connection has ousted nobody. Without that, one broken connection elsewhere merged two sound brokers.

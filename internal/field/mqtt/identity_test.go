@@ -17,7 +17,7 @@ import (
 )
 
 // host has several brokers at one IP address. The first letter of a name says which it leads to.
-// Broker o keeps only its newest connection, r refuses a second, and l any after the first two. A far name has another address.
+// Broker o keeps only its newest connection, r refuses a second, and l any after the first two. Broker s never greets those. Each far name has its own address.
 type host struct {
 	*yard
 	guests []*guest
@@ -34,7 +34,7 @@ type guest struct {
 func (g *guest) peer() string {
 	name, port, _ := strings.Cut(g.address, ":")
 	if strings.HasSuffix(name, ".far") {
-		return "192.0.2.1:" + port
+		return fmt.Sprintf("192.0.%d.%d:%s", name[0], name[1], port)
 	}
 	return []string{"127.0.0.1:", "[::1]:"}[len(name)%2] + port
 }
@@ -89,6 +89,9 @@ func (h *host) run(d time.Duration) {
 func (h *host) serve(g *guest, request packets.ControlPacket) {
 	switch r := request.(type) {
 	case *packets.ConnectPacket:
+		if g.address[0] == 's' && g.connection > 2 {
+			return
+		}
 		for _, other := range slices.Clone(h.guests) {
 			switch broker := g.address[0]; {
 			case other.client == "" || other.address[0] != broker:
@@ -118,7 +121,11 @@ func (h *host) count() string {
 
 func TestNamesOfOneBrokerAreFoundBeforeTheySubscribe(t *testing.T) {
 	for sources, want := range map[string]string{
-		"a/t a2/t":                             "2 at 1",
+		"a/t a2/t":    "2 at 1",
+		"a/t a.far/t": "2 at 1",
+		"a.far/t b.far/t a2.far/t r.far/t o.far/t": "5 at 4",
+		"a/t a2/t a.far/t b.far/t":                 "4 at 2",
+		"a/t?security=none a.far/t?security=none":  "2 at 1",
 		"a/t b/t":                              "2 at 2",
 		"a/t a/t?security=none":                "2 at 1",
 		"a/t?security=none a2/t?security=none": "2 at 1",
@@ -177,7 +184,38 @@ func TestRestartDuringARollCallChangesNoVerdict(t *testing.T) {
 func TestRollCallHoldsUpOnlyTheTopicsInCommon(t *testing.T) {
 	h := newHost()
 	h.read("a/t a/u a2/u a3/u a4/u a5/u")
-	if h.run(subscribeAfter + oustingTakes); len(h.namesakes) == 0 || h.count() != "1 at 1" || h.guests[0].filters["u"] {
+	if h.run(subscribeAfter + oustingTakes); h.namesakes == nil || h.count() != "1 at 1" || h.guests[0].filters["u"] {
 		t.Errorf("the first broker has the topics %v", h.guests[0].filters)
+	}
+}
+
+func TestStuckRollCallHoldsUpAnotherAddressOnlyBriefly(t *testing.T) {
+	h := newHost()
+	h.read("a/t s.far/t")
+	if h.run(longestFarHold + oustingTakes); len(h.guests) != 4 || h.count() != "2 at 2" {
+		t.Errorf("with %d connections, they are %s", len(h.guests), h.count())
+	}
+}
+
+func TestBrokersAtOtherAddressesAreCalledAgainOnlyIfTheyWereOne(t *testing.T) {
+	h := newHost()
+	h.read("a/t a.far/t b.far/t c.far/t")
+	h.run(5 * time.Second)
+	for name, dials := range map[string]int{"b.far": 1, "c.far": 1, "a.far": 4} {
+		h.dialled = 0
+		h.end(h.guests[slices.IndexFunc(h.guests, func(g *guest) bool { return strings.HasPrefix(g.address, name) })])
+		if h.run(5 * time.Second); h.dialled != dials || h.count() != "4 at 3" {
+			t.Errorf("the return of %s took %d connections, and they are %s", name, h.dialled, h.count())
+		}
+	}
+}
+
+func TestBrokerThatTakesNoSpareConnectionOustsNobody(t *testing.T) {
+	h := newHost()
+	h.read("a/t r.far/t")
+	h.run(oustingTakes * 3 / 2)
+	h.end(h.guests[2])
+	if h.run(5 * time.Second); h.count() != "2 at 2" {
+		t.Errorf("after a spare connection broke, they are %s", h.count())
 	}
 }

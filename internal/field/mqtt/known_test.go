@@ -91,7 +91,7 @@ func TestKnownBugBacklogWhosePayloadsRepeatSeemsNew(t *testing.T) {
 }
 
 func TestKnownBugBrokerThatAnswersNoRollCallCountsTwice(t *testing.T) {
-	for form, sources := range map[string]string{"a second IP address": "a/t a.far/t", "a refused spare connection": "l/t l2/t"} {
+	for form, sources := range map[string]string{"a slow answer at a second IP address": "s/t s.far/t", "a refused spare connection": "l/t l2/t"} {
 		h := newHost()
 		h.read(sources)
 		h.run(10 * time.Second)
@@ -120,4 +120,21 @@ func TestKnownBugOneQueuedChangeAgesTheNextOnes(t *testing.T) {
 	y.pass(20 * time.Second)
 	y.tell(Received, said("NDATA", 2, 30, 0, 0))
 	expectBug(t, "a prompt change", y.shown(metricSource+"m"), "30 of 1s")
+}
+
+func TestKnownBugEarlySilenceHidesABirth(t *testing.T) {
+	p := newPlant()
+	p.beat(4, time.Second)
+	expectBug(t, "a birth that is lost before its node shows a pace", p.loseBirth(), "10 of 0s")
+}
+
+func TestKnownBugSteadyRetainedTopicThatIsSlowStaysUnknown(t *testing.T) {
+	b := newOddBroker("mqtt://b/t")
+	b.retained["t"] = "10"
+	for range 10 {
+		b.run(10 * time.Second)
+		b.publish("t", "10")
+	}
+	b.run(time.Second)
+	expectBug(t, "its tenth message", b.shown("mqtt://b/t"), "nothing")
 }

@@ -68,11 +68,8 @@ func TestSilenceThatCouldHideABirthRenewsNothing(t *testing.T) {
 		for round := range 3 {
 			p.beBorn()
 			p.beat(before, time.Second)
-			p.value++
-			p.pass(time.Duration(p.seq) * time.Second) // The birth is lost, and just as many messages as followed the last.
-			clear(p.values)
-			if p.beat(1, time.Second); !p.has("nothing") {
-				t.Errorf("after %d messages, loss %d gave %s", before, round, p.shown(metricSource+"m"))
+			if got := p.loseBirth(); got != "nothing" {
+				t.Errorf("after %d messages, loss %d gave %s", before, round, got)
 			}
 			if p.beat(1, time.Second); !p.has(fmt.Sprint(p.value, " of")) {
 				t.Errorf("after %d messages, loss %d was not made good", before, round)
@@ -147,5 +144,37 @@ func TestFirstDataRenewsNothingWhileItsBrokerKeepsLosingMessages(t *testing.T) {
 	}
 	if !p.has("10 of 0s") {
 		t.Errorf("beside a node that cannot count, it gave %s", p.shown(metricSource+"m"))
+	}
+}
+
+// loseBirth also loses as many messages as followed the last birth. It returns what the next one gives.
+func (p *plant) loseBirth() string {
+	p.value++
+	p.pass(time.Duration(p.seq) * time.Second)
+	clear(p.values)
+	p.beat(1, time.Second)
+	return p.shown(metricSource + "m")
+}
+
+func TestEarlySilenceThatCouldHideABirthRenewsNothing(t *testing.T) {
+	for _, before := range []int{6, 15, 40, 200} {
+		p := newPlant()
+		p.beat(before, time.Second)
+		got := p.loseBirth()
+		if p.beat(1, time.Second); got != "nothing" || !p.has("11 of") {
+			t.Errorf("after %d messages, it gave %s and then %s", before, got, p.shown(metricSource+"m"))
+		}
+	}
+}
+
+func TestPausesBetweenLongBurstsAreSoonLearnt(t *testing.T) {
+	p := newPlant()
+	for range 20 {
+		p.beat(1, 10*time.Second)
+		clear(p.values)
+		if p.beat(1, 600*time.Millisecond); !p.has("10 of") || p.births > 1 {
+			t.Fatalf("after %d births, it gave %s", p.births, p.shown(metricSource+"m"))
+		}
+		p.beat(9, 600*time.Millisecond)
 	}
 }

@@ -13,6 +13,8 @@ const (
 	turnsKept = 32
 	// A silence is its habit once it has had so many like it lately.
 	usualSilences = 3
+	// A pace is even once it has lasted for so many of its longest silences, and is no mere burst.
+	evenAfter, longestBurst = 4, 3 * time.Second
 )
 
 // rhythm finds the silences of a node that could hide a loss with no gap.
@@ -56,7 +58,7 @@ func (h *rhythm) take(r *report, isNext bool) (isBreak bool) {
 func (h *rhythm) takeSilence(now clock.Time, length time.Duration) (isBreak bool) {
 	h.longest = slices.DeleteFunc(h.longest, func(s silence) bool { return now.Sub(s.endedAt) > max(auditEvery, turnsKept*s.length) })
 	isUsual := len(h.longest) == usualSilences && length <= h.longest[usualSilences-1].length*3/2
-	couldHaveShown := h.watched > usualSilences*length
+	couldHaveShown := h.watched > usualSilences*length || h.breaksAnEvenPace(length)
 	h.watched += length
 	isBreak = !isUsual && couldHaveShown && length > h.turn/2+h.turn*time.Duration(h.reached-h.reached/4)
 
@@ -68,4 +70,9 @@ func (h *rhythm) takeSilence(now clock.Time, length time.Duration) (isBreak bool
 	}
 	h.turn += (length - h.turn) / time.Duration(h.turns)
 	return isBreak
+}
+
+// breaksAnEvenPace is for a node that has not been watched for long. One that pauses between scans can do so only once.
+func (h *rhythm) breaksAnEvenPace(length time.Duration) bool {
+	return len(h.longest) > 0 && h.watched > max(longestBurst, evenAfter*h.longest[0].length) && length > h.longest[0].length*3/2
 }

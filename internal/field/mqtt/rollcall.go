@@ -74,9 +74,12 @@ func (r *rollCall) take(now clock.Time, e *Event) {
 
 func (r *rollCall) lose(now clock.Time, lost *member) {
 	lost.hangUp()
-	if r.changedAt = now; r.returned == nil {
+	switch r.changedAt = now; {
+	case r.returned == nil:
 		r.absent = append(r.absent, lost)
-	} else {
+	case r.returned.spare == nil:
+		r.returned.group = r.returned.route() // It was refused, so it has ousted nobody.
+	default:
 		r.returned.group = lost.group
 	}
 }
