@@ -70,3 +70,7 @@ Under such a clock, a stamp now counts from a second earlier, or from the last r
 
 The same tester's gateways went unread at a period of 250 ms, if only some of their times counted whole seconds. A fine stamp of the server's now stands in for a coarse reply's time (`TestFineStampsAreNotAheadOfAReplyInWholeSeconds`).
 Coarse stamps beside a fine clock are still called old (`TestKnownBugStampsInWholeSecondsSeemOldBesideAFineClock`). Allowing them a second was argued, and rejected: a gateway that polls once on each second sends the same bytes.
+
+## Slow flicker under the last release
+
+The first 1,000 seeds of slow, brief flicker were run against the driver of 8a76d5be. It left 327 settled values unknown, and today's leaves 100. Only 5 of those 100 were known to the release, so this is an old bug that has shrunk.

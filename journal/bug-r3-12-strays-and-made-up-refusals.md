@@ -51,3 +51,11 @@ A restless value was read once before its usual moves were known. The three repl
 Reading all of its first four values three times failed. It took 332 requests where a test allows 330, and seed 811130 of the noisy spell left a unit slow. That slowness was not traced.
 
 `TestKnownBugEarlyStrayIsBelievedUnderOneMaster` and `TestKnownBugTwoStraysInOneReadAreBelieved` show two forms that are left.
+
+## Two strays, and early ones under one master
+
+Neither had been attempted. On a quick line with time to spare, a reply that looks like another block's must now outvote two strays. Such a line also checks changes among the first four values under `masters=one`.
+`TestQuickLineOutvotesTwoStraysInOneRead` and `TestStrayAmongTheFirstReadingsIsNotTaken` failed before. It costs one or two more requests for each such jump, and up to four for each of the first values.
+
+Checking the first values on every line was tried too. A meter that takes 1 s then took 4 s for its first value in place of 2 s, and `masters=one` is the remedy that the manual gives for such meters.
+So the two expected failures now have a line of 100 ms. Three strays in one read also still pass. Any number of votes has such a limit, since that many strays are the same bytes as a load that was switched.

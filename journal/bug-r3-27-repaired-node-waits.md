@@ -12,3 +12,8 @@ That turn comes from the plain queue, so a round of the queue can now take four 
 This only narrows the issue. A node still waits for its turn if neither end of its name tells its controller, as with numeric ids.
 No order can cure that, so it would take more tries. Shorter rests would take the line from the sound nodes.
 We considered a second session again, and did not build it. Each hung try would abandon a session, and a small server that runs out of them locks out the site's other clients.
+
+## Spare sessions were then tried
+
+A prototype tried eight suspects at once after each rest, each on a session of its own. `repaired-node-named-like-the-dead` held.
+But on a server that serves one read at a time, the eight hung reads queued ahead of the sound node's. It had 0 of 78 queries answered, against 64 without the prototype, so this was not kept.

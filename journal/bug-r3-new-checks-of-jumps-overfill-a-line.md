@@ -23,4 +23,4 @@ It looks so if more of its values jump than stay near a value other than 0. Valu
 `TestFullLineBelievesNoStrayThatJumpsAndSoonBelievesAStep` replaces the expected failure. The cost is one unknown period for such a step on a full line, or up to four beside a dead unit.
 
 A stray in which most values are like the true ones is still believed there (`TestKnownBugFullLineBelievesAStrayThatJumps`).
-Holding those back too was argued, not run: the tester's line switches four loads a second, so their sum would seldom be answered.
+Holding those back too was then built, by taking any jump for foreign. That cured the test, but brought back this bug: on the tester's line a steady voltage had 104 of 148 queries answered, and `TestSwitchedLoadsDoNotOverfillALine` ran over by 3.2 s.

@@ -37,3 +37,5 @@ The same simulated gateway was run against both releases' drivers, with a period
 | An RTU that ignores group 16 drops one interrogation. | The next value comes after 21 s, or 26 s if it gives numbers back. | The same. |
 
 The first minute is slow because each group must fail once before it shares a rest. Resting groups that have not failed would let a few wrong groups blind the sound ones.
+
+Giving an unconfirmed interrogation 5 s in place of 15 s was built, and not kept. One drop then cost 11 s. But for an RTU with no numbers, an outage of 12 or 18 s cost 31 s in place of 21 s, and one of 120 s cost 196 s in place of 126 s. Each of those also added one more request to every later reading.

@@ -18,6 +18,9 @@ const waryFor = time.Hour
 // slowTrip is the round trip from which a wider interval costs a query less than a third read does.
 const slowTrip = 500 * time.Millisecond
 
+// quickTrips is how many round trips of a quick line fit in a period, and in a second.
+const quickTrips = 20
+
 var errUnconfirmed = errors.New("it has jumped, and its line has no time to confirm that before the next period")
 
 // ballot decides how many strays one read of a block must outvote, and takes the readings from its replies.
@@ -96,7 +99,9 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary()
 	allowedFor := owed <= 1 && !first.Path.OneMaster
 	switch jumps, _ := b.compare(readings); {
-	case jumps == 0 || owed == 0 && !restless && !b.moves[0].isKnown():
+	case jumps == 0 || owed == 0 && !restless && !b.moves[0].isKnown() && (allowedFor || !b.isQuick()):
+	case foreign && b.isQuick() && b.q.spare.take(share):
+		return max(2, strays)
 	case lately || allowedFor || b.q.spare.take(share) || foreign && !b.canWait(readings):
 		return strays
 	case foreign:
@@ -108,6 +113,11 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 		return 0
 	}
 	return 1
+}
+
+// isQuick reports whether a few more requests would hardly delay the sample.
+func (b *ballot) isQuick() bool {
+	return b.q.tripTo(b.registers[0].Unit) < min(b.q.period, time.Second)/quickTrips
 }
 
 // compare counts the readings that jump, and those that vouch for their reply. A zero does not, since most blocks have some.

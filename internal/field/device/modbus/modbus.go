@@ -28,6 +28,7 @@
 // moves faster than its line, so the third is taken unless it stands out. Its next 30 are read once, unless they jump.
 // A jump takes up to five equal replies, or the middle of nine, while another unit owes some.
 // No period allows for that, or for checking a jump under one master, so both need spare time unless a reply has just been missed.
+// So does outvoting two strays when most of a block jumps, which only a quick line does.
 // With none, a jump of most of a block waits for the votes of later periods.
 //
 // A unit that is new to the process gets one marker. After a lost or slow reply, it gets one if it answers markers,

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"halden.example/bracket/internal/field/device/devicetest"
 )
 
 // lastRounds reads one register for 100 rounds. It returns how many of the last ten gave a value, and their requests.
@@ -91,4 +93,22 @@ func TestKnownBugChangeBeforeItsConfirmationTakesAThirdRequest(t *testing.T) {
 	if requests < 30 {
 		t.Error("the known issue can go")
 	}
+}
+
+// The gateway has kept a reply to an earlier process, and gives each request of that length the oldest that it has.
+func TestIgnoredMarkersDoNotEndTheDebtThatAUnitBeginsWith(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		value, kept := 0, 0
+		g.serve = func(q query) (reply []byte) {
+			if time.Sleep(slowLine); q.isFor(100) {
+				reply, kept = q.give(kept), value
+			}
+			return reply
+		}
+		s := g.open(t, "100?unit=1")
+		for value = range 40 {
+			devicetest.Expect(t, s.Read(), float64(100+value))
+			time.Sleep(time.Second)
+		}
+	})
 }

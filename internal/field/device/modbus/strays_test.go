@@ -270,10 +270,11 @@ func TestMovingValueOnDemandIsReadTwiceAndBothAreBounded(t *testing.T) {
 }
 
 // believesStrays reports whether a restless value takes so many large strays in a row, in that round.
-func believesStrays(t *testing.T, masters string, round, strays int) (believed bool) {
+func believesStrays(t *testing.T, masters string, round, strays int, trip time.Duration) (believed bool) {
 	withGateway(t, func(t *testing.T, g *gateway) {
 		served, left := 0, 0
 		g.serve = func(q query) []byte {
+			time.Sleep(trip)
 			if served++; left > 0 && q.count == 1 {
 				left--
 				return q.give(5000)
@@ -290,22 +291,36 @@ func believesStrays(t *testing.T, masters string, round, strays int) (believed b
 	return believed
 }
 
+const quickLine, slowLine = 20 * time.Millisecond, 100 * time.Millisecond
+
 func TestStrayAmongTheFirstReadingsIsNotTaken(t *testing.T) {
-	for round := range 6 {
-		if believesStrays(t, "any", round, 1) {
-			t.Errorf("it was believed in round %d", round)
+	for masters, trips := range map[string][]time.Duration{"any": {0, quickLine, slowLine}, "one": {0, quickLine}} {
+		for _, trip := range trips {
+			for round := range 6 {
+				if believesStrays(t, masters, round, 1, trip) {
+					t.Errorf("with masters=%s and trips of %v, it was believed in round %d", masters, trip, round)
+				}
+			}
+		}
+	}
+}
+
+func TestQuickLineOutvotesTwoStraysInOneRead(t *testing.T) {
+	for _, masters := range []string{"any", "one"} {
+		if believesStrays(t, masters, 10, 2, quickLine) {
+			t.Errorf("they were believed with masters=%s", masters)
 		}
 	}
 }
 
 func TestKnownBugEarlyStrayIsBelievedUnderOneMaster(t *testing.T) {
-	if !believesStrays(t, "one", 2, 1) {
+	if !believesStrays(t, "one", 2, 1, slowLine) {
 		t.Error("it was not believed, so the known issue can go")
 	}
 }
 
 func TestKnownBugTwoStraysInOneReadAreBelieved(t *testing.T) {
-	if !believesStrays(t, "any", 10, 2) {
+	if !believesStrays(t, "any", 10, 2, slowLine) || !believesStrays(t, "any", 10, 3, quickLine) {
 		t.Error("they were not believed, so the known issue can go")
 	}
 }
