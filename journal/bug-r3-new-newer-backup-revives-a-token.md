@@ -22,3 +22,10 @@ See `TestNewerBackupEndsARestoredTokenAfterTwoRebuilds`, of whose four forms two
 
 It errs towards revoking, if two clusters gave one name to different tokens. The restore names what it revokes.
 8a76d5be leaves no mark of the name, so its revocations still miss: `TestKnownBugEarlierReleasesRevocationMissesATokenAfterTwoRebuilds`. That needs each token's earlier fingerprints in the backup, whose checksum that release checks.
+
+## A rollback used the marks again
+
+**Found by** a tester of the operator's tools (`restore-after-rollback-revives-a-token`). A rollback keeps the cluster's identity, so a backup from the history that was given up had the very marks of a later revocation.
+
+**Fix.** A revocation now has a random tag of 20 bits, in place of its cluster's identity. It lies among the revoked fingerprints, which every release keeps and backs up.
+See `TestRevocationAfterARollbackIsNotTakenForOneThatWasGivenUp`, which failed first. A revocation takes six fingerprints where it took three, and two tags are the same once in a million.

@@ -100,9 +100,8 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		}
 		// The releases whose backups name no cluster revoked a token by dropping it, and kept no trace of that.
 		dropped := slices.Equal(saved.Clusters, []string{cluster.Unnamed}) && a.Cluster.Status().MayBeUnnamed && !state.NoneRevoked
-		clusters := a.Cluster.Status().Lineage()
 		ended := func(t registry.Token) bool {
-			return dropped || state.RevokedSince(saved, t, clusters) || t.Expired(now())
+			return dropped || state.RevokedSince(saved, t) || t.Expired(now())
 		}
 		r.revokeRestored(state, saved, change)
 		if err := r.restoreTokens(state, saved.Tokens, ended, change); err != nil {

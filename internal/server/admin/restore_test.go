@@ -168,3 +168,23 @@ func TestKnownBugEarlierReleasesRevocationMissesATokenAfterTwoRebuilds(t *testin
 		t.Error("the token is revoked, so update docs/known-issues.md")
 	}
 }
+
+// The cluster keeps its name, and both of its histories revoke the same secret.
+func TestRevocationAfterARollbackIsNotTakenForOneThatWasGivenUp(t *testing.T) {
+	add, revoke := &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"desk"}`)}, &rpc.Call{Operation: RevokeToken, Name: "desk"}
+	givenUp, _ := newAdmin(t)
+	rolledBack, _ := newAdmin(t)
+	rebuilt, _ := newAdmin(t)
+	perform(t, givenUp, add)
+	rolledBack.Registry.Restore(givenUp.Registry.Snapshot())
+	perform(t, givenUp, revoke)
+	perform(t, givenUp, add)
+	perform(t, rolledBack, revoke)
+	perform(t, rebuilt, &rpc.Call{Operation: Restore, Body: backupOf(givenUp)})
+	if perform(t, rebuilt, &rpc.Call{Operation: Restore, Body: backupOf(rolledBack)}); len(rebuilt.Registry.State().Tokens) > 0 {
+		t.Error("the newer backup does not end the restored token")
+	}
+	if perform(t, rolledBack, &rpc.Call{Operation: Restore, Body: backupOf(givenUp)}); len(rolledBack.Registry.State().Tokens) > 0 {
+		t.Error("the revoked token is back")
+	}
+}

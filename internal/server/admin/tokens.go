@@ -79,7 +79,7 @@ func (a *Admin) revokeToken(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, nil
 		}
 		// A fingerprint, unlike a shorter list, can be merged from a log that has diverged.
-		return &registry.Change{Revoked: state.Revoking(state.Tokens[i], a.Cluster.Status().Cluster)}, nil
+		return &registry.Change{Revoked: state.Revoking(state.Tokens[i])}, nil
 	})
 	if err != nil || found {
 		return changed, err

@@ -3,6 +3,7 @@ package registry
 import (
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -15,41 +16,54 @@ func (s *State) Revokes(fingerprint string) bool {
 // RevokesToken is Revokes for a client's token.
 func (s *State) RevokesToken(t Token) bool { return s.Revokes(t.Fingerprint()) }
 
+// A revocation's tag is random, and is kept as one mark for each digit, so that it can be found by trying them all.
+const tagDigits, tagBase = 4, 32
+
 // Revoking returns the fingerprints that end a token. The second counts the revocations of its name:
 // a restore gives a token a new secret, so the first alone would not match the token in every backup.
-// The third names the cluster, since one that was rebuilt from an older backup uses the same counts again.
-func (s *State) Revoking(t Token, cluster string) []string {
-	return []string{t.Fingerprint(), nextRevocation(t.Name, s.Revokes), revocationIn(cluster, t.Name)}
+// The rest are its tag, since a cluster that was rebuilt or rolled back uses the same counts again.
+func (s *State) Revoking(t Token) []string {
+	n := s.revocationsOf(t.Name)
+	fingerprints := []string{t.Fingerprint(), markOf(t.Name, n)}
+	for place := range tagDigits {
+		fingerprints = append(fingerprints, digitMark(t.Name, n, place*tagBase+rand.IntN(tagBase)))
+	}
+	return fingerprints
 }
 
-// RevokedSince reports whether a backup's token has been revoked after the backup was made, under any secret. clusters are those that s has been in.
-func (s *State) RevokedSince(b *Backup, t Token, clusters []string) bool {
-	return s.RevokesToken(t) || s.revokesBeyond(&State{Revoked: b.Revoked}, t.Name, clusters)
+// RevokedSince reports whether a backup's token has been revoked after the backup was made, under any secret.
+func (s *State) RevokedSince(b *Backup, t Token) bool {
+	return s.RevokesToken(t) || s.revokesBeyond(&State{Revoked: b.Revoked}, t.Name)
 }
 
 // RevokedBy reports whether a backup has revoked a token that an earlier restore brought to s. Each rebuild in between has changed its secret.
 func (s *State) RevokedBy(b *Backup, t Token) bool {
 	saved := &State{Revoked: b.Revoked}
-	return t.RestoredFrom != "" && (saved.Revokes(t.RestoredFrom) || saved.revokesBeyond(s, t.Name, b.Clusters))
+	return t.RestoredFrom != "" && (saved.Revokes(t.RestoredFrom) || saved.revokesBeyond(s, t.Name))
 }
 
-// revokesBeyond reports whether s has a revocation of the name that the other lacks. clusters are those that s has been in.
-func (s *State) revokesBeyond(other *State, name string, clusters []string) bool {
-	return s.Revokes(nextRevocation(name, other.Revokes)) || slices.ContainsFunc(clusters, func(cluster string) bool {
-		mark := revocationIn(cluster, name)
-		return s.Revokes(mark) && !other.Revokes(mark)
-	})
-}
-
-func nextRevocation(name string, known func(fingerprint string) bool) string {
-	for n := 0; ; n++ {
-		if next := markOf(name, n); !known(next) {
-			return next
+// revokesBeyond reports whether s has a revocation of the name that the other lacks.
+func (s *State) revokesBeyond(other *State, name string) bool {
+	for n := range s.revocationsOf(name) {
+		for digit := range tagDigits * tagBase {
+			if mark := digitMark(name, n, digit); s.Revokes(mark) && !other.Revokes(mark) {
+				return true
+			}
 		}
 	}
+	return false
 }
 
-func revocationIn(cluster, name string) string { return markOf(name, "in "+cluster) }
+func (s *State) revocationsOf(name string) (n int) {
+	for s.Revokes(markOf(name, n)) {
+		n++
+	}
+	return n
+}
+
+func digitMark(name string, revocation, digit int) string {
+	return markOf(name, [2]int{revocation, digit})
+}
 
 // markOf is no token's fingerprint, since no secret has a line break.
 func markOf(name string, which any) string {
