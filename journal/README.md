@@ -482,6 +482,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [One edit ended an alarm wrongly, and another failed to end it](bug-r3-new-edits-and-the-end-of-an-alarm.md)
 - [Empty servers refused the backup of a site that had run on them](bug-r3-new-empty-servers-refuse-a-backup.md)
 - [An estimate took a null date for an export with no time in it](bug-r3-new-estimate-null-date.md)
+- [An estimate stopped at its last question](bug-r3-new-estimate-stops-early.md)
 - [An estimate trusted a rate that its own export broke](bug-r3-new-estimate-trusts-a-false-rate.md)
 - [An estimate replayed readings that were yet to come](bug-r3-new-estimate-uses-later-readings.md)
 - [The scope of an expired token blocked an edit](bug-r3-new-expired-scope-blocks-an-edit.md)
@@ -501,6 +502,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [A proxy's refusal blinded each client](bug-r3-new-proxies-that-refuse.md)
 - [Python gave a refusal for a request that was too large](bug-r3-new-python-refuses-a-huge-request.md)
+- [A rebuild ended an alarm](bug-r3-new-rebuild-ends-an-alarm.md)
 - [Two releases added up different sensors](bug-r3-new-releases-take-other-sensors.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A device that restarted in mid-handshake was locked out](bug-r3-new-restart-in-mid-handshake.md)

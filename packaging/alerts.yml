@@ -112,7 +112,8 @@ groups:
           ), "gauge", "cleared_at", "", "")
           or label_replace(max by (question, group, exported_group) (bracket_question_answered unless on (job, instance) up == 0), "gauge", "answered", "", "")
           or label_replace(max by (question, group, exported_group) (bracket_question_reachable_yes unless on (job, instance) up == 0), "gauge", "reachable_yes", "", "")
-          or label_replace(max by (group) (timestamp(bracket_ready) and bracket_ready == 1 unless on (job, instance) up == 0), "gauge", "ready_at", "", "")
+          or label_replace(max by (group) (timestamp(bracket_ready) and bracket_ready == 1
+          unless on (job, instance) (up == 0 or bracket_inventory_version == 0)), "gauge", "ready_at", "", "")
       # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
       - record: bracket:question:max
         expr: >-
@@ -128,7 +129,7 @@ groups:
           max by (question, group) (bracket:question:max{gauge="held_at"} or last_over_time(bracket:question:held_at[1d]))
           and on (question, group) (bracket:question:max{gauge="held_at"} or bracket:question:held_before)
           or bracket:question:held_before * time()
-      # No server has the question, though one was ready after its hold.
+      # No server has the question, though one was ready after its hold. One with no inventory does not count, since it may be waiting for a restore.
       - record: bracket:question:removed_at
         expr: >-
           (last_over_time(bracket:question:held_at[2m]) unless on (question) bracket:question:max{gauge="answered"}) * 0

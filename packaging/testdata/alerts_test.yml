@@ -114,3 +114,12 @@ tests:
       - {series: 'bracket_question_held_age_seconds{instance="one", hall="a", question="over", group="17"}', values: _ _ 0+10x6}
     promql_expr_test:
       - {expr: 'sum(bracket:question:held)', eval_time: 80s, exp_samples: [{labels: '{}', value: 1}]}
+  - name: every disk is lost, and the new cluster is ready before its backup is restored
+    interval: 10s
+    input_series:
+      - {series: 'bracket_ready{instance="one"}', values: 1x8}
+      - {series: 'bracket_inventory_version{instance="one"}', values: 4 4 0 0 0 1x3}
+      - {series: 'bracket_question_answered{instance="one", question="over"}', values: 1 0 stale _ _ 0x3}
+      - {series: 'bracket_question_held_age_seconds{instance="one", question="over"}', values: 0 10 stale}
+    promql_expr_test:
+      - {expr: 'sum(bracket:question:held)', eval_time: 80s, exp_samples: [{labels: '{}', value: 1}]}

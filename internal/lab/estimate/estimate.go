@@ -98,7 +98,7 @@ func Run(ctx context.Context, all *inventory.Inventory, export *Export, question
 		Truth:     func(func(int) bool) ([]workload.Series, error) { return truth, nil },
 		Queries:   func() ([]workload.Query, error) { return queries, nil },
 		Faults:    func() ([]workload.Fault, error) { return nil, nil },
-	}, replay.Options{Seed: 1, Unchecked: true})
+	}, replay.Options{Seed: 1, Length: length, Unchecked: true})
 	if err != nil {
 		return nil, err
 	}

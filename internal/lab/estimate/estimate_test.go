@@ -183,3 +183,18 @@ func TestFirstOfAFewScansIsNoOldRow(t *testing.T) {
 		}
 	}
 }
+
+func TestRareQuestionIsCostedOverTheWholeReplay(t *testing.T) {
+	text := "time,a\n"
+	for s := range 601 {
+		text += fmt.Sprintf("%d,%d\n", 1799280000+s, s%97)
+	}
+	export := testtool.MustGet(ReadExport(strings.NewReader(text), site))
+	for _, every := range []time.Duration{2 * time.Minute, 5 * time.Minute, 9 * time.Minute} {
+		asked := Question{api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 1000}, every}
+		r := testtool.MustGet(Run(t.Context(), site, export, []Question{asked}, Options{Deadband: 0.01}))
+		if each := r.Bracket.Contacts * every.Seconds(); each < 0.8 || each > 1.2 {
+			t.Errorf("every %v, a question that needs one contact is given %.2f", every, each)
+		}
+	}
+}

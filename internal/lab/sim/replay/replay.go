@@ -36,6 +36,8 @@ type Options struct {
 	Seed uint64
 	// Until, unless it is zero, leaves out the queries from then on.
 	Until time.Duration
+	// Length, unless it is zero, is how long the costs are measured for, however early the last query comes.
+	Length time.Duration
 	// ExplainEvery, unless it is zero, asks for one reply in so many to be explained, so that stale ones can be found.
 	ExplainEvery int
 	// Unchecked skips the judging.
@@ -119,7 +121,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	if o.Plain {
 		ask = world.AskPlainly
 	}
-	if err := result.play(ctx, world, queries, ask); err != nil {
+	if err := result.play(ctx, world, queries, o.Length, ask); err != nil {
 		return nil, err
 	}
 	result.Unanswered, result.StreamBytes = world.Unanswered, w.Inventory.StreamBytes()
@@ -132,9 +134,9 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	return result, nil
 }
 
-func (r *Result) play(ctx context.Context, world *chaos.World, queries []workload.Query, ask func(api.Request) uint64) error {
+func (r *Result) play(ctx context.Context, world *chaos.World, queries []workload.Query, length time.Duration, ask func(api.Request) uint64) error {
 	world.Records = make([]check.Record, 0, len(queries))
-	lastSecond := (queries[len(queries)-1].At + time.Second/2).Truncate(time.Second)
+	lastSecond := max(length, queries[len(queries)-1].At+time.Second/2).Truncate(time.Second)
 	end := max(lastSecond, workload.End(queries))
 	send := func() {
 		if now := world.Now(); now >= 0 && now <= lastSecond && now%time.Second == 0 {
