@@ -504,6 +504,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Python gave a refusal for a request that was too large](bug-r3-new-python-refuses-a-huge-request.md)
 - [A rebuild ended an alarm](bug-r3-new-rebuild-ends-an-alarm.md)
 - [Two releases added up different sensors](bug-r3-new-releases-take-other-sensors.md)
+- [A removed server whose disk was full causes an election](bug-r3-new-removed-server-causes-an-election.md)
 - [Another name for an OPC UA server thawed its frozen values](bug-r3-new-renamed-opcua-server.md)
 - [A device that restarted in mid-handshake was locked out](bug-r3-new-restart-in-mid-handshake.md)
 - [A dry run of a restore named version 0](bug-r3-new-restore-dry-run-says-version-0.md)

@@ -114,12 +114,22 @@ func TestChaosWithFullDisksInAChangeOfServers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+10**seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runChangeOnFullDisks(t, seed)
+			if err := runChangeOnFullDisks(t, seed); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }
 
-func runChangeOnFullDisks(t *testing.T, seed uint64) {
+// The note of its full disk names no group, and the leader no longer knows that the server sat in this one.
+func TestKnownBugRemovedServerWhoseDiskWasFullCausesAnElection(t *testing.T) {
+	if runChangeOnFullDisks(t, 42000712) == nil {
+		t.Error("the leader stays, so update docs/known-issues.md")
+	}
+}
+
+// runChangeOnFullDisks returns the outcome of the first change after the faults.
+func runChangeOnFullDisks(t *testing.T, seed uint64) error {
 	w := newWorld(t, seed, []int{2, 3, 2, 1, 2, 4, 5}[seed%7])
 	w.quiet = true
 	w.settle(time.Second)
@@ -158,11 +168,12 @@ func runChangeOnFullDisks(t *testing.T, seed uint64) {
 		leader = w.leader()
 		return leader != nil && !slices.ContainsFunc(leader.member.seat.memberList.Servers(), func(n int) bool { return w.hosts[n-1].following != leader.server })
 	})
-	w.change(leader, true)
+	err := w.call(time.Second, func(done func(error)) { leader.propose(16, true, done) })
 	leader.checkNothingLost()
 	if p, listed := leader.member.seat.memberList[changed.server]; made && (listed != (address != "") || p.Address != address) {
 		w.fail("a change of server %d that succeeded has been undone", changed.server)
 	}
+	return err
 }
 
 func TestDiskThatRejoinedWhileFullStillCountsInAFounding(t *testing.T) {
