@@ -450,6 +450,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Bug 34: a round gave up on a sensor whose station had already heard it](bug-r3-34-news-of-a-return-not-asked-for.md)
 - [A shed query had no bounds between distant centres](bug-r3-34-no-bounds-between-centres.md)
 - [Bug 34: between distant centres, a slowed sensor held up its neighbours](bug-r3-34-no-last-call-beside-a-slowed-sensor.md)
+- [The older known issues that seemed fixable](bug-r3-34-the-older-known-issues.md)
 - [Two askers split the votes, and an alarm fell to unknown](bug-r3-34-two-askers-split-the-votes.md)
 - [Two Modbus lines that stay full](bug-r3-35-modbus-lines-that-stay-full.md)
 - [A busy server gave 503 for a large new selector](bug-r3-35-no-refusal-for-a-new-selector.md)
