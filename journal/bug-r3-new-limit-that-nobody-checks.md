@@ -29,7 +29,8 @@ Each has a test in the same file, which failed first.
 
 **A verdict rested on an old check while its budget denied a new one.** That was left at first, to spare small budgets their refusals. But it is a wrong verdict.
 Such a sensor now counts as unheard for that query alone. A verdict that the others prove is still given. Any other is refused as `overloaded`, with no wait for the read.
-Decisions also have their own survey, since one that was made for an interval wanted no such read. The tests are in the chaos simulation's `unpaid_test.go`, and `TestVerdictRestsOnNoLimitWhoseCheckIsUnpaid` failed first.
+Decisions also have their own survey, since one that was made for an interval wanted no such read. The check of the core found that too (`TestIntervalDoesNotKeepAVerdictFromItsCheck`).
+The other tests are in the chaos simulation's `unpaid_test.go`, and `TestVerdictRestsOnNoLimitWhoseCheckIsUnpaid` failed first.
 
 The cost is that a token is refused until it has paid for every overdue read. One that asks seldom, and cannot save up for them all, is always refused.
 

@@ -172,3 +172,19 @@ func TestLimitThatSettlesOneSideOfARangeIsChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestIntervalDoesNotKeepAVerdictFromItsCheck(t *testing.T) {
+	const sum, budget = `sum(level{id=~"p00[09]"})`, 0.15
+	m, figure := newMeters(t, meterCount, 20*ms), api.Request{Query: sum, Accuracy: api.Within(150), DeadlineMs: 1000}
+	m.offset = 75
+	reply := m.askPaying(api.Request{Query: sum + " > 100"}, 0)
+	m.offset = 200
+	for range 67 {
+		m.tickets++
+		m.node.Ask(m.now, m.tickets, Ask{Request: figure, Left: 900 * ms, Client: "payer", Budget: budget})
+		reply = m.askPaying(api.Request{Query: sum + " > 100"}, budget)
+	}
+	if reply.High < 400 {
+		t.Errorf("got %+v", reply)
+	}
+}
