@@ -60,6 +60,19 @@ The reading was then denied, even if the partition had come back before the limi
 
 **Still open, by reading.** No server keeps them if the partition has lost all three of its own, which a site of seven can outlive. A trace also does not follow a sensor that moves on before the partition is back.
 
+## A narrowed limit froze a rising value
+
+**Found by** the tester of the core. An on-demand meter was shown at 669, and rose within its rate. Its max was narrowed to 500, and until its next read, replies gave 0 to 669 while it was above 718.
+
+**Cause.** A live value that was read outside its limits was widened by its rate, but one that new limits left out was not.
+
+**Fix.** Both now go through `carriedOutwards`, also after a move. The reading's age is that of its anchor. A sensor whose rate is distrusted, or has just been edited, may have none, and then gets only the usual two periods and 5 s.
+
+**Test.** `TestNarrowedLimitAllowsForALiveValueToHaveMovedOn`. The case `narrowed-limit-freezes-a-rising-value` failed 2 runs of 4 before, and none of 6 after.
+
+**Not fixed.** That tester's `edit-unbounds-a-stored-reading` shows that an edit of a neighbour opens a stored reading's bound for one commit. The edit brings a snapshot, which cannot say that no value inside the limits came before it.
+So the excursion is logged afresh, in case the old one's end is on its way. `takeBack` might keep the sensor's side if its report number is unchanged, but a value in a row has no number.
+
 ## Two attempts for a rebuild
 
 A rebuilt site whose station is away cannot be told from a new one, so both must be treated alike.

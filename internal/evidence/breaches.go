@@ -91,7 +91,7 @@ func (s *Store) takeWord(index int32, v float64) {
 
 // excursionTo goes on with the sensor's excursion, or begins another if that may have ended.
 func (s *Store) excursionTo(index int32, v float64, age time.Duration) *breach.Stretch {
-	truth := s.carriedOutwards(index, s.Sensors[index].around(v), age)
+	truth := carriedOutwards(new(s.Inventory.At(index)), s.Sensors[index].around(v), age)
 	if last := s.breaches[index].seen.Stretch; last != nil && s.Sensors[index].side >= outside {
 		return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: last.At}
 	}

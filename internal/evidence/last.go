@@ -3,6 +3,7 @@ package evidence
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
@@ -67,7 +68,7 @@ func (s *Store) Foresee(now clock.Time, e *Edition) (leftOut []breach.Breach, de
 				continue
 			}
 			if was, denied := trace.deniedBy(row.Limits); denied {
-				if stretch := s.leftOut(trace.index, was, &row, e.Version); stretch != nil {
+				if stretch := s.leftOut(&trace, was, &row, e.Version); stretch != nil {
 					leftOut = append(leftOut, breach.Breach{Key: trace.Key, Stretch: stretch})
 				}
 			}
@@ -80,15 +81,17 @@ func (s *Store) Foresee(now clock.Time, e *Edition) (leftOut []breach.Breach, de
 }
 
 // leftOut is nil if the present limits leave the sensor out too, since that is a breach already.
-func (s *Store) leftOut(index int32, last interval.Interval, row *inventory.Sensor, version uint64) *breach.Stretch {
+func (s *Store) leftOut(trace *Trace, last interval.Interval, row *inventory.Sensor, version uint64) *breach.Stretch {
+	index, present := trace.index, s.Inventory.Numbers(trace.index).Limits
 	sensor, station := &s.Sensors[index], &s.Stations[s.StationOf(index)]
-	was := s.Inventory.Numbers(index).Limits.Meet(last.Widen(sensor.deadband))
+	was := present.Meet(last.Widen(sensor.deadband))
 	if was.Lo > was.Hi || sensor.OutOfRange {
 		return nil
 	}
 	if shown := sensor.Latest; sensor.latestSeq != 0 && apart(shown, row.Limits) {
 		was = shown
 	}
+	was = present.Meet(carriedOutwards(row, was, trace.age())).Hull(was)
 	at := beforeAnyFrame(row, version)
 	if station.Name == row.Station && station.Process != nil {
 		at = s.place(index)
@@ -147,7 +150,7 @@ func (s *Store) Adopt(at Moment, partition uint64, traces []Trace) {
 		s.importAnchor(at.Earliest, index, trace.Anchor)
 		// Another edit may have narrowed the limits while the trace was on its way.
 		if _, denied := trace.deniedBy(sensor.Limits); denied {
-			s.recall(index, breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(new(s.Inventory.At(index)), s.InventoryVersion)})
+			s.recall(index, breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(new(s.Inventory.At(index)), s.InventoryVersion, max(0, s.now.Sub(at.Latest)))})
 		}
 		s.adoptSilence(at, index, trace)
 	}
@@ -162,13 +165,24 @@ func (s *Store) adoptSilence(at Moment, index int32, trace *Trace) {
 	}
 }
 
-// LeftOutBy is nil if a row's limits allow for the trace. Any value from the row's station, under that version, ends the stretch.
-func (t *Trace) LeftOutBy(row *inventory.Sensor, version uint64) *breach.Stretch {
+// LeftOutBy is nil if a row's limits allow for the trace, which has been kept for a while. Any value from the row's station, under that version, ends the stretch.
+func (t *Trace) LeftOutBy(row *inventory.Sensor, version uint64, keptFor time.Duration) *breach.Stretch {
 	was, denied := t.deniedBy(row.Limits)
 	if !denied {
 		return nil
 	}
+	if t.forgotten() == nothingForgotten {
+		was = carriedOutwards(row, was, t.age()+keptFor)
+	}
 	return &breach.Stretch{Low: was.Lo, High: was.Hi, At: beforeAnyFrame(row, version)}
+}
+
+// age is that of the last reading when the trace was made. Only a rate that is trusted has it dated.
+func (t *Trace) age() time.Duration {
+	if t.Anchor == nil {
+		return 0
+	}
+	return t.Anchor.Age
 }
 
 func (t *Trace) last() interval.Interval { return interval.Interval{Lo: t.Low, Hi: t.High} }

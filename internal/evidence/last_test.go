@@ -2,9 +2,13 @@ package evidence
 
 import (
 	"math"
+	"slices"
 	"testing"
 
+	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -58,5 +62,28 @@ func TestCopyReplacesALastReadingFromBeforeItsServerWasAway(t *testing.T) {
 	away.Import(now, now, Moment{now, now}, &x, away)
 	if away.ImportTraces(Moment{now, now}, &x); !away.Sensors[unrated].last.Contains(90) {
 		t.Errorf("it was last at 90, and not in %v", away.Sensors[unrated].last)
+	}
+}
+
+// It read 50, and has had a minute to move by 0.1 a second.
+func TestNarrowedLimitAllowsForALiveValueToHaveMovedOn(t *testing.T) {
+	read, now := midway(2), midway(62)
+	for _, narrowed := range []interval.Interval{{Lo: 0, Hi: 30}, {Lo: 70, Hi: 100}} {
+		b := newBench(t)
+		b.edit(func(s *inventory.Sensor) {
+			s.Read, s.Source, s.MaxRate = inventory.OnDemand, "modbus://meter/holding/0", 0.1
+		})
+		live, _ := b.Inventory.Find("a")
+		b.hear(1, wire.Frame{Snapshot: true, Incarnation: 2})
+		b.hear(2, wire.Frame{Reports: []wire.Report{{Sensor: uint16(live), Seq: 1, Sample: read.Sample(wire.LiveSample), Values: []float64{50}}}})
+		rows := b.Inventory.List()
+		rows[live].Limits = narrowed
+		leftOut, _ := b.Foresee(now, &Edition{Site: inventory.SiteOf(testtool.MustGet(inventory.New(slices.Clone(rows), nil)))})
+		_, departing := b.Foresee(read, &Edition{Site: inventory.SiteOf(b.Inventory)})
+		for name, stretch := range map[string]*breach.Stretch{"in place": leftOut[0].Stretch, "after a move": departing[live].LeftOutBy(&rows[live], 0, now.Sub(read))} {
+			if got := stretch.Over(narrowed); got.Width() < 56.5 || got.Width() > 58 {
+				t.Errorf("%s, the limits %v become %v", name, narrowed, got)
+			}
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -60,12 +61,11 @@ func (s *Store) ageOfRead(index int32, r *wire.Report, left clock.Time) time.Dur
 
 // carriedOutwards widens a live sensor's read on the side where it has passed a limit, since its truth moves on until the next read.
 // It allows for as long as a rate may stand in for a silent sensor. Whole periods keep a steady reading's limits steady.
-func (s *Store) carriedOutwards(index int32, read interval.Interval, age time.Duration) interval.Interval {
-	sampleGroup, declared := &s.SampleGroups[s.Sensors[index].SampleGroup], s.Inventory.Numbers(index)
-	if sampleGroup.Kind != wire.Live {
+func carriedOutwards(declared *inventory.Sensor, read interval.Interval, age time.Duration) interval.Interval {
+	if declared.Kind() != wire.Live {
 		return read
 	}
-	span := age.Truncate(sampleGroup.Period) + 2*sampleGroup.Period + Overdue
+	span := age.Truncate(declared.Period) + 2*declared.Period + Overdue
 	moved := widenedWithin(interval.Interval{Lo: -open, Hi: open}, read, declared.MaxRate*span.Seconds())
 	if read.Lo < declared.Limits.Lo {
 		read.Lo = moved.Lo

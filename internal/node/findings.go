@@ -160,8 +160,10 @@ func (n *Node) departedLeftOut(next *inventory.Site, version uint64) []breach.Br
 			}
 			delete(found, trace.Key)
 			if row := next.Sensor(trace.ID); row != nil && row.Source == trace.Source {
-				if was := present.Sensor(trace.ID); was != nil && was.Limits != row.Limits && trace.LeftOutBy(row, version) != nil {
-					found[trace.Key] = breach.Breach{Key: trace.Key, Stretch: trace.LeftOutBy(row, version)}
+				if was := present.Sensor(trace.ID); was != nil && was.Limits != row.Limits {
+					if stretch := trace.LeftOutBy(row, version, n.now.Sub(d.at.Latest)); stretch != nil {
+						found[trace.Key] = breach.Breach{Key: trace.Key, Stretch: stretch}
+					}
 				}
 			}
 		}

@@ -61,6 +61,17 @@ func TestPromisesHoldWhileClocksStopInDistantCentres(t *testing.T) {
 	runTrials(t, PartitionSeeds+CentreSeeds+*firstSeed, *seeds/30)
 }
 
+// No instant is clear of the boundaries between samples, but the refusals are wider than that forces.
+func TestKnownBugRefusalBetweenDistantCentresIsTooWide(t *testing.T) {
+	for _, seed := range []uint64{30042000007, 30042000023} {
+		if _, err := Trial(seed, Seams{}, nil); err == nil {
+			t.Logf("seed %d no longer shows the bug, though any change of timing can hide it", seed)
+		} else if !strings.Contains(err.Error(), "the healed site did not answer") {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestPromisesHoldOnTerseLinks(t *testing.T) {
 	for _, kind := range []uint64{0, LateReadSeeds + EditSeeds, AnyStopSeeds, PartitionSeeds} {
 		runTrials(t, TerseSeeds+kind+*firstSeed, *seeds/20)
