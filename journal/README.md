@@ -501,6 +501,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
+- [Losing the majority ended the alert for sensors outside their limits](bug-r3-new-outage-ends-a-range-alert.md)
 - [A proxy's refusal blinded each client](bug-r3-new-proxies-that-refuse.md)
 - [Python gave a refusal for a request that was too large](bug-r3-new-python-refuses-a-huge-request.md)
 - [A rebuild ended an alarm](bug-r3-new-rebuild-ends-an-alarm.md)

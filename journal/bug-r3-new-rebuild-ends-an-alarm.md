@@ -9,4 +9,4 @@
 **Fix.** A server with no inventory proves nothing. A restore brings the inventory and the questions back in one change.
 A site that is rebuilt with `--inventory`, against the manual's steps, still ends its alarms.
 
-**Test.** The last one in packaging/testdata/alerts_test.yml. The tester's case then held three times in three.
+**Test.** "Every disk is lost" in packaging/testdata/alerts_test.yml. The tester's case then held three times in three.

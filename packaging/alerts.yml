@@ -73,13 +73,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} sensors are silent. `bracket status` lists them."
+      # Only a ready server with an inventory can end these two alerts. Losing the servers must not look like an all-clear.
+      - record: bracket:sensors_out_of_range
+        expr: >-
+          max(bracket_sensors_out_of_range > 0 or bracket_sensors_out_of_range unless on (job, instance) (bracket_ready == 0 or bracket_inventory_version == 0))
+          or last_over_time(bracket:sensors_out_of_range[1d])
+      - record: bracket:sensors_broken_rate
+        expr: >-
+          max(bracket_sensors_broken_rate > 0 or bracket_sensors_broken_rate unless on (job, instance) (bracket_ready == 0 or bracket_inventory_version == 0))
+          or last_over_time(bracket:sensors_broken_rate[1d])
       - alert: BracketSensorsOutOfRange
-        expr: max(bracket_sensors_out_of_range) > 0
+        expr: bracket:sensors_out_of_range > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} sensors read outside their limits, which may be wrong. `bracket status` lists them."
       - alert: BracketBrokenRates
-        expr: max(bracket_sensors_broken_rate) > 0
+        expr: bracket:sensors_broken_rate > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} sensors have changed faster than their max_rate. `bracket status` lists them: correct their rows."

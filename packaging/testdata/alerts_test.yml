@@ -123,3 +123,13 @@ tests:
       - {series: 'bracket_question_held_age_seconds{instance="one", question="over"}', values: 0 10 stale}
     promql_expr_test:
       - {expr: 'sum(bracket:question:held)', eval_time: 80s, exp_samples: [{labels: '{}', value: 1}]}
+  - name: a server loses its majority and restarts, and only then are the sensors' rows corrected
+    interval: 10s
+    input_series:
+      - {series: 'bracket_ready{instance="one"}', values: 1 0 0 0 1 1}
+      - {series: 'bracket_sensors_out_of_range{instance="one"}', values: 2 stale _ 0 2 0}
+      - {series: 'bracket_sensors_broken_rate{instance="one"}', values: 1 stale _ 0 1 0}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~".*OutOfRange|.*BrokenRates"})', eval_time: 20s, exp_samples: [{labels: '{}', value: 2}]}
+      - {expr: 'count(ALERTS{alertname=~".*OutOfRange|.*BrokenRates"})', eval_time: 30s, exp_samples: [{labels: '{}', value: 2}]}
+      - {expr: 'count(ALERTS{alertname=~".*OutOfRange|.*BrokenRates"})', eval_time: 50s, exp_samples: []}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -129,16 +128,6 @@ func TestLostReportIsMadeUpForOverTheSensorLink(t *testing.T) {
 func TestHealedLinkedSiteIsAnswered(t *testing.T) {
 	for _, seed := range []uint64{8810012, 8830066} {
 		if _, err := linkedTrial(t, seed); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
-func TestKnownBugHealedLinkedSiteIsRefused(t *testing.T) {
-	for _, seed := range []uint64{8810012, 8830066} {
-		if _, err := linkedTrial(t, seed); err == nil {
-			t.Logf("seed %d no longer shows the bug, though any change of timing can hide it", seed)
-		} else if !strings.Contains(err.Error(), "the healed site did not answer") {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
