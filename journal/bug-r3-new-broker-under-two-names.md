@@ -23,14 +23,23 @@ All connect at once with one spare id. Each that is ousted then connects again, 
 The tests are in `mqtt/identity_test.go`. On Mosquitto with TLS, a total of 112 was answered as 212 before, and is now refused.
 
 Such brokers get one more connection for about a second at each reconnection, and subscribe only after it. One that allows a user a single connection loses the main one twice, and is then left out for an hour.
-A broker that refuses the spare connection is still not compared.
+Names that lead to different IP addresses are still not compared, nor is a broker that refuses the spare connection. Such a refusal also undoes an earlier proof.
 
-## Across IP addresses
+A broker that refuses its spare connection has ousted nobody. Without that rule, one broken connection merged two sound brokers (`TestBrokerThatTakesNoSpareConnectionOustsNobody`).
 
-The roll call now covers all the brokers of a process that have a topic in common. On one Mosquitto at two addresses, a total of 112 was answered as 212 before, and is now refused.
+## Across IP addresses: tried and undone
 
-Many sound sites have a broker in each gateway, all with the same topics. Three rules protect them, each with a test in `mqtt/identity_test.go`:
+We held one roll call for all the brokers of a process that have a topic in common. On one Mosquitto at two addresses, a total of 112 was then refused, where it had been answered as 212.
+A broker with an address of its own waited at most 3 s, and two that had proven apart were not called again.
 
-- A broker with an address of its own waits at most 3 s, so a stuck neighbour cannot blind it. One that answers more slowly can count twice until it has answered.
-- Two at different addresses that have proven apart are not called again, unless one's address changes. Otherwise each reconnection would dial them all.
-- A broker that refuses its spare connection has ousted nobody. Without that, one broken connection elsewhere merged two sound brokers.
+A tester found two regressions:
+
+- `unrelated-broker-splits-a-proven-pair`: a new broker anywhere made a proven pair answer again. If theirs was full just then, the proof was lost, and a total of 120 was answered as 220, in 4 runs of 4.
+- `far-brokers-hold-up-near-ones`: two sound brokers at one address waited for the whole roll call. Three others that left a second connection waiting kept them unread for 12 to 39 s, in 3 runs of 8.
+
+There were two more leads, which we did not reproduce. Brokers that keep only their newest connection fail `bracket check`, and listeners with different `mount_point`s may be merged although their topics differ. Both can apply at one address too.
+
+Many sound sites have a broker in each gateway, all with the same topics. The old bug takes a meter that is listed twice. So we undid the change, and a second IP address is back in `TestKnownBugBrokerThatAnswersNoRollCallCountsTwice`.
+`TestBrokerAtAnotherAddressSplitsNoProvenPair` and `TestStuckBrokerAtAnotherAddressHoldsUpNobody` fail with the change, and pass without it.
+
+Another attempt should keep a proof until both names have answered otherwise, and call far brokers apart from near ones. It must also spare brokers that allow one connection, and tell mount points apart.

@@ -190,7 +190,7 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	if settled := b.session.acceptedAt.Add(subscribeAfter); now < settled {
 		return min(settled, b.session.ping(now))
 	}
-	b.sendChanges(now)
+	b.sendChanges()
 	b.errand.tick(now, b.dial, nil)
 	b.bridges.tick(now, b.dial, func(string) bool { return true })
 	b.lookout.tick(now, b.dial, b.lookout.wants)
@@ -200,10 +200,10 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	return b.session.ping(now)
 }
 
-func (b *broker) sendChanges(now clock.Time) {
+func (b *broker) sendChanges() {
 	var held []string
 	s := b.session
-	if b.held != nil && now < b.heldUntil {
+	if b.held != nil {
 		held = slices.DeleteFunc(slices.Clone(s.changed), func(filter string) bool { return !b.held[filter] })
 		s.changed = slices.DeleteFunc(s.changed, func(filter string) bool { return b.held[filter] })
 	}

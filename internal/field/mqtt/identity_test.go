@@ -24,6 +24,8 @@ type host struct {
 	// names is what each source's broker is known as, and subscribedAs what it was when the source last subscribed.
 	names, subscribedAs map[string]string
 	dialled             int
+	// full is a broker that takes no more connections.
+	full byte
 }
 
 type guest struct {
@@ -95,7 +97,7 @@ func (h *host) serve(g *guest, request packets.ControlPacket) {
 		for _, other := range slices.Clone(h.guests) {
 			switch broker := g.address[0]; {
 			case other.client == "" || other.address[0] != broker:
-			case broker == 'r', broker == 'l' && g.connection > 2:
+			case broker == 'r', broker == h.full, broker == 'l' && g.connection > 2:
 				h.end(g)
 			case broker == 'o' || other.client == r.ClientIdentifier:
 				h.end(other)
@@ -121,11 +123,7 @@ func (h *host) count() string {
 
 func TestNamesOfOneBrokerAreFoundBeforeTheySubscribe(t *testing.T) {
 	for sources, want := range map[string]string{
-		"a/t a2/t":    "2 at 1",
-		"a/t a.far/t": "2 at 1",
-		"a.far/t b.far/t a2.far/t r.far/t o.far/t": "5 at 4",
-		"a/t a2/t a.far/t b.far/t":                 "4 at 2",
-		"a/t?security=none a.far/t?security=none":  "2 at 1",
+		"a/t a2/t":                             "2 at 1",
 		"a/t b/t":                              "2 at 2",
 		"a/t a/t?security=none":                "2 at 1",
 		"a/t?security=none a2/t?security=none": "2 at 1",
@@ -184,35 +182,39 @@ func TestRestartDuringARollCallChangesNoVerdict(t *testing.T) {
 func TestRollCallHoldsUpOnlyTheTopicsInCommon(t *testing.T) {
 	h := newHost()
 	h.read("a/t a/u a2/u a3/u a4/u a5/u")
-	if h.run(subscribeAfter + oustingTakes); h.namesakes == nil || h.count() != "1 at 1" || h.guests[0].filters["u"] {
+	if h.run(subscribeAfter + oustingTakes); len(h.namesakes) == 0 || h.count() != "1 at 1" || h.guests[0].filters["u"] {
 		t.Errorf("the first broker has the topics %v", h.guests[0].filters)
 	}
 }
 
-func TestStuckRollCallHoldsUpAnotherAddressOnlyBriefly(t *testing.T) {
+func TestStuckBrokerAtAnotherAddressHoldsUpNobody(t *testing.T) {
 	h := newHost()
-	h.read("a/t s.far/t")
-	if h.run(longestFarHold + oustingTakes); len(h.guests) != 4 || h.count() != "2 at 2" {
-		t.Errorf("with %d connections, they are %s", len(h.guests), h.count())
+	h.read("s.far/t a/t b/t")
+	if h.run(2 * time.Second); h.count() != "3 at 3" {
+		t.Errorf("they are %s", h.count())
 	}
 }
 
-func TestBrokersAtOtherAddressesAreCalledAgainOnlyIfTheyWereOne(t *testing.T) {
-	h := newHost()
-	h.read("a/t a.far/t b.far/t c.far/t")
-	h.run(5 * time.Second)
-	for name, dials := range map[string]int{"b.far": 1, "c.far": 1, "a.far": 4} {
-		h.dialled = 0
-		h.end(h.guests[slices.IndexFunc(h.guests, func(g *guest) bool { return strings.HasPrefix(g.address, name) })])
-		if h.run(5 * time.Second); h.dialled != dials || h.count() != "4 at 3" {
-			t.Errorf("the return of %s took %d connections, and they are %s", name, h.dialled, h.count())
-		}
+func TestBrokerAtAnotherAddressSplitsNoProvenPair(t *testing.T) {
+	if got := joinFullPair("b.far/t"); got != "3 at 2" {
+		t.Errorf("they are %s", got)
 	}
+}
+
+// joinFullPair adds a source once two names have proven to be one broker, and that has filled up.
+func joinFullPair(text string) (count string) {
+	h := newHost()
+	h.read("a/t a2/t")
+	h.run(5 * time.Second)
+	h.full = 'a'
+	h.read("a/t a2/t " + text)
+	h.run(10 * time.Second)
+	return h.count()
 }
 
 func TestBrokerThatTakesNoSpareConnectionOustsNobody(t *testing.T) {
 	h := newHost()
-	h.read("a/t r.far/t")
+	h.read("a/t r/t")
 	h.run(oustingTakes * 3 / 2)
 	h.end(h.guests[2])
 	if h.run(5 * time.Second); h.count() != "2 at 2" {

@@ -91,12 +91,13 @@ func TestKnownBugBacklogWhosePayloadsRepeatSeemsNew(t *testing.T) {
 }
 
 func TestKnownBugBrokerThatAnswersNoRollCallCountsTwice(t *testing.T) {
-	for form, sources := range map[string]string{"a slow answer at a second IP address": "s/t s.far/t", "a refused spare connection": "l/t l2/t"} {
+	for form, sources := range map[string]string{"a second IP address": "a/t a.far/t", "a refused spare connection": "l/t l2/t"} {
 		h := newHost()
 		h.read(sources)
 		h.run(10 * time.Second)
 		expectBug(t, form, h.count(), "2 at 2")
 	}
+	expectBug(t, "a spare connection that is refused after the proof", joinFullPair("b/t"), "3 at 3")
 }
 
 func TestKnownBugSoundMetricIsUnknownJustAfterABirth(t *testing.T) {
