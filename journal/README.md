@@ -494,6 +494,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Hung disks, stale copies and unconfirmed removals](bug-r3-new-hung-disks-and-stale-copies.md)
 - [A jump lost its verdict when its sensor was listed again](bug-r3-new-jump-across-two-lists.md)
 - [A reply rested on a limit that nobody checked](bug-r3-new-limit-that-nobody-checks.md)
+- [A read that is lost just after a stall is repeated late](bug-r3-new-lost-read-after-a-stall.md)
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A full disk marked only 10,000 breaches](bug-r3-new-marks-stop-at-ten-thousand.md)
 - [A refusal lacked its reachable part](bug-r3-new-missing-reachable-part.md)
@@ -502,6 +503,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)
 - [A paused server listed old standing questions as current](bug-r3-new-old-questions-listed.md)
 - [Losing the majority ended the alert for sensors outside their limits](bug-r3-new-outage-ends-a-range-alert.md)
+- [A server that wakes from a pause shortens a run of yes](bug-r3-new-paused-server-shortens-a-run.md)
 - [A proxy's refusal blinded each client](bug-r3-new-proxies-that-refuse.md)
 - [Python gave a refusal for a request that was too large](bug-r3-new-python-refuses-a-huge-request.md)
 - [A rebuild ended an alarm](bug-r3-new-rebuild-ends-an-alarm.md)
