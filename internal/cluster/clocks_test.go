@@ -120,12 +120,18 @@ func TestFirstGroupIgnoresARehearsalOfAnEarlierReleasesBackup(t *testing.T) {
 	}
 }
 
-// The site's group is older than a restore that was not declared a rehearsal, but is not its first. The backup names an earlier group, or none.
+// The site's group is older than a restore that was not declared a rehearsal, but no change shows it to be the first.
+// The backup names an earlier group, or none.
 func TestKnownBugStationFromAnUndeclaredRehearsalStopsARestartedSite(t *testing.T) {
-	for form, named := range map[string]bool{"a restart": true, "an earlier release's backup": false} {
+	for form, c := range map[string]struct{ restarted, named bool }{
+		"a restart": {true, true}, "an earlier release's backup": {true, false}, "that of a cluster with no change": {false, false},
+	} {
 		w, savedBy := quietWorld(t, 3), uint64(0)
 		saved := w.leader().member.Witness()
-		if w.startOnly(0, w.hosts...); named {
+		if c.restarted {
+			w.startOnly(0, w.hosts...)
+		}
+		if c.named {
 			savedBy = saved.Group
 		}
 		spare := lineage.Witness{Cluster: "spare", Supersedes: saved.Cluster, Epoch: w.leader().member.unixMs(), SavedBy: savedBy}
@@ -184,6 +190,18 @@ func TestEpochRisesOnOldDisksThatAreAheadOfTheClock(t *testing.T) {
 				t.Errorf("%v ahead, form %d: the lead grew to %v", ahead, form, lead)
 			}
 		}
+	}
+}
+
+func TestEpochRisesOnOldDisksThatReturnAtOnce(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.startOnly(5*time.Minute, w.hosts...)
+	old := copyDisks(w.hosts...)
+	w.startOnly(0, w.hosts...)
+	before := w.leader().epoch
+	putBack(old, w.hosts...)
+	if w.startOnly(0, w.hosts...); w.leader().epoch <= before {
+		t.Errorf("the epoch went from %d to %d", before, w.leader().epoch)
 	}
 }
 

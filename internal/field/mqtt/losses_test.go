@@ -157,9 +157,12 @@ func (p *plant) loseBirth() string {
 }
 
 func TestEarlySilenceThatCouldHideABirthRenewsNothing(t *testing.T) {
-	for _, before := range []int{6, 15, 40, 200} {
+	for _, before := range [][]int{{6}, {15}, {40}, {200}, {10, 5}, {10, 40}} {
 		p := newPlant()
-		p.beat(before, time.Second)
+		if p.beat(before[0], time.Second); len(before) > 1 {
+			p.beBorn()
+			p.beat(before[1], time.Second)
+		}
 		got := p.loseBirth()
 		if p.beat(1, time.Second); got != "nothing" || !p.has("11 of") {
 			t.Errorf("after %d messages, it gave %s and then %s", before, got, p.shown(metricSource+"m"))

@@ -307,7 +307,7 @@ func TestStrayAmongTheFirstReadingsIsNotTaken(t *testing.T) {
 
 func TestQuickLineOutvotesTwoStraysInOneRead(t *testing.T) {
 	for _, masters := range []string{"any", "one"} {
-		if believesStrays(t, masters, 10, 2, quickLine) {
+		if believesStrays(t, masters, 10, 2, 0) || believesStrays(t, masters, 10, 2, quickLine) {
 			t.Errorf("they were believed with masters=%s", masters)
 		}
 	}

@@ -39,16 +39,20 @@ func TestDeadlineTooShortForNewSamplesNamesTheSlowSensors(t *testing.T) {
 	}
 }
 
-// Its coordinator runs out of time before the partitions have named their blockers.
+// Its coordinator runs out of time before the partitions have named their blockers. That is rare, so many timings are tried.
 func TestKnownBugShortRefusalAcrossPartitionsNamesNoBlocker(t *testing.T) {
-	f := newFalseTrial(880003, nil)
-	f.unexplained = true
-	if err := f.run(); err != nil {
-		t.Fatal(err)
+	const ms = time.Millisecond
+	for gap := 70 * ms; gap < 170*ms; gap += ms {
+		f := newFalseTrial(880003, nil)
+		f.unexplained = true
+		for f.RunUntil(time.Second); f.Now() < falseEnds; f.RunUntil(f.Now() + gap) {
+			f.ask(api.Request{Query: "max(load)", Accuracy: api.Within(0), DeadlineMs: 200}, f.between(120*ms, 150*ms))
+		}
+		if slices.ContainsFunc(f.Records, func(r check.Record) bool {
+			return r.Reply != nil && r.Reply.Reason == api.TooSlow && r.Reply.Blockers == nil
+		}) {
+			return
+		}
 	}
-	if !slices.ContainsFunc(f.Records, func(r check.Record) bool {
-		return r.Reply != nil && r.Reply.Reason == api.TooSlow && r.Reply.Blockers == nil
-	}) {
-		t.Log("the seed no longer shows the bug, though any change of timing can hide it")
-	}
+	t.Error("every such refusal names a blocker, so update docs/known-issues.md")
 }
