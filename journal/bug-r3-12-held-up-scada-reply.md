@@ -59,3 +59,11 @@ Sound RTUs that take 300, 400 or 700 ms then gave 150 samples of 300. An RTU tha
 
 `TestKnownBugRTUThatRepliesOutOfOrderGivesAnOldValue` shows an RTU that ends an interrogation after a later marker. Up to the end of that old reply, it sends the same bytes as a sound RTU that lost one request and has a steady load.
 Never trusting a marker would cure it, but every loss would then add a request to each later reading, until the RTU was unknown for good.
+
+## The read blinded RTUs that it upset
+
+A tester of that fix found two kinds. One drops requests for 20 ms after refusing a read, and the other refuses it and then closes the connection. Each had none of its queries answered in a minute.
+The cause was that a refusal of the trial counted as proof that the read did no harm.
+
+An interrogation now waits for 50 ms after the read. A connection or interrogation that is lost in the first 10 s also ends the reads for good. `TestRTUThatARefusedReadUpsetsIsStillRead` failed before.
+An RTU that is deaf for 500 ms is still unknown once, for 36 s. An unrelated fault in those 10 s leaves an RTU with no such reads until the station restarts.

@@ -1,14 +1,23 @@
 package iec104
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
 )
 
 // flushTrialEvery is long, since an RTU may log such a read.
 const flushTrialEvery = time.Hour
+
+// flushProbation is how long from the first trial a lost interrogation or connection is put down to the flushes.
+const flushProbation = 10 * time.Second
+
+// restAfterFlush is for an RTU that drops what comes just after a read. Each dropped interrogation is a debt.
+const restAfterFlush = 50 * time.Millisecond
 
 // noObject is the read of an address that no point can have, so its refusal is no source's reply and needs no ledger.
 var noObject = subject{byRead: true}
@@ -21,7 +30,9 @@ type flush struct {
 	// onTrial says that the latest was not waited for, and proven that one has led to a value since the last trial.
 	onTrial, proven bool
 	owed            int
-	sentAt          time.Time
+	// harmless says that one has led to a value after flushProbation, and harmful that a reading was lost before that.
+	harmless, harmful           bool
+	firstAt, sentAt, answeredAt time.Time
 	// usual is the quicker of the last two, so that a stall does not turn them off.
 	usual, latest time.Duration
 }
@@ -30,8 +41,10 @@ func (f *flush) answered() {
 	if f.onTrial {
 		f.onTrial, f.tries = false, missesAllowed
 	}
-	f.owed = max(0, f.owed-1)
+	f.owed, f.answeredAt = max(0, f.owed-1), time.Now()
 }
+
+func (f *flush) isOnProbation() bool { return f.tries > 0 && !f.harmless }
 
 // needsFlush leaves out an RTU that is busy after a request, which might then drop the interrogation.
 func (r *rtu) needsFlush(s subject) bool {
@@ -41,7 +54,9 @@ func (r *rtu) needsFlush(s subject) bool {
 // noteCutByTrial is for a new connection. A gateway that closed one for each RTU's trial would be left alone for ever longer.
 func (s *rtus) noteCutByTrial() {
 	for _, r := range s.byCommon {
-		s.cutByTrial = s.cutByTrial || r.flush.onTrial && r.flush.owed > 0
+		if f := &r.flush; f.onTrial && f.owed > 0 || f.isOnProbation() {
+			s.cutByTrial, f.tries = true, 0
+		}
 	}
 }
 
@@ -57,15 +72,22 @@ func (x *exchange) flushed(ctx context.Context, s subject, read func() (reply, e
 			return reply{}, err
 		}
 	}
+	if rest := restAfterFlush - min(time.Since(f.sentAt), time.Since(f.answeredAt)); rest > 0 {
+		clock.Sleep(ctx, rest)
+		x.hearHeld()
+	}
 	got, err := read()
 	if err != nil {
+		if f.isOnProbation() && errors.Is(err, line.ErrLate) {
+			f.tries, f.harmful = 0, true
+		}
 		return got, err
 	}
 	switch f.owed = 0; { // No interrogation ends before an earlier read.
 	case flushes:
-		f.tries, f.proven = missesAllowed, true
-	case f.tries == 0 && (due || f.proven) && x.rtu.needsFlush(s) && !x.network.Options.Visitor && !x.rtus.cutByTrial:
-		f.onTrial, f.proven = true, false
+		f.tries, f.proven, f.harmless = missesAllowed, true, f.sentAt.Sub(f.firstAt) > flushProbation
+	case f.tries == 0 && !f.harmful && (due || f.proven) && x.rtu.needsFlush(s) && !x.network.Options.Visitor && !x.rtus.cutByTrial:
+		f.onTrial, f.proven, f.firstAt = true, false, cmp.Or(f.firstAt, time.Now())
 		_ = x.sendFlush(ctx) // The next turn finds a lost connection.
 	}
 	return got, nil

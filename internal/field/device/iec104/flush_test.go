@@ -174,3 +174,45 @@ func TestKnownBugRTUThatRepliesOutOfOrderGivesAnOldValue(t *testing.T) {
 		}
 	})
 }
+
+func TestRTUThatARefusedReadUpsetsIsStillRead(t *testing.T) {
+	for _, c := range []struct {
+		deafFor, closesAfter time.Duration
+		mostUnknown          int
+	}{{20 * time.Millisecond, 0, 0}, {500 * time.Millisecond, 0, 40}, {0, 20 * time.Millisecond, 10}, {0, 2500 * time.Millisecond, 10}} {
+		withGateway(t, true, func(t *testing.T, g *rtuGateway) {
+			var readAt time.Time
+			g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+				if isMarker(request) || time.Since(readAt) < c.deafFor {
+					return nil
+				} else if request.Type != asdu.C_RD_NA_1 {
+					return replyTo(request, 0, float(1, 7))
+				}
+				if readAt = time.Now(); c.closesAfter > 0 {
+					g.locked(func() {
+						conn := g.conns[len(g.conns)-1]
+						time.AfterFunc(c.closesAfter, func() { _ = conn.Close() })
+					})
+				}
+				refusal := asdu.New(asdu.CauseActivationCon, 1, request.First())
+				refusal.Negative = true
+				return []*asdu.ASDU{refusal}
+			}
+			s := g.open(t, line.Options{}, "/1/1")
+			for range 5 {
+				s.Read()
+			}
+			g.send(t, replyTo(frame{subject: wholeStation}.commandTo(1), 0, float(1, 7))...)
+			const lasts = flushTrialEvery + 5*time.Minute
+			unknown := int(lasts.Seconds())
+			for began := time.Now(); time.Since(began) < lasts; {
+				if time.Sleep(time.Second - time.Since(began)%time.Second); s.Read()[0].Err == nil {
+					unknown--
+				}
+			}
+			if unknown > c.mostUnknown || g.dials() > 2 {
+				t.Errorf("%+v: it was unknown for %d s, and took %d connections", c, unknown, g.dials())
+			}
+		})
+	}
+}

@@ -74,7 +74,7 @@ func (r *rtu) withFlush(s subject) time.Duration {
 		took = r.withCheck(s)
 	}
 	if r.needsFlush(s) {
-		took += r.flush.usual
+		took += r.flush.usual + restAfterFlush
 	}
 	return took
 }
