@@ -59,3 +59,10 @@ Neither had been attempted. On a quick line with time to spare, a reply that loo
 
 Checking the first values on every line was tried too. A meter that takes 1 s then took 4 s for its first value in place of 2 s, and `masters=one` is the remedy that the manual gives for such meters.
 So the two expected failures now have a line of 100 ms. Three strays in one read also still pass. Any number of votes has such a limit, since that many strays are the same bytes as a load that was switched.
+
+## Outvoting two strays overran a rate limit
+
+A tester of that fix had noisy meters that serve four requests in 0.8 s. Each switch of their load took five reads, and 7 to 9 queries were refused in 40 s.
+
+Three replies that differ only by noise now end the read, since two strays cannot have made them all. A unit that still drops a request within a second outvotes only one stray for the next hour.
+`TestOutvotingKeepsWithinAMetersRateLimit` failed before.

@@ -15,3 +15,10 @@ That alone left 9 seeds of 2,000 slow, and failed the real case twice in three r
 
 `bracket check` also left the pause out of the period that it asks for, and now adds it (`TestTimeThatARequestTakesIncludesItsPause`).
 Two pauses for each value were not enough: a value that changes during one is read a third time, and a third of the questions were still refused. It allows three.
+
+## One outage then passed for noise
+
+A tester of the connectors found that a meter which needs a pause was unknown for 8 to 11 s after an outage. Any silence counted as noise, so the station tried no pause four or five times, and lost each request.
+
+Once a trial on a quiet line has shown that the pause is needed, noise takes two losses with a reply between them. Such meters are now answered after 4.5 s.
+`TestOneFaultDoesNotHurryAMeterThatNeedsAPause` failed before. Two faults within 16 replies still bring those trials.

@@ -36,6 +36,8 @@ type ballot struct {
 	unchecked  int
 	// strict says that a stray is likely enough to be ruled out however small it is.
 	strict bool
+	// severalOwed says that other units have owed more than one reply during the read.
+	severalOwed bool
 	// apart is what timesBetween made of the last two replies.
 	apart []time.Duration
 	began time.Time
@@ -59,7 +61,21 @@ func (b *ballot) doubt(seen [][]uint16, restless bool) int {
 			return bounded
 		}
 	}
+	if strays == 2 && !b.severalOwed && len(seen) == 3 && !b.jumpsAmong(seen, readings) {
+		return agreed
+	}
 	return strays
+}
+
+func (b *ballot) jumpsAmong(seen [][]uint16, latest []line.Reading) bool {
+	for _, reply := range seen {
+		for i, r := range b.decode(reply) {
+			if b.moves[i].isJump(r, latest[i]) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (b *ballot) decode(words []uint16) []line.Reading {
@@ -97,10 +113,12 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 		share = shareForStrays
 	}
 	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary()
-	allowedFor := owed <= 1 && !first.Path.OneMaster
+	b.severalOwed = b.severalOwed || owed > 1
+	u, allowedFor := b.q.units[first.Unit], owed <= 1 && !first.Path.OneMaster
 	switch jumps, _ := b.compare(readings); {
 	case jumps == 0 || owed == 0 && !restless && !b.moves[0].isKnown() && (allowedFor || !b.isQuick()):
-	case foreign && b.isQuick() && b.q.spare.take(share):
+	case foreign && b.isQuick() && time.Since(u.overrunAt) > waryFor && b.q.spare.take(share):
+		u.pressedAt = time.Now()
 		return max(2, strays)
 	case lately || allowedFor || b.q.spare.take(share) || foreign && !b.canWait(readings):
 		return strays

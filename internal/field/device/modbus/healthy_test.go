@@ -245,3 +245,52 @@ func TestAddressThatIsSlowlyRefusedCostsItsNeighboursLittle(t *testing.T) {
 		}
 	})
 }
+
+func TestOneFaultDoesNotHurryAMeterThatNeedsAPause(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 8 * time.Second} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			meter, start, hurried := &pausing{gateway: g, needs: 50 * time.Millisecond}, time.Now(), 0
+			g.serve = func(q query) (reply []byte) {
+				if since := time.Since(start) - time.Minute; since < 0 || since >= outage {
+					if reply = meter.serve(q); reply == nil && since > 0 {
+						g.locked(func() { hurried++ })
+					}
+				}
+				return reply
+			}
+			s := g.open(t, "10?unit=1", "20?unit=1")
+			for ; time.Since(start) < 2*time.Minute; time.Sleep(time.Second - time.Since(start)%time.Second) {
+				s.Read()
+			}
+			if devicetest.Expect(t, s.Read(), 10.0, 20.0); hurried > 0 {
+				t.Errorf("after an outage of %v, %d requests came too soon", outage, hurried)
+			}
+		})
+	}
+}
+
+// The meter serves four requests in any 800 ms, and its loads are switched every 10 s.
+func TestOutvotingKeepsWithinAMetersRateLimit(t *testing.T) {
+	for noise, sources := range map[int][]string{7: {"10?masters=one"}, 1: {"10?masters=one", "20?masters=one"}} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			var served []time.Time
+			start, dropped := time.Now(), 0
+			g.serve = func(q query) []byte {
+				if n := len(served); n >= 4 && time.Since(served[n-4]) < 800*time.Millisecond {
+					if len(sources) == 1 || time.Since(start) > 2*time.Minute {
+						g.locked(func() { dropped++ })
+					}
+					return nil
+				}
+				served = append(served, time.Now())
+				return q.give(int(time.Since(start).Seconds())/10%2*50000 + len(served)%noise)
+			}
+			for s := g.open(t, sources...); time.Since(start) < 10*time.Minute; time.Sleep(time.Second) {
+				s.Read()
+			}
+			if dropped > 0 {
+				t.Errorf("%d requests for %v were dropped", dropped, sources)
+			}
+		})
+	}
+}

@@ -195,7 +195,9 @@ func (m *modbus) step(ctx context.Context, u *served, r *read) error {
 		r.failed(err)
 	}
 	if m.record.Secure(recordName(u.id), u.unheard); u.unheard > 0 && !r.marking() {
-		u.missedAt = time.Now()
+		if u.missedAt = time.Now(); m.sentAt.Sub(u.pressedAt) < time.Second {
+			u.overrunAt = u.missedAt
+		}
 	}
 	if isBroken(err) {
 		return err

@@ -16,11 +16,14 @@ import (
 // mostStrays is every copy of one request, by default. A dead unit owes ever more, and would otherwise stop its line.
 const mostStrays = 4
 
-// doubt returns how many strays the last of a read's replies, which has changed, must outvote. It may return bounded instead.
+// doubt returns how many strays the last of a read's replies, which has changed, must outvote. It may return bounded or agreed instead.
 type doubt func(seen [][]uint16, restless bool) int
 
 // bounded is for a reply whose readings will also hold if the reply before it was the true one.
 const bounded = -1
+
+// agreed is for three replies that differ only by noise. Two strays cannot have made them, so no more are needed.
+const agreed = -2
 
 // othersOwe counts the missing replies of other units that could pass for the block's, and says whether one has only just been missed.
 func (m *modbus) othersOwe(id uint8, want block) (owed int, lately bool) {

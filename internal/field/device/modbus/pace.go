@@ -34,8 +34,8 @@ type pace struct {
 	excused int
 	// replies counts those since the gap grew or a trial failed.
 	replies, failedTrials int
-	// noisy counts down from noisyFor.
-	noisy int
+	// noisy counts down from noisyFor. So does shaken, from any loss by chance.
+	noisy, shaken int
 }
 
 // next is the gap, or now and then a trial of a shorter one, since the silences may have had another cause.
@@ -60,11 +60,17 @@ func (p *pace) heardAfter(g gap, others int) {
 		p.gap, p.failedTrials = g, 0
 	}
 	p.replies, p.excused = min(p.replies+1, trialAfter[p.failedTrials]), lossesInARow+others
-	p.noisy = max(0, p.noisy-1)
+	p.noisy, p.shaken = max(0, p.noisy-1), max(0, p.shaken-1)
 }
 
 // lost is for a silence that no gap explains. Trials on a line that loses requests anyway prove nothing.
-func (p *pace) lost() { p.noisy, p.failedTrials = noisyFor, 0 }
+// One outage is no noise, so it takes two with a reply between them to undo what a trial has shown.
+func (p *pace) lost() {
+	if p.failedTrials == 0 || p.shaken > 0 && p.shaken < noisyFor {
+		p.noisy, p.failedTrials = noisyFor, 0
+	}
+	p.shaken = noisyFor
+}
 
 func (p *pace) ignoredAfter(g gap, byChance bool) {
 	switch {

@@ -203,6 +203,8 @@ func (r *read) weigh(words []uint16, own bool) {
 		strays := r.doubt(r.seen, last.restless > 0)
 		if r.strays = max(r.strays, strays); strays == bounded {
 			votes = max(votes, 2)
+		} else if strays == agreed {
+			r.strays = 1
 		}
 	}
 	switch {

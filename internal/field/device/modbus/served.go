@@ -20,6 +20,8 @@ type served struct {
 	excusedAt time.Time
 	// missedAt is when it last left a request for a block unanswered.
 	missedAt time.Time
+	// pressedAt is when it last had to outvote two strays, and overrunAt when it was silent within a second of that. It may limit its rate.
+	pressedAt, overrunAt time.Time
 	// givenUp is the latest request that got no frame, until one comes.
 	givenUp *frame
 	// outwaitedAt is when a reply last came that even the full wait had not brought.
