@@ -89,3 +89,11 @@ We tried believing a quality of 0 only once some value beside it had moved. That
 Among them were a steady value, a feeder that is switched off, and an idle feeder beside a loaded one. Nothing would ever end that for a gateway of set points or switches whose 0 is good, as in OPC UA. So it was left out.
 
 That gateway and a classic one with a lost meter both repeat `{"v": 480, "quality": 0}`, and a plain topic cannot be asked for more.
+
+## A counter called `serial` passed for a name
+
+A tester of the connectors found that a lone meter stayed unknown if its `serial` counted updates, as that of a first-generation Shelly does.
+
+A Shelly's status is now known by its `has_update` and `mac`, and the `mac` is compared in place of the `serial`. Two rows of `TestFieldGivesOnlyItsOwnGoodValue` failed before.
+
+Any other counter of that name still needs `names=ignore`, and the manual now says so. Excusing every `serial` beside a `mac` was argued, not run: a gateway that numbers its meters 1 and 2 would then give one meter's value for the other.

@@ -46,6 +46,9 @@ func (f *field) checkNames(path string, to trail) error {
 	varying := "the name that varies above " + path
 	compare := func(depth int, within string, holder *document, names []string) {
 		for _, member := range names {
+			if member == "serial" && isShellyStatus(holder) {
+				member = "mac"
+			}
 			name := holder.usual(member)
 			if name == nil || name == to.end() || name.isCompound() || name.word() == "null" {
 				continue
@@ -80,3 +83,6 @@ func (f *field) checkNames(path string, to trail) error {
 func isNumbered(member string) bool {
 	return strings.HasSuffix(member, "id") || member == "address" || member == "channel" || member == "serial"
 }
+
+// isShellyStatus knows the status of a first-generation Shelly, whose serial counts its updates.
+func isShellyStatus(d *document) bool { return d.usual("hasupdate") != nil && d.usual("mac") != nil }
