@@ -64,6 +64,7 @@ type Runner struct {
 
 func (r *Runner) makeNode(config node.Config) (err error) {
 	config.Partition, config.Out, config.FieldBytes = r.Partition, outputs{config.Out, r}, r.host.shareOfBytes()
+	config.ServersOf = r.host.Servers
 	if r.Node, err = node.New(r.host.config.Now(), config); err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ type Findings struct {
 	tracedAt clock.Time
 	// stale says that its node has been away, so that other servers may have newer traces.
 	stale bool
+	// servers is those that hold its partition, and so make those traces too.
+	servers []int
 }
 
 // departure is the sensors that left some slice at one time.
@@ -54,6 +56,9 @@ type finding struct {
 	// lagging is as in SetLagging.
 	lagging    []uint64
 	nextExpiry clock.Time
+	// handovers wait to be sent, oldest first.
+	handovers    []handover
+	nextHandover clock.Time
 }
 
 // TakeFindings is nil unless a partition's node has something for the site's to Learn.
@@ -78,6 +83,7 @@ func (n *Node) Learn(now clock.Time, f *Findings) {
 	}
 	told := f.Departing
 	if len(told) > mostToldTraces {
+		n.queueHandovers(f)
 		told = slices.DeleteFunc(slices.Clone(told), func(t evidence.Trace) bool { return t.SilentFor == 0 })
 	}
 	n.toOthers(Message{Departing: told[:min(len(told), mostToldTraces)], TracedAt: f.tracedAt, Era: n.era})
@@ -143,7 +149,7 @@ func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid
 	}
 	leftOut, departing := n.store.Foresee(now, e)
 	n.findings.Breaches, n.findings.Departing = append(n.findings.Breaches, leftOut...), append(n.findings.Departing, departing...)
-	n.findings.stale = !n.Ready(now) || n.awayAt != clock.Never
+	n.findings.stale, n.findings.servers = !n.Ready(now) || n.awayAt != clock.Never, n.replica.Servers()
 	if site.Site().IsSplit() || !n.isSite() {
 		n.findings.Breaches = append(n.findings.Breaches, n.store.Unlogged()...)
 	}
@@ -187,6 +193,7 @@ func (n *Node) exchangeFindings() {
 		}
 		n.tendUnlogged()
 		n.expireTraces()
+		n.handOver()
 	}
 	if known := n.knownUnlogged(); known != n.heardUnlogged {
 		n.heardUnlogged = known

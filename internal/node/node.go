@@ -74,6 +74,8 @@ type Config struct {
 	ManyLinks int
 	// FieldBytes, unless it is nil, is what this server's field links have carried.
 	FieldBytes func() uint64
+	// ServersOf, unless it is nil, lists those that hold a partition.
+	ServersOf func(partition uint64) []int
 	// Witness is nil except in a simulation.
 	Witness func(*evidence.Store) planner.Witness
 }
@@ -165,7 +167,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 		n.gateway.SetManyLinks(config.ManyLinks)
 	}
 	n.ledger, n.fromLog, n.unlogged.breaches = &breach.Ledger{}, &breach.Ledger{}, &breach.Ledger{}
-	n.nextListing, n.nextEnds, n.nextExpiry = now, now, now
+	n.nextListing, n.nextEnds, n.nextExpiry, n.nextHandover = now, now, now, now
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }

@@ -14,21 +14,21 @@ import (
 	"halden.example/bracket/internal/lab/workload"
 )
 
-// traceScene has five servers, whose sensors have all been answered as 70.
+// traceScene is a site whose sensors have all been answered as 70.
 type traceScene struct {
 	scene
 	rows []inventory.Sensor
 }
 
 // newTraceScene makes its world by hand, since the judge of scenes takes the limits to be true.
-func newTraceScene(t *testing.T, perStation int, partitions map[string]uint64) traceScene {
+func newTraceScene(t *testing.T, servers, perStation int, partitions map[string]uint64) traceScene {
 	rows := make([]inventory.Sensor, perStation*len(partitions))
 	for i := range rows {
 		rows[i] = inventory.Sensor{ID: fmt.Sprint("m", i), Station: fmt.Sprint("s", i/perStation), Quantity: "load", Limits: breachLimits, Period: time.Second, MaxRate: math.Inf(1), Cost: 1}
 	}
 	v, truth := testtool.MustGet(inventory.New(slices.Clone(rows), nil)), slices.Repeat([]workload.Series{{Values: []float64{70}}}, len(rows))
 	s := scene{NewWorld(Site{
-		Seed: *firstSeed, Servers: 5, Policy: demand.Names()[0], Inventory: v, Processes: len(partitions),
+		Seed: *firstSeed, Servers: servers, Policy: demand.Names()[0], Inventory: v, Processes: len(partitions),
 		Truth: truth, Readings: truth, Split: testtool.MustGet(inventory.SiteOf(v).Moved(partitions)),
 	}), t}
 	s.wait(2)
@@ -49,7 +49,7 @@ func (s traceScene) narrowAndAsk(sensor, server int) *api.Reply {
 // So many traces fit no message, and of five servers, only one may be in both partitions.
 func TestLastReadingsOfALargeMoveReachEveryReplica(t *testing.T) {
 	t.Parallel()
-	s := newTraceScene(t, 700, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 2})
+	s := newTraceScene(t, 5, 700, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 2})
 	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0", "s1", "s2"}})
 	s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": 2, "s1": 2, "s2": 2})), nil, 0)
 	s.wait(32)
@@ -62,12 +62,30 @@ func TestLastReadingsOfALargeMoveReachEveryReplica(t *testing.T) {
 	}
 }
 
+// Of seven servers, partition 1 shares none with 2, nor with 7, which is placed only after the move.
+func TestLastReadingsOfALargeMoveReachAPartitionOnOtherServers(t *testing.T) {
+	for _, to := range []uint64{2, 7} {
+		t.Run(fmt.Sprint(to), func(t *testing.T) {
+			t.Parallel()
+			s := newTraceScene(t, 7, 900, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 1, "s5": 1, "s6": 2})
+			s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0", "s1", "s2", "s3", "s4"}})
+			s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": to, "s1": to, "s2": to, "s3": to, "s4": to})), nil, 0)
+			s.wait(34)
+			for _, sensor := range []int{0, 4499} {
+				if reply := s.narrowAndAsk(sensor, 1); reply == nil || reply.High < 70 {
+					t.Errorf("sensor %d gave %+v", sensor, reply)
+				}
+			}
+		})
+	}
+}
+
 // The second partition is on servers 1, 4 and 5.
 func TestLastReadingWaitsForAPartitionThatIsLost(t *testing.T) {
 	for name, lostFor := range map[string]float64{"back again": 37, "still lost": 100} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newTraceScene(t, 1, map[string]uint64{"s0": 1, "s1": 1, "s2": 2})
+			s := newTraceScene(t, 5, 1, map[string]uint64{"s0": 1, "s1": 1, "s2": 2})
 			s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0"}})
 			s.strike(lostFor, workload.Fault{Kind: workload.Kill, Server: 4})
 			s.strike(lostFor, workload.Fault{Kind: workload.Kill, Server: 5})
