@@ -19,6 +19,9 @@ Sending the recent probes again right behind the welcome was built. On a link of
 The rest are those whose probe was on its way, since its reply comes under the old list and is dropped. Only applying such frames, renumbered and without the changed sensors, would cure that.
 It would touch every kind of entry in a frame, the orders and the copies between servers, where a slip is a wrong answer. It was not built.
 
+We later had the station do the renumbering: its snapshot repeated each unchanged sensor's latest report, if that was not acknowledged. The 16 edits then refused 13, 12 and 13 queries in place of 15, so it was not kept.
+The snapshot still comes a round trip after the edit, which is probably too late for most of them.
+
 ## A large restart, a start, and a burst of new questions
 
 Each was played on `day` at full size in `replay` with three servers, where computing takes no time, and at a tenth of that size in `bench` on four shared cores.

@@ -23,7 +23,7 @@ A deeper run then found a sensor that moved to a partition which was lost, or ha
 **Left open at first.** A reading inside the limits is kept only in memory. If every server that holds it restarts, and the limits are narrowed before its station is back, it is denied. Storing it would mean logging every reading.
 So it is if the sensor moved over 30 s ago, to a partition that has been lost ever since.
 If over 2,000 sensors moved at once, only the servers in both partitions had their traces, as the tester of the core suspected. A partition's replicas now ask each other for theirs after an edit. `TestLastReadingsOfALargeMoveReachEveryReplica` shows that.
-But with over five servers, a partition may share none with the one that it takes sensors from. If over 2,000 then move at once, only the silent ones take their traces along.
+But with over five servers, a partition may share none with the one that it takes sensors from. That was [mended later](#a-large-move-between-partitions-that-share-no-server).
 
 ## After a restart of all the servers
 
@@ -73,6 +73,9 @@ The reading was then denied, even if the partition had come back before the limi
 **Not fixed.** That tester's `edit-unbounds-a-stored-reading` shows that an edit of a neighbour opens a stored reading's bound for one commit. The edit brings a snapshot, which cannot say that no value inside the limits came before it.
 So the excursion is logged afresh, in case the old one's end is on its way. `takeBack` might keep the sensor's side if its report number is unchanged, but a value in a row has no number.
 
+We built that later. The case went from 55 unbounded replies in 12 edits to none, in one run of each, and the searches of breaches and false limits passed with `-seed 13600000 -seeds 600`.
+It was not kept, since we could not prove that an unchanged number rules out a value inside the limits, and no tester had tried it. A slip would trade a refusal of one commit for a reading that is shown and then forgotten.
+
 ## Two attempts for a rebuild
 
 A rebuilt site whose station is away cannot be told from a new one, so both must be treated alike.
@@ -83,7 +86,20 @@ A rebuilt site whose station is away cannot be told from a new one, so both must
 Neither was kept. With the second, no sensor can be narrowed before its first value. So correcting a limit during commissioning would name a sound meter as out of range, and leave the old limit in force until it is wired.
 A state that keeps the old limits without naming the sensor might be bearable, but the log would need a new kind of entry.
 
-Nothing was tried for a large move between partitions that share no server. Its traces could be sent in parts, to the new partition's servers alone.
+## A large move between partitions that share no server
+
+**Found by** reading, and shown by the fixer on seven real servers. An edit swapped 2,399 meters each way while their stations were lost. One that had read 700 was narrowed to 400 after 35 s, and `max > 500` was `no`.
+
+**Cause.** Of over 2,000 traces, only the silent sensors' were told to the other servers. The rest relied on a server that held both partitions.
+
+**Fix.** If there is none, each server of the old partition sends them to those of the new one, once that is placed. It uses the message of small moves, so it needs no level.
+
+**Test.** `TestLastReadingsOfALargeMoveReachAPartitionOnOtherServers`, whose two forms both failed before. The real servers then gave 0 to 700.
+
+**Cost.** After such a move, a server sends up to 4,096 traces to three others in each 80 ms. They keep each sender's copies for 30 s. A site of up to five servers sends nothing more, and nor does a first split.
+
+**Still open, by reading.** The parts are not acknowledged. So they are lost if none of the new partition's servers hears any of the old one's just then, or if the site's generation changes first.
+Nothing is sent if the partitions share a server, even if that one is down.
 
 ## Seed 9410633 was the judge's mistake
 

@@ -9,8 +9,11 @@ But letting it take the trace of a sensor that reads badly did not help: three r
 
 **`report-numbers-fall-after-a-move`.** A station's first incarnation rises with its own roster, so the one that gains a sensor may be below the one that lost it.
 The sum of all rosters would order them with nothing new to store. But once that sum is 32,768 above a station's own, a server of 8a76d5be takes the incarnation for implausible. So it needs a new level.
+We built it without one, in `firstIncarnation`, and the case held 3 runs of 3. It was not kept: by arithmetic, nine edits of all 4,000 stations would pass that bound, and the site could then not go back.
 
-**`idle-station-not-counted`** needs a heartbeat from each idle station, as on-demand ones have. That is a frame each 3 s, or 1,333 a second for 4,000 idle stations. We did not try it.
+**`idle-station-not-counted`** needs a heartbeat from each idle station, as on-demand ones have. That is a frame each 3 s, or 1,333 a second for 4,000 idle stations.
+We built that, by taking the test for on-demand sensors out of `tell` and `SilentAt`, and the case held 3 runs of 3. At a twentieth of full size, the field cost of `day` stayed at 411. That of `lone` rose from 10,008 to 10,566, and its bytes by 13%.
+It was not kept. A station would pay while nobody asks, and by reading, a sound idle station of 8a76d5be would count as lost. So a station must first be able to say that it sends heartbeats.
 
 **`refusals-beside-a-faulty-field`** (bug 34) still has 9 bad refusals. The meter's signal is due after 250 ms, and probes of 500 ms must leave by 267 ms.
 So the cut cannot be found in time, and only [keeping the others nearly exact](bug-44-refusals-beside-faults.md#what-is-left) would answer.
