@@ -24,7 +24,7 @@ A review of the known issues at 8a76d5be proposed a fix for each of these 24, mo
 | 43: ended breaches linger | Partly mended | [Retirements are remembered](bug-r3-new-retired-sensors-rate-comes-back.md). Nothing was tried for the sensor link. | `TestAbsentServerDoesNotBringBackTheRateOfARetiredSensor`. The link has no expected failure. |
 | 27: an idle stream | Mended | [The clock's offset is kept](bug-r3-41-idle-stream.md). | `TestDelayIsSeenAfterAnIdleSpellUnlessTheClientHasSlept` |
 | 44: a scaled quantile | Open | Taking the rounded terms for exact cured the test, but put 800 of 2,401 such medians past their limit, which could give a wrong verdict. [Rankings would have to carry readings](bug-r3-35-refusals-of-the-desk.md), and that was not tried. | `TestKnownBugQuantileBetweenScaledTermsHasNoVerdictAtItsLimit` |
-| Quick changes of members | Partly mended | [The tie is broken](bug-r3-34-two-askers-split-the-votes.md). Keeping votes across a change cured the remaining seed, and no test of members objected. It was not kept, since majorities of two lists need not share a server. | `TestNoAlarmDropsWhenTwoAskersSplitTheVotes`, `TestKnownBugQuickChangesOfMembersDelayAnAlarm` |
+| Quick changes of members | Partly mended | [The tie is broken](bug-r3-34-two-askers-split-the-votes.md). Keeping votes across a change cured the remaining seed, and no test of members objected. It was not kept, since majorities of two lists need not share a server. `TestNoVoteOutlastsAChangeOfMembers` now catches it. | `TestNoAlarmDropsWhenTwoAskersSplitTheVotes`, `TestKnownBugQuickChangesOfMembersDelayAnAlarm` |
 | The audit rejects a refusal | Mended | [It excuses what the manual does](bug-r3-39-audit-rejects-a-stalled-refusal.md). | Rows of audit/check_test.go. |
 | 41: a max takes 2.5 s | Open | No fix was tried, since no stall was found. In virtual time, 3,000 fed sensors took at most 30 ms. On real processes, 100,000 took 0.2 to 5 s and 18 of 30 were refused, but the machine was far overloaded. | None. |
 | 23: an unpaced split | Open | [Dividing in steps was tried](bug-r3-25-dividing-in-steps.md). | `TestKnownBugDividingMovesEveryStationAtOnce` |

@@ -12,7 +12,21 @@
 No verdict or interval was wrong, and nothing held early. But the state understates how long every reply has said yes, and a second hold is counted.
 This differs from the known delay after quick changes of members, in which nothing is asked for a while. We did not measure longer pauses.
 
-**Open.** No fix was tried, since these cuts are what keeps a run from spanning a no. A yes does not say whether its run is short because of a no, or because its round was slow.
-One fix to try is to carry the end of the last no in each result, and cut only to that.
+**Fix.** Each form has its own, and no message changes.
 
-**Test.** `TestKnownBugPausedServerShortensARunOfYes` has both seeds.
+- A cut reaches no further than the earlier round's deadline. Every no that was asked until then has ended by that time, so no run can span one.
+- A post that has waited for over 0.5 s for its receiver to wake counts as lost, as one that was 2 s old always did. The others send everything again after such a pause.
+
+**Cost.** A result that only such a post held is lost to the woken server, if its sender then dies.
+
+**Rejected.**
+
+- Cutting to the end of the earlier round, and not its deadline, lets a run span a slow no that overlapped a quick yes. `TestQuickYesDuringASlowNoPassesOnTheEndOfThatNo` fails with it.
+- Carrying the end of the last no in each result would not cure the second form, by reading, since the wait would date that no too late as well.
+- Dropping a round that lay through a pause was not built. Servers that all stall often would never finish a long round.
+
+**Open.** The first form remains for a question with a long deadline: the run restarts at the end of the pause or at that round's deadline, whichever is sooner. With deadlines of 5 s, 8 seeds of 50 in the search below still delay an alarm.
+The fix left to try is to carry the end of the last no in each result, and cut only to that.
+
+**Test.** `TestNoAlarmDropsWhenAServerWakesFromAPause` has both seeds. `TestNoAlarmDropsWhileServersPauseInTurn` pauses servers during their rounds, with deadlines of 200 ms. It failed on 15 seeds of 200 before the fix, and on none of 500 after.
+`TestKnownBugPauseWithinALongDeadlineShortensARunOfYes` shows what is open.

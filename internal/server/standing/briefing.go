@@ -128,7 +128,7 @@ func (b *Scheduler) blank(at clock.Time) *result {
 func (b *Scheduler) recall(e *entry, told *result) *result {
 	latest := e.latest
 	if latest.isAfter(told) {
-		return latest.cutTo(told, b.unseenStop())
+		return latest.cutTo(told, b.unseenStop(), e.deadline())
 	}
 	both := b.blank(max(latest.askedBy, told.askedBy))
 	both.Runs, both.Uncleared = maps.Clone(latest.Runs), union(e.alarmsOn(latest), e.alarmsOn(told))
@@ -137,5 +137,5 @@ func (b *Scheduler) recall(e *entry, told *result) *result {
 			delete(both.Runs, group)
 		}
 	}
-	return both.cutTo(told, b.unseenStop())
+	return both.cutTo(told, b.unseenStop(), e.deadline())
 }

@@ -47,3 +47,39 @@ func TestAssumedNoIsLaterThanAnyThatEarlierMembersAgreedOn(t *testing.T) {
 		t.Errorf("the no is assumed %v before the earlier members' last chance to agree", moved.Sub(assumed.asked))
 	}
 }
+
+// Servers 3 to 5 may have agreed on a no while there were five. Servers 1 and 2 are a majority of the three that are left.
+func TestNoVoteOutlastsAChangeOfMembers(t *testing.T) {
+	const now = clock.Time(time.Minute)
+	before, after := []int{1, 2, 3, 4, 5}, []int{1, 2, 3}
+	for name, c := range map[string]struct {
+		briefed, shown bool
+		// Server 2 votes again under these members, if there are any.
+		votesAmong []int
+	}{
+		"its own vote":          {votesAmong: after},
+		"a vote that it had":    {briefed: true},
+		"a vote that came late": {briefed: true, votesAmong: before},
+		"two new votes":         {briefed: true, votesAmong: after, shown: true},
+	} {
+		b := NewScheduler(1, 1)
+		b.Use(func() []api.Standing { return []api.Standing{{Name: "q"}} })
+		vote := func(among []int) {
+			told := Result{Question: b.list, Outcome: Outcome{Server: 2, Reply: yes, Holders: []int{2}}}
+			b.Receive(now, 2, &Update{Serial: 1, YourStart: b.start, YourClock: int64(now), YourSent: int64(now), Servers: among, Results: []Result{told}})
+		}
+		b.Tick(now, Condition{Ready: true, Others: before[1:]})
+		b.briefedBy = before[1:]
+		b.Tick(now, Condition{Ready: true, Others: before[1:]})
+		vote(before)
+		if b.Tick(now, Condition{Ready: true, Others: after[1:]}); c.briefed {
+			b.briefedBy = []int{3}
+		}
+		if b.Tick(now, Condition{Ready: true, Others: after[1:]}); c.votesAmong != nil {
+			vote(c.votesAmong)
+		}
+		if shown := b.entries[0].shown != nil; shown != c.shown {
+			t.Errorf("%s: the yes is shown: %t", name, shown)
+		}
+	}
+}

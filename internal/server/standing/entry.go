@@ -71,6 +71,8 @@ func (e *entry) restoreReply(bare *result) bool {
 // isDecision goes by the accuracy, which every other question needs.
 func (e *entry) isDecision() bool { return !e.question.Accuracy.Given }
 
+func (e *entry) deadline() time.Duration { return milliseconds(e.question.DeadlineMs) }
+
 // fresh allows for the wait until the next round begins, and for that round itself.
 func (e *entry) fresh(now clock.Time, r *result) bool {
 	q := &e.question

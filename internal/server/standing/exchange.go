@@ -227,7 +227,8 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.T
 		sent = b.hearWitness(now, p, post)
 	}
 	// The time that a post took is doubt about its results, which would be taken off every run.
-	dated := post.Serial > 0 && b.tradesWith(p) && now.Sub(sent) <= grace
+	// So one that has waited through a pause counts as lost. Everything is sent again after such a pause anyway.
+	dated := post.Serial > 0 && b.tradesWith(p) && now.Sub(sent) <= grace && b.awakeSince(now).Sub(sent) <= lostAfter
 	if dated && (!p.dated || post.Serial != p.last.Serial+1) {
 		p.gaps++
 		b.postSoon()

@@ -13,7 +13,7 @@ func (b *Scheduler) take(e *entry, told *result, from int) {
 	case told.sameRound(latest):
 		b.hold(e, latest.with(told))
 	case told.isAfter(latest):
-		b.hold(e, told.cutTo(latest, b.unseenStop()))
+		b.hold(e, told.cutTo(latest, b.unseenStop(), e.deadline()))
 	case !b.briefed && e.isDecision():
 		b.hold(e, b.recall(e, told))
 	}

@@ -3,6 +3,7 @@ package standing
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -39,7 +40,8 @@ func (r *result) isAfter(other *result) bool { return other == nil || r.since(ot
 
 // cutTo returns r with no run that began before it did in an earlier result, or before that round ended if it was not yes.
 // Between two clocks, it takes off an unseen stop, which would make r seem later than it was.
-func (r *result) cutTo(earlier *result, unseenStop time.Duration) *result {
+// Every no until then had ended by that round's deadline, so a yes that ended later still, as after a pause, cuts no further.
+func (r *result) cutTo(earlier *result, unseenStop, deadline time.Duration) *result {
 	cut := *r
 	if earlier != nil {
 		since, cloned := r.since(earlier), false
@@ -51,7 +53,7 @@ func (r *result) cutTo(earlier *result, unseenStop time.Duration) *result {
 			if !yes {
 				before = -earlier.Window
 			}
-			if most := before + since; run > most {
+			if most := max(before, -deadline) + since; run > most {
 				if !cloned {
 					cut.Runs, cloned = maps.Clone(r.Runs), true
 				}
@@ -64,7 +66,7 @@ func (r *result) cutTo(earlier *result, unseenStop time.Duration) *result {
 
 // with adds what another copy of the same round knows.
 func (r *result) with(same *result) *result {
-	both := r.cutTo(same, 0)
+	both := r.cutTo(same, 0, math.MaxInt64)
 	both.Holders, both.asked, both.askedBy = union(r.Holders, same.Holders), max(r.asked, same.asked), min(r.askedBy, same.askedBy)
 	both.Recorded, both.Agreed = r.Recorded || same.Recorded, r.Agreed || same.Agreed
 	return both

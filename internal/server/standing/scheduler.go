@@ -96,6 +96,8 @@ type Scheduler struct {
 	readySince, askFrom, tickedAt, postedAt clock.Time
 	// It was last ready at readyAt. It came back at backAt from its last absence, and at resumedAt from the last that outlasted grace.
 	readyAt, backAt, resumedAt clock.Time
+	// wokeAt is its first tick after the last pause that outlasted lostAfter.
+	wokeAt clock.Time
 	// sharedAt is when it last had a share of the questions.
 	sharedAt clock.Time
 	// losses is the time that its clock may have lost.
@@ -165,6 +167,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	if now.Sub(b.tickedAt) > pausedAfter {
 		b.readySince = clock.Never
 	}
+	b.wokeAt = b.awakeSince(now)
 	if b.tickedAt, b.readySince = now, min(b.readySince, now); !c.Ready {
 		b.readySince = clock.Never
 	}
@@ -191,6 +194,14 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	}
 	work.Records, b.records, work.AskField = b.records, nil, b.asksField(now)
 	return work
+}
+
+// awakeSince allows for a pause that no tick has followed yet.
+func (b *Scheduler) awakeSince(now clock.Time) clock.Time {
+	if now.Sub(b.tickedAt) > lostAfter {
+		return now
+	}
+	return b.wokeAt
 }
 
 // noteReady has the others send everything again after an absence.
@@ -240,7 +251,7 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 		e.unrecorded = appendRecent(e.unrecorded, unrecorded{made.Asked, record})
 	}
 	took := ended.Sub(r.asked)
-	made.Window = min(took, milliseconds(e.question.DeadlineMs))
+	made.Window = min(took, e.deadline())
 	made.countOn(e.latest, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took, e.alarmsOn(e.latest))
 	b.take(e, made, b.self)
 }

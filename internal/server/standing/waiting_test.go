@@ -31,7 +31,19 @@ func TestRunBeginsNoEarlierThanASlowNoEnded(t *testing.T) {
 	slow := &result{Outcome{Server: 1, Reply: no, Window: 4 * time.Second}, 0, 0}
 	at := clock.Time(5 * time.Second)
 	unaware := &result{Outcome{Server: 2, Reply: yes, Runs: map[string]time.Duration{"": time.Hour}}, at, at}
-	if run := unaware.cutTo(slow, 0).Runs[""]; run != time.Second {
+	if run := unaware.cutTo(slow, 0, slow.Window).Runs[""]; run != time.Second {
+		t.Errorf("a second after a no, the run is %v", run)
+	}
+}
+
+func TestQuickYesDuringASlowNoPassesOnTheEndOfThatNo(t *testing.T) {
+	const deadline = 4 * time.Second
+	held := &result{Outcome{Server: 1, Reply: no, Window: deadline}, 0, 0}
+	for _, at := range []clock.Time{1, clock.Time(deadline + time.Second)} {
+		unaware := &result{Outcome{Server: 2, Asked: int64(at), Reply: yes, Runs: map[string]time.Duration{"": time.Hour}}, at, at}
+		held = unaware.cutTo(held, 0, deadline)
+	}
+	if run := held.Runs[""]; run != time.Second {
 		t.Errorf("a second after a no, the run is %v", run)
 	}
 }
