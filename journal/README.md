@@ -472,6 +472,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Small faults of the MQTT client](bug-r3-41-small-faults-of-the-mqtt-client.md)
 - [An alert outlasted a question that was replaced just after a hold](bug-r3-new-alert-outlasts-a-quick-replacement.md)
 - [A Sparkplug metric got the value of one whose alias 0 was left out](bug-r3-new-alias-zero.md)
+- [A birth overtakes data within one tick of its node's clock](bug-r3-new-birth-overtakes-data-within-a-tick.md)
 - [A broker under two names counted a meter twice](bug-r3-new-broker-under-two-names.md)
 - [A chart stayed on show after its token was revoked](bug-r3-new-chart-outlasts-its-token.md)
 - [Checks of jumps overfilled a Modbus line](bug-r3-new-checks-of-jumps-overfill-a-line.md)

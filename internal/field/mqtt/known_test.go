@@ -40,6 +40,14 @@ func TestKnownBugSparkplugValueSeemsFresh(t *testing.T) {
 	}
 }
 
+// The data is of the life before, in which its alias was another metric's.
+func TestKnownBugDataThatABirthOvertookWithinATickIsBelieved(t *testing.T) {
+	y := newYard(metricSource + "m")
+	overtaken := uptime("NDATA", 1, 1, sentAgo(1), int16Metric("", 1, 33, stampedAgo(1)))
+	y.tell(Received, slices.Concat(said("NBIRTH", 0, 10, 1, 1), overtaken))
+	expectBug(t, "data with its birth's timestamp", y.shown(metricSource+"m"), "33 of 1s")
+}
+
 func TestKnownBugControlThatTurnsTrueUnaskedPassesForABoolean(t *testing.T) {
 	n := &terseNode{source: metricSource + "m&rebirth=wait", control: sparkplug.RebirthName, controlHasZero: true}
 	n.start()

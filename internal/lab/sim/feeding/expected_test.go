@@ -15,11 +15,13 @@ import (
 const (
 	gaplessLoss = "after a loss that left no gap"
 	recentBirth = "just after a birth"
+	tiedData    = "after a birth that overtook data with its own timestamp"
 )
 
 var knownFailures = map[string]map[uint64]string{
 	"TestCopiesOfBirthsBringNothingBack":                         {2200014: gaplessLoss, 9801140: gaplessLoss},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {900249: gaplessLoss},
+	"TestConformingNodesWithCoarseClocksStayTrue":                {43000402: tiedData},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {9700520: recentBirth},
 	"TestSoundNodesAreAnsweredBesideAnotherStation":              {9800733: recentBirth},
 }
@@ -67,11 +69,15 @@ func (w *world) knownForm() string {
 	switch fault := w.faults[0]; {
 	case w.broker == nil:
 	case strings.Contains(fault, "was published at"), strings.Contains(fault, "which no feeder gave"), strings.Contains(fault, "a newer value had come"):
-		// The lost birth had newer values, and may have had other aliases.
+		// The data is of another life, which had other values and may have had other aliases.
 		for _, n := range w.broker.nodes {
 			isAbout := func(q *quantity) bool { return strings.Contains(fault, q.id+" was") }
-			if slices.Contains(w.broker.gapless, filterOf(n.topic("NDATA"))) && slices.ContainsFunc(n.metrics, isAbout) {
+			switch node := filterOf(n.topic("NDATA")); {
+			case !slices.ContainsFunc(n.metrics, isAbout):
+			case slices.Contains(w.broker.gapless, node):
 				return gaplessLoss
+			case slices.Contains(w.broker.tied, node):
+				return tiedData
 			}
 		}
 	case strings.Contains(fault, "the healed site did not answer") && w.lastRefusalMetABirth():
