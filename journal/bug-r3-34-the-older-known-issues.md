@@ -8,7 +8,7 @@ A review of the known issues at 8a76d5be proposed a fix for each of these 24, mo
 | A lost station counts late | Partly mended | A delayed frame no longer restarts a silence. A heartbeat for idle stations [was not tried](bug-r3-33-what-is-left.md). | `TestSeedsThatOnceFailed`, `idle-station-not-counted` |
 | A sound `max_rate` is marked broken | Partly mended | [A stop that any server proves excuses a jump](bug-r3-36-verdicts-on-jumps.md), but not across a restart or a change of session. | `TestVerdictWaitsForAServerThatKnewTheClock`, `TestKnownBugStopAndARestartMarkASoundRate`, `TestKnownBugStopBetweenSessionsMarksASoundRate` |
 | A large new selector gets 503 | Mended | [It gets a refusal](bug-r3-35-no-refusal-for-a-new-selector.md). | `TestSelectorThatIsNotLookedUpGetsARefusal` |
-| An edit refuses its neighbours | Open | Nothing was tried in this round. [An earlier attempt](bug-45-an-edit-refuses-its-neighbours.md) cured only a third. | `edit-refuses-its-neighbours` |
+| An edit refuses its neighbours | Open | Neither of [two attempts](bug-45-an-edit-refuses-its-neighbours.md) cured more than a third. | `edit-refuses-its-neighbours` |
 | Refusals are too wide | Partly mended | [Distant centres give bounds](bug-r3-34-no-bounds-between-centres.md). Nothing was tried for a flood: a shed query would need evidence of an instant after it was sent, which is the work that was shed. | `TestShedQueryWaitsForDistantServersIfItHasTime`, `loose-refusals` |
 | 26: no interim refusal | Partly mended | [Long replies have one](bug-r3-35-refusals-of-the-desk.md). Nothing was tried for the Python client, or for over 2,500 groups. | `TestExplainedQueryHasAnInterimRefusal`. The rest has no expected failure. |
 | 37: a sample in hand | Mended | Each device is judged by its own read, not by its station's last. A count was refused 16 times of 16 before. | `TestSampleInHandIsAnsweredWhileItsLineReadsOthers` |
