@@ -82,12 +82,16 @@ Both judges were given the same runs of 150 seeds, from 16000000. They agreed on
 | `TestFrozenValueStaysUnknownUnderAnotherNameOfItsServer` | **Narrower, with reason.** Its old input has the bytes of the bug. So a sound controller whose node has a frozen one's name and very stamp is now refused, which no test shows. |
 | The planted stop at a sample's very start | The same bug is caught, but by a test at the cause, and not by the search. |
 | `TestChaosWithFullDisksInAChangeOfServers`, shared set-ups, and the `-seed` flags | The same checks and default seeds. |
-| The expected failures for a retired sensor's rate, a control with alias 0, a second IP address and a deadband's reachable part | Narrower. Each old form is in a passing test. |
+| The expected failures for a retired sensor's rate, a control with alias 0 and a deadband's reachable part | Narrower. Each old form is in a passing test. |
 | Those for an early silence, old disks that are minutes ahead, and Modbus strays | Narrower. The old inputs are cured, but three were in no passing test. They were **added**. |
 | `TestKnownBugStationFromAnUndeclaredRehearsalStopsARestartedSite` | **It had lost a form that still fails:** a first group that has made no change. That was **put back**. |
 | `TestKnownBugShortRefusalAcrossPartitionsNamesNoBlocker` | **It only logged** if the bug was gone. It now tries many timings, and fails if none shows it. |
-| `TestKnownBugHealedLinkedSiteIsRefused` | It no longer shows a bug. `TestHealedLinkedSiteIsAnswered` has its seeds. |
-| The other new expected failures | Each asserts its bug. Each passed ten runs of ten, in under 5 s a run. |
+| `TestKnownBugHealedLinkedSiteIsRefused` | Rightly removed. `TestHealedLinkedSiteIsAnswered` has its seeds. |
+| The tests of a roll call across IP addresses | They went with their fix, which was undone. The expected failure has its old form again, and one more. |
+| `TestKnownBugPausedServerShortensARunOfYes`, `TestRunBeginsNoEarlierThanASlowNoEnded` | The first's seeds must now pass. The second has the same check. |
+| The label of `feeding` for data that a birth overtook | Sound. It excuses only seed 43000402. |
+| `TestKnownBugRefusalBetweenDistantCentresIsTooWide`, `TestKnownBugLostReadAfterAStallIsRepeatedLate` | Both show their bugs, but **only logged** if they did not. The first now fails then, and the second should too. |
+| The other new expected failures | Each asserts its bug. Each passed five or ten runs in a row, in under 5 s a run. |
 
 ### Arguments that no fix is possible
 
@@ -96,5 +100,5 @@ Both judges were given the same runs of 150 seeds, from 16000000. They agreed on
 | [A lone quality of 0](bug-r3-04-plain-topics.md) | **Agreed.** A steady gateway whose 0 is good sends the same bytes for good, and a plain topic cannot be asked for more. |
 | [A file that is cut inside its last value](bug-r3-07-misread-files.md) | **Rejected.** The bytes are the same, but a refusal changes nothing, blinds no sensor, and names its cure. A script that writes `9.875` already pays that price. Sparing scripts that work today is a fair choice, but no proof. |
 | [A node that freezes as its server's name and address change](bug-r3-new-renamed-opcua-server.md) | **Agreed only if its last stamp was never read at the old address.** In the expected failure it was read. Keeping each polled node's last stamp in memory cured that, in six lines. The only other test to fail was `TestOPCUAFrozenValueStaysUnknownToItsNextReader`, whose other server has the very same stamp. |
-| [An RTU that has shown no other master](bug-r3-12-held-up-scada-reply.md) | **Agreed only for one that keeps each reply back until the next request.** Sending the read to every RTU with no marker cured the row `unseen`, and `TestFlushesCostASoundRTUFewSamples` still passed. At least two mocks do not expect that read. Leaving it out until it has met old equipment is caution, and no proof. |
+| [An RTU that has shown no other master](bug-r3-12-held-up-scada-reply.md) | **Agreed only for one that keeps each reply back until the next request.** Sending the read to every RTU with no marker cured the row `unseen`, and `TestFlushesCostASoundRTUFewSamples` still passed. At least two mocks do not expect that read. It can upset some RTUs, so leaving it out is fair caution, but no proof. |
 | [An age that is padded once](bug-r3-10-newer-fed-value-dropped.md) | **Agreed that no exact answer is safe, but not that no reply is.** The interval is true in both runs, and `margin_ms: 0` makes it exact again. The trial measured how often it holds several values, and not how many queries it would refuse. It is still left to try, with a new form on the link. |

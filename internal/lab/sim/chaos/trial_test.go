@@ -65,7 +65,7 @@ func TestPromisesHoldWhileClocksStopInDistantCentres(t *testing.T) {
 func TestKnownBugRefusalBetweenDistantCentresIsTooWide(t *testing.T) {
 	for _, seed := range []uint64{30042000007, 30042000023} {
 		if _, err := Trial(seed, Seams{}, nil); err == nil {
-			t.Logf("seed %d no longer shows the bug, though any change of timing can hide it", seed)
+			t.Errorf("seed %d no longer shows the bug: find another, or update docs/known-issues.md", seed)
 		} else if !strings.Contains(err.Error(), "the healed site did not answer") {
 			t.Errorf("seed %d: %v", seed, err)
 		}
