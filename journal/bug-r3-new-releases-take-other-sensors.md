@@ -19,3 +19,6 @@ And `kv=~"0.4|11.0"` had always missed 11, since an unescaped point made it no p
 
 **The next check of the core** found that this held only if every value was a number, so `kv=~"1.5|"` took 115. The cause was a second definition of a list.
 Now each point between digits is tried as a decimal point, and the usual `names` says whether that makes a list. `TestPointIsDecimalInEveryListOfNumbers` failed first. In any other pattern, a point is still a wildcard.
+
+**That change lost lists with anchors.** Its check found that `^0.4|1.5$` took 115, since anchors were dropped only from around a whole pattern. They are now dropped wherever they begin or end it.
+`TestPointIsDecimalInEveryListOfNumbers` gained three rows, which failed first.
