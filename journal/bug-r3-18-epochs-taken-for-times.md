@@ -43,6 +43,9 @@ The test gained leads of 2 and 5 minutes, 3 days and 10 years, which all failed 
 For the same reason, the later of two foundings can still be the lower if the lead has fallen past 4 s, 13 minutes, 37 hours or 198 days between them.
 `TestLateWitnessOfTheSameEpochInAnotherGroupRenews` had used this bug to get one epoch twice. It now sets the clock back between its foundings, and demands the same.
 
+**The two longest lines were then taken out.** The check of that fix showed that one start with a clock a year behind put the epochs 99 days ahead, so that a later rebuild made `version` fall.
+`TestClockThatWasOnceFarBehindLeavesNoLead` failed with them. Leads of over 37 hours are open again: `TestKnownBugEpochRepeatsOnOldDisksThatAreDaysAheadOfTheClock`.
+
 ## A lead that was real
 
 Only a leader answered a seek from a superseded cluster, so a lost disk that reached only followers founded a group. Followers now answer too. See `TestLostDisksThatReachOnlyAFollowerFoundNothing`.

@@ -8,9 +8,10 @@ const (
 	paceClearance = 1024
 )
 
-// paceRooms are what pacing may add to a lead: 4 s, 9 minutes, 19 hours or 99 days. Each lasts some 200 times as long.
+// paceRooms are what pacing may add to a lead: 4 s or 9 minutes. Each lasts some 200 times as long.
+// A longer one would let a single start with a slow clock put the epochs far ahead.
 // They are few, since two foundings on copies of the same disks are in order only if they choose the same one.
-var paceRooms = []uint64{1 << 12, 1 << 19, 1 << 26, 1 << 33}
+var paceRooms = []uint64{1 << 12, 1 << 19}
 
 // PaceEpochs returns the least epoch of a group that is founded now.
 //
