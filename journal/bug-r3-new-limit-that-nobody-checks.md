@@ -28,13 +28,15 @@ Each has a test in the same file, which failed first.
 ## Two later forms
 
 **A verdict rested on an old check while its budget denied a new one.** That was left at first, to spare small budgets their refusals. But it is a wrong verdict.
-Such a sensor now counts as unheard for that query alone. A verdict that the others prove is still given. Any other is refused as `overloaded`, with no wait for the read.
+One attempt counted such a sensor as unheard for that query alone, and refused as `overloaded` any verdict that the others did not prove.
 Decisions also have their own survey, since one that was made for an interval wanted no such read. The check of the core found that too (`TestIntervalDoesNotKeepAVerdictFromItsCheck`).
-The other tests are in the chaos simulation's `unpaid_test.go`, and `TestVerdictRestsOnNoLimitWhoseCheckIsUnpaid` failed first.
+That survey stays.
 
-The cost is that a token is refused until it has paid for every overdue read. One that asks seldom, and cannot save up for them all, is always refused.
+**The refusal was undone.** The check of that fix showed two sound sites that were refused for good. One token had nearly twice the budget that its checks cost, but asked only every 30 s, and so could not save up.
+Another's verdict was refused for a lower limit on which it did not rest. The old bug needs a false limit and a small budget, and this one needed no mistake at all.
+`TestTokenWithAnAmpleBudgetThatAsksSeldomGetsItsVerdicts` failed with the refusal. What is left to try is to pay for checks between a token's queries, and to open only the side that is at a limit.
 
 **A count of a range never checked a limit.** The check of the core found it. A count was taken to rest on no limit if a sensor's term was narrower than at its limits, but a read may settle one side of a range and a limit the other.
 The rule now asks whether the term would change without the limit. `TestLimitThatSettlesOneSideOfARangeIsChecked` failed first.
 
-**Left.** An interval still rests on an unpaid check (`TestKnownBugIntervalRestsOnALimitWhoseCheckIsUnpaid`). Any reply rests on the old check if the new read takes over half its deadline.
+**Left.** A verdict or an interval still rests on an unpaid check (`TestKnownBugVerdictRestsOnALimitWhoseCheckIsUnpaid`, `TestKnownBugIntervalRestsOnALimitWhoseCheckIsUnpaid`). Any reply rests on the old check if the new read takes over half its deadline.

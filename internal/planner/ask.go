@@ -71,8 +71,6 @@ type waiter struct {
 	readFirst []int32
 	// survey takes the place of its lane's if it has a floor.
 	survey survey
-	// unpaid is that of the survey that let it into its round.
-	unpaid []tally.Unheard
 
 	probed int
 	cost   float64

@@ -23,7 +23,7 @@ func (p *replier) blockers(w *waiter, groups []api.Group) *tally.Blame {
 		if groups == nil || groups[i].Status != api.Answer {
 			var unheard []tally.Blocker
 			if w.withholds(p.round, &p.round.groups[i]) {
-				unheard = w.unheardIn(p.round, &p.round.groups[i]).Named
+				unheard = p.round.unheard[i].Named
 			}
 			p.blameGroup(&p.round.groups[i], math.Inf(1), unheard)
 		}

@@ -13,7 +13,6 @@ import (
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/prospect"
 	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/tally"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -37,8 +36,6 @@ type survey struct {
 	unread bool
 	// account is the budget that it had to keep to, and so may have left sensors unread.
 	account *budget.Account
-	// unpaid has, for each set, those on which no verdict may rest for that reason. It is nil if there are none.
-	unpaid []tally.Unheard
 }
 
 // reliance is how far a reply may rest on a sensor's limits.
@@ -67,19 +64,16 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	if !s.made || now >= s.next || s.account != nil && s.account != w.account {
 		*s = survey{first: s.first, next: now.Add(surveyEvery), made: true, account: w.account}
 		var wanted []wantedRead
-		for set, layout := range l.layouts {
-			for i := 0; i < len(layout.parts) && layout.onDemand; i++ {
-				s.unread = pr.surveyPart(now, l, w, set, &layout.parts[i], &wanted) || s.unread
+		for _, set := range l.layouts {
+			for i := 0; i < len(set.parts) && set.onDemand; i++ {
+				s.unread = pr.surveyPart(now, l, w, set, &set.parts[i], &wanted) || s.unread
 			}
 		}
 		// A budget or a line that cannot bear all the reads must not always leave out the same.
 		slices.SortStableFunc(wanted, func(a, b wantedRead) int { return cmp.Compare(pr.lastAsked(a.sensor), pr.lastAsked(b.sensor)) })
 		for _, read := range wanted {
-			outcome := pr.readFor(now, w, read.sensor)
-			s.unread = s.unread || read.awaited && outcome != budget.Denied
-			if read.awaited && outcome != budget.Granted && w.decides() {
-				pr.noteUnpaid(now, l, w, s, read)
-			}
+			denied := pr.readFor(now, w, read.sensor)
+			s.unread = s.unread || read.awaited && !denied
 		}
 		l.blocked = false
 		if s.unread = s.unread || w.claim.Outcome() == budget.Pending; s.unread {
@@ -94,7 +88,6 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 		forRound = w.replyBy.Sub(s.first) / 2
 	}
 	if !s.unread || w.replyBy.Sub(now) < forRound {
-		w.unpaid = s.unpaid
 		return true
 	}
 	w.notBefore = now
@@ -102,32 +95,8 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 }
 
 type wantedRead struct {
-	set     int
 	sensor  int32
-	have    interval.Interval
 	awaited bool
-}
-
-// noteUnpaid has a sensor count as unheard, unless it was tried in vain within the last minute.
-func (pr *Prober) noteUnpaid(now clock.Time, l *lane, w *waiter, s *survey, read wantedRead) {
-	unheard := pr.isUnheard(now, read.sensor, w.floor)
-	if !unheard && pr.lastAsked(read.sensor) > now.Add(-recheckEvery) {
-		return
-	}
-	if s.unpaid == nil {
-		s.unpaid = make([]tally.Unheard, len(l.layouts))
-	}
-	one, all := tally.Unheard{Unpaid: 1}, &s.unpaid[read.set]
-	if !unheard { // Otherwise its round counts it.
-		one.Sensors, one.Terms = 1, l.Term(read.sensor, pr.store.Sensors[read.sensor].Limits)
-		if l.Question.Aggregate == query.Count {
-			one.Terms = l.Term(read.sensor, read.have) // A limit may settle one side of a range, and its last read the other.
-		}
-		if all.Named == nil {
-			one.Named = []tally.Blocker{pr.nameUnheard(now, read.sensor)}
-		}
-	}
-	all.Join(l.Arithmetic, one)
 }
 
 func (pr *Prober) lastAsked(sensor int32) clock.Time {
@@ -138,13 +107,13 @@ func (pr *Prober) lastAsked(sensor int32) clock.Time {
 }
 
 // surveyPart adds the sensors that must be read to wanted, and reads those that matter less if the budget has plenty.
-func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set int, part *part, wanted *[]wantedRead) (unread bool) {
+func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part, wanted *[]wantedRead) (unread bool) {
 	sampleGroup := &pr.store.SampleGroups[part.sampleGroup]
 	if sampleGroup.Kind == wire.Periodic || pr.store.Lost(now, part.station) {
 		return false
 	}
 	view, settled := pr.store.View(part.sampleGroup, evidence.Instant{At: now}), w.settledByLimits()
-	for _, sensor := range l.layouts[set].members[part.first:part.end] {
+	for _, sensor := range set.members[part.first:part.end] {
 		state, last := &pr.store.Sensors[sensor], &pr.store.Probes[sensor]
 		if silentFor := now.Sub(state.SilentSince); state.SilentSince != clock.Never {
 			// Until a station has timed a sensor's first reply, it takes a slow one for silent.
@@ -180,7 +149,7 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set int, part *
 		due := !last.Sent || now.Sub(last.SentAt) > lasts
 		awaited := relied == decisively && overdue
 		if due && (relied == decisively || valueless && l.blocked) {
-			*wanted = append(*wanted, wantedRead{set, sensor, have, awaited})
+			*wanted = append(*wanted, wantedRead{sensor, awaited})
 		} else if due && w.account.Affords(now, pr.store.CostOf(sensor)+keptSeconds*w.Budget) {
 			pr.readFor(now, w, sensor)
 		}
@@ -249,22 +218,21 @@ func (l *lane) badFor(now clock.Time, sensor int32, bad bool) time.Duration {
 }
 
 // readFor counts a read as the query's own, since its round will find it under way and ask for no other.
-// The outcome is Granted unless the budget is in the way.
-func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) budget.Outcome {
+func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) (denied bool) {
 	before, cost := pr.sent, pr.store.CostOf(sensor)
 	atOnce := w.floor != clock.Never && !pr.store.Probes[sensor].InFlight
 	if !atOnce && !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, 0) {
-		return budget.Granted
+		return false
 	}
 	if outcome := w.pay(now, cost); outcome != budget.Granted {
-		return outcome
+		return outcome == budget.Denied
 	}
 	if pr.probe(now, now, sensor); pr.sent == before {
 		w.claim.Refund(cost)
 	} else {
 		w.probed, w.cost, w.readFirst = w.probed+1, w.cost+cost, append(w.readFirst, pr.store.Layout.ProbedAs(sensor))
 	}
-	return budget.Granted
+	return false
 }
 
 // Recheck reads a silent on-demand sensor that nobody may be asking about.

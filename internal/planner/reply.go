@@ -47,7 +47,7 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 	case reply.Status == api.Answer:
 	case !over:
 		return nil
-	case w.overdrawn || w.withholdsUnpaid(r):
+	case w.overdrawn:
 		reply.Reason = api.Overloaded
 	default:
 		w.goal().Refuse(reply, p.blockers(w, reply.Groups))

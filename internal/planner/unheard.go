@@ -52,22 +52,17 @@ func (pr *Prober) countUnheard(now clock.Time, r *round) (changed bool) {
 	return changed
 }
 
-func (w *waiter) unheardIn(r *round, g *group) (u tally.Unheard) {
-	if r.unheard != nil {
-		u = r.unheard[g.index]
+func (r *round) unheardIn(g *group) tally.Unheard {
+	if r.unheard == nil {
+		return tally.Unheard{}
 	}
-	if w.unpaid != nil {
-		u.Named = slices.Clip(u.Named)
-		u.Join(r.lane.Arithmetic, w.unpaid[g.index])
-	}
-	return u
+	return r.unheard[g.index]
 }
 
 // awaitsUnheard reports whether some waiter's verdict needs only those sensors.
 func (r *round) awaitsUnheard() bool {
 	for i, u := range r.unheard {
-		g := &r.groups[i]
-		if u.Sensors > 0 && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.unheardIn(r, g).Awaited() && w.withholds(r, g) }) {
+		if u.Sensors > 0 && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.withholds(r, &r.groups[i]) }) {
 			return true
 		}
 	}
@@ -75,18 +70,8 @@ func (r *round) awaitsUnheard() bool {
 }
 
 func (w *waiter) withholds(r *round, g *group) bool {
-	a, unheard := r.lane.Arithmetic, w.unheardIn(r, g)
+	a, unheard := r.lane.Arithmetic, r.unheardIn(g)
 	return unheard.Sensors > 0 && w.dealt == nil && w.goal().RestsOn(a, g.index, &g.total, w.bounds(a, g), unheard)
-}
-
-// withholdsUnpaid reports whether some verdict needs a read that the budget has not paid for.
-func (w *waiter) withholdsUnpaid(r *round) bool {
-	for i, u := range w.unpaid {
-		if u.Unpaid > 0 && w.withholds(r, &r.groups[i]) {
-			return true
-		}
-	}
-	return false
 }
 
 // tryUnheard renews a lane's hearing, and probes the periodic sensors that nobody has tried.

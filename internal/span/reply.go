@@ -20,17 +20,7 @@ func (r *round) withholds(q *Query, group int) bool {
 // awaitsUnheard reports whether some waiter's verdict needs only those sensors.
 func (r *round) awaitsUnheard() bool {
 	for i := range r.groups {
-		if r.groups[i].unheard.Awaited() && slices.ContainsFunc(r.waiters, func(q *Query) bool { return r.withholds(q, i) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// withholdsUnpaid reports whether some verdict needs a read that the budget has not paid for.
-func (r *round) withholdsUnpaid(q *Query) bool {
-	for i := range r.groups {
-		if r.groups[i].unheard.Unpaid > 0 && r.withholds(q, i) {
+		if r.groups[i].unheard.Sensors > 0 && slices.ContainsFunc(r.waiters, func(q *Query) bool { return r.withholds(q, i) }) {
 			return true
 		}
 	}
@@ -55,7 +45,7 @@ func (r *round) meets(q *Query) bool {
 // tightest is the round's answer or refusal, unless the waiter has an earlier one that is better.
 func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, clock.Time) {
 	reply := r.bounds(now, q, true)
-	if reply.Status == api.Refusal && (r.overdrawn || r.withholdsUnpaid(q)) {
+	if reply.Status == api.Refusal && r.overdrawn {
 		reply.Reason = api.Overloaded
 	} else if reply.Status == api.Refusal {
 		q.goal().Refuse(reply, c.blame(now, r, q, reply.Groups))

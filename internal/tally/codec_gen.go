@@ -866,8 +866,8 @@ func (z *Total) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unheard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.Sensors)
 	o, err = z.Terms.MarshalMsg(o)
 	if err != nil {
@@ -882,7 +882,6 @@ func (z *Unheard) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt(o, z.Unpaid)
 	return
 }
 
@@ -932,14 +931,6 @@ func (z *Unheard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Unpaid, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unpaid")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -958,7 +949,6 @@ func (z *Unheard) Msgsize() (s int) {
 	for za0001 := range z.Named {
 		s += z.Named[za0001].Msgsize()
 	}
-	s += msgp.IntSize
 	return
 }
 

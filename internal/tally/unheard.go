@@ -8,19 +8,14 @@ import (
 
 //msgp:vartuple Unheard
 
-// Unheard is the sensors of a set that have been neither heard nor given up, or whose read is overdue and unpaid, so that nothing has tested their limits.
+// Unheard is the sensors of a set that have been neither heard nor given up, so that nothing has tested their limits.
 type Unheard struct {
 	Sensors int
 	// Terms is the sum of their limits. Where terms are compared, it has the highest lower end and the lowest upper one.
 	Terms interval.Interval
 	// Named is as many of them as a refusal has room for, and at least one.
 	Named []Blocker
-	// Unpaid is how many of them the caller's budget has not paid to read.
-	Unpaid int
 }
-
-// Awaited reports whether any may yet be heard.
-func (u Unheard) Awaited() bool { return u.Sensors > u.Unpaid }
 
 // Join adds other sensors.
 func (u *Unheard) Join(a Arithmetic, other Unheard) {
@@ -33,7 +28,7 @@ func (u *Unheard) Join(a Arithmetic, other Unheard) {
 	default:
 		u.Terms = a.Join(u.Terms, other.Terms)
 	}
-	u.Sensors, u.Unpaid, u.Named = u.Sensors+other.Sensors, u.Unpaid+other.Unpaid, append(u.Named, other.Named...)
+	u.Sensors, u.Named = u.Sensors+other.Sensors, append(u.Named, other.Named...)
 }
 
 // AllUnheard takes every sensor of a total for unheard.
