@@ -22,3 +22,5 @@ Now each point between digits is tried as a decimal point, and the usual `names`
 
 **That change lost lists with anchors.** Its check found that `^0.4|1.5$` took 115, since anchors were dropped only from around a whole pattern. They are now dropped wherever they begin or end it.
 `TestPointIsDecimalInEveryListOfNumbers` gained three rows, which failed first.
+
+That cure at first did the same for labels. The next check found that a stored `^a1$|^b1$` then became a list, and its alarm was refused for misspelling `A1`. Only numbers now get it (`TestAnchorsInsideAPatternDoNotMakeItAListOfLabels`).

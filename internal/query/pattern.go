@@ -81,25 +81,18 @@ func literals(tree *syntax.Regexp) (all []rune) {
 }
 
 // names lists all the values that a pattern matches, as for a|b|c or ^mill-(1|2)$. It is nil if they are many, or hard to tell.
-func names(tree *syntax.Regexp) []string { return expand(unanchored(tree, true, true)) }
-
-// unanchored drops each ^ and $ that says nothing, since a pattern must match a whole value. The tree is the pattern's first or last part, or both.
-func unanchored(tree *syntax.Regexp, first, last bool) *syntax.Regexp {
-	if first && tree.Op == syntax.OpBeginText || last && tree.Op == syntax.OpEndText {
-		return &syntax.Regexp{Op: syntax.OpEmptyMatch}
+func names(tree *syntax.Regexp) []string {
+	if tree.Op != syntax.OpConcat {
+		return expand(tree)
 	}
-	inTurn := tree.Op == syntax.OpConcat
-	if !first && !last || !inTurn && tree.Op != syntax.OpAlternate && tree.Op != syntax.OpCapture {
-		return tree
+	inner := &syntax.Regexp{Op: syntax.OpConcat, Sub: tree.Sub}
+	if inner.Sub[0].Op == syntax.OpBeginText {
+		inner.Sub = inner.Sub[1:]
 	}
-	plain := &syntax.Regexp{Op: tree.Op}
-	for i, sub := range tree.Sub {
-		sub = unanchored(sub, first && (!inTurn || i == 0), last && (!inTurn || i == len(tree.Sub)-1))
-		if !inTurn || sub.Op != syntax.OpEmptyMatch {
-			plain.Sub = append(plain.Sub, sub)
-		}
+	if last := len(inner.Sub) - 1; inner.Sub[last].Op == syntax.OpEndText {
+		inner.Sub = inner.Sub[:last]
 	}
-	return plain
+	return expand(inner)
 }
 
 func expand(tree *syntax.Regexp) (all []string) {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 
@@ -22,7 +23,26 @@ func (m *matcher) decimalsListed(column *inventory.SiteColumn, work *meter) ([]s
 	if err != nil {
 		return nil, err
 	}
-	return names(tree), nil
+	return expand(unanchored(tree, true, true)), nil
+}
+
+// unanchored drops each ^ and $ that says nothing, since a pattern must match a whole value. The tree is the pattern's first or last part, or both.
+func unanchored(tree *syntax.Regexp, first, last bool) *syntax.Regexp {
+	if first && tree.Op == syntax.OpBeginText || last && tree.Op == syntax.OpEndText {
+		return &syntax.Regexp{Op: syntax.OpEmptyMatch}
+	}
+	inTurn := tree.Op == syntax.OpConcat
+	if !first && !last || !inTurn && tree.Op != syntax.OpAlternate && tree.Op != syntax.OpCapture {
+		return tree
+	}
+	plain := &syntax.Regexp{Op: tree.Op}
+	for i, sub := range tree.Sub {
+		sub = unanchored(sub, first && (!inTurn || i == 0), last && (!inTurn || i == len(tree.Sub)-1))
+		if !inTurn || sub.Op != syntax.OpEmptyMatch {
+			plain.Sub = append(plain.Sub, sub)
+		}
+	}
+	return plain
 }
 
 // respells reports whether a matcher would take other sensors if their numbers were compared as text.

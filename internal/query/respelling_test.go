@@ -43,3 +43,11 @@ func TestPointIsDecimalInEveryListOfNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnchorsInsideAPatternDoNotMakeItAListOfLabels(t *testing.T) {
+	inventory := testtool.MustGet(sheet.Read(strings.NewReader("id,quantity,min,max,zone\na,load,0,9,A1\nb,load,0,9,b1\n")))
+	// In a list, a1 would be refused as a misspelling of A1.
+	if q, err := NewCatalog(inventory).Resolve(`sum(load{zone=~"^a1$|^b1$"})`, false); err != nil || len(q.Sets[0].Members) != 1 {
+		t.Errorf("got %+v, %v", q, err)
+	}
+}
