@@ -493,6 +493,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [An RTU's groups were timed and rested as one](bug-r3-new-groups-shared-one-part.md)
 - [A station never forgot a linked device](bug-r3-new-hub-never-forgets-a-device.md)
 - [Hung disks, stale copies and unconfirmed removals](bug-r3-new-hung-disks-and-stale-copies.md)
+- [The judge missed a sample that a device took again](bug-r3-new-judge-missed-a-sample-taken-again.md)
 - [A jump lost its verdict when its sensor was listed again](bug-r3-new-jump-across-two-lists.md)
 - [A reply rested on a limit that nobody checked](bug-r3-new-limit-that-nobody-checks.md)
 - [A read that is lost just after a stall is repeated late](bug-r3-new-lost-read-after-a-stall.md)

@@ -294,6 +294,26 @@ func TestOptionsOfAQueryAreJudged(t *testing.T) {
 	}
 }
 
+// The window is from 2.1 s to 2.2 s, and c first took its sample at 2 s.
+func TestSampleIsNewOnlyIfItWasTakenAgainWithinTheWindow(t *testing.T) {
+	for _, c := range []struct {
+		retaken []time.Duration
+		wrong   int
+	}{
+		{nil, 1},
+		{[]time.Duration{2099 * ms}, 1},
+		{[]time.Duration{2099 * ms, 2201 * ms}, 1},
+		{[]time.Duration{2150 * ms}, 0},
+		{[]time.Duration{2099 * ms, 2150 * ms, 2201 * ms}, 0},
+	} {
+		run := smallRun(t, asked(2100, `sum(load{feeder="west"})`, 0, 30, 30, explaining(0, 0, 30, 30), func(r *Record) { r.Request.SampledAfter = "now" }))
+		run.Truth[2].Times, run.Truth[2].Retaken = []time.Duration{0}, c.retaken
+		if r := Judge(run); r.Wrong != c.wrong || r.Broken() != c.wrong {
+			t.Errorf("taken again at %v: want %d wrong, got %v", c.retaken, c.wrong, r)
+		}
+	}
+}
+
 func TestShareOfGoodReplies(t *testing.T) {
 	for _, c := range []struct {
 		name                 string

@@ -152,7 +152,8 @@ func (s *sweep) advance(now time.Duration) {
 			s.terms = append(s.terms, term)
 		}
 		c.track.gauge.update(c.number, old, s.terms)
-		c.sampled, c.next = true, min(timing.TakenAt(k+1, c.period), timing.TakenAt(lingering+1, c.period)+s.skew)
+		_, next := timing.Measured(now, c.period)
+		c.sampled, c.next = true, min(next, timing.TakenAt(lingering+1, c.period)+s.skew)
 		heap.Fix(&s.due, 0)
 	}
 }

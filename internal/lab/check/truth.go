@@ -182,7 +182,8 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 			return nothingHolds, objection{e.Sensor, at(now)}
 		}
 		// What it says of this sensor must also be true of a sample that was taken after the query was sent.
-		older := in.Request.SampledAfter == "now" && truth.TakenAt(truth.SampleAt(now, spec.Period), spec.Period) < in.Sent-h.ClockError
+		measured, _ := truth.Measured(now, spec.Period)
+		older := in.Request.SampledAfter == "now" && measured < in.Sent-h.ClockError
 		if older && (e.Low > spec.Limits.Lo || e.High < spec.Limits.Hi) {
 			return nothingHolds, objection{e.Sensor + ", which had taken no new sample,", at(now)}
 		}

@@ -13,6 +13,8 @@ type Read struct {
 	Skipped bool
 	// Age is how old the device says that its value was.
 	Age time.Duration
+	// Retaken is when a linked device took the same sample again, as it does in each new session.
+	Retaken []time.Duration
 }
 
 // Reads is the reads of a device, by sample. All others take no time.

@@ -14,6 +14,8 @@ type Series struct {
 	Values []float64
 	// Times, unless it is empty, says when each of Values was really taken, by a clock that was not exact.
 	Times []time.Duration
+	// Retaken is when a device measured its current sample anew, in order. It needs Times.
+	Retaken []time.Duration
 
 	family *family
 	// gridSeed and place, a share of the way along the network, decide which events strike the sensor.
@@ -38,6 +40,20 @@ func (s *Series) TakenAt(k int64, period time.Duration) time.Duration {
 		return s.Times[min(k, last)] + time.Duration(max(0, k-last))*period
 	}
 	return s.Phase + time.Duration(k)*period
+}
+
+// Measured returns when the sensor was last measured, and when it next will be.
+func (s *Series) Measured(now, period time.Duration) (last, next time.Duration) {
+	k := s.SampleAt(now, period)
+	last, next = s.TakenAt(k, period), s.TakenAt(k+1, period)
+	past, _ := slices.BinarySearch(s.Retaken, now+1)
+	if past > 0 {
+		last = max(last, s.Retaken[past-1])
+	}
+	if past < len(s.Retaken) {
+		next = min(next, s.Retaken[past])
+	}
+	return last, next
 }
 
 // Prefetch asks for the memory that At will read.

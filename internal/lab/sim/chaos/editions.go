@@ -146,9 +146,14 @@ func (w *World) traceEdit(next *inventory.Inventory) {
 // truthAsSampled is the truth of an inventory's sensors, in true time.
 func (w *World) truthAsSampled(v *inventory.Inventory) (truth []workload.Series) {
 	for i := range v.Len() {
-		series, takenAt := w.deviceOf(&v.List()[i]).Series, w.sampleTimes(&v.List()[i])
-		for k := range series.Values {
-			series.Times = append(series.Times, takenAt(int64(k)))
+		row := &v.List()[i]
+		device, takenAt := w.deviceOf(row), w.sampleTimes(row)
+		series := device.Series
+		for k := range int64(len(series.Values)) {
+			series.Times = append(series.Times, takenAt(k))
+			for _, again := range device.reads.At(k).Retaken {
+				series.Retaken = append(series.Retaken, w.whenRead(row, clock.StartOf(k, row.Period).Add(again)))
+			}
 		}
 		truth = append(truth, series)
 	}

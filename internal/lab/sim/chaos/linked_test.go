@@ -29,6 +29,9 @@ func noteSamples(site *Site, keepAlive time.Duration) {
 	reads, sensors := site.Reads, site.Inventory.List()
 	site.SensorLink = &sim.SensorLink{KeepAlive: keepAlive, Took: func(sensor int32, sample int64, at clock.Time) {
 		own := reads[sensor]
+		if sample >= 0 && sample < int64(len(own)) && own[sample].Taken != notYet {
+			own[sample].Retaken = append(own[sample].Retaken, at.Sub(clock.StartOf(sample, sensors[sensor].Period)))
+		}
 		for k := min(sample, int64(len(own)-1)); k >= 0 && own[k].Taken == notYet; k-- {
 			own[k].Taken = at.Sub(clock.StartOf(k, sensors[sensor].Period))
 		}
@@ -114,6 +117,13 @@ func TestPromisesHoldOverTheSensorLink(t *testing.T) {
 		total += n
 	}
 	t.Logf("%d seeds: %d answers were judged", len(answers), total)
+}
+
+// A field machine is paused and its process restarts, all within one period. A device takes that sample again, and so answers sampled_after.
+func TestSampleThatIsTakenAgainIsNewOverTheSensorLink(t *testing.T) {
+	if _, err := linkedTrial(t, 44002013); err != nil {
+		t.Error(err)
+	}
 }
 
 // Few seeds lose a report that a device's later signals could hide. These do, though a change of timing can move some.
