@@ -508,6 +508,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A server that wakes from a pause shortens a run of yes](bug-r3-new-paused-server-shortens-a-run.md)
 - [A proxy's refusal blinded each client](bug-r3-new-proxies-that-refuse.md)
 - [Python gave a refusal for a request that was too large](bug-r3-new-python-refuses-a-huge-request.md)
+- [A read with a broken rate outlasted its period](bug-r3-new-read-outlasts-its-period.md)
 - [A rebuild ended an alarm](bug-r3-new-rebuild-ends-an-alarm.md)
 - [Two releases added up different sensors](bug-r3-new-releases-take-other-sensors.md)
 - [A removed server whose disk was full causes an election](bug-r3-new-removed-server-causes-an-election.md)

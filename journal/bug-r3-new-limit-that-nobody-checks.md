@@ -40,3 +40,5 @@ Another's verdict was refused for a lower limit on which it did not rest. The ol
 The rule now asks whether the term would change without the limit. `TestLimitThatSettlesOneSideOfARangeIsChecked` failed first.
 
 **Left.** A verdict or an interval still rests on an unpaid check (`TestKnownBugVerdictRestsOnALimitWhoseCheckIsUnpaid`, `TestKnownBugIntervalRestsOnALimitWhoseCheckIsUnpaid`). Any reply rests on the old check if the new read takes over half its deadline.
+
+`TestLimitThatSettlesOneSideOfARangeIsChecked` had a budget of 0.05, which can never pay for a read, and passed only through the refusal that was undone. It now has 0.15. The expected failures above keep 0.05.

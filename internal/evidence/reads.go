@@ -47,7 +47,10 @@ func (s *Store) noteRead(index int32, read liveRead) {
 		reads = reads[1:]
 	}
 	if read.through = read.left - 1; s.isFresh(index, time.Duration(read.left-read.from)*wire.LiveSample) {
-		read.through = read.left + int64((s.SampleGroups[sensor.SampleGroup].Period/2+sensor.Lag+s.linkTrip(index))/wire.LiveSample)
+		// A slow device delays its next read. A slow link does not, since the order for it may already be on its way.
+		period := s.SampleGroups[sensor.SampleGroup].Period
+		least := period/2 + sensor.Lag
+		read.through = read.left + int64(max(least, min(period, least+s.linkTrip(index)))/wire.LiveSample)
 	}
 	s.reads[index] = append(reads, read)
 }

@@ -323,6 +323,23 @@ func TestReadWithABrokenRateSaysNothingOfAnEarlierInstant(t *testing.T) {
 	}
 }
 
+func TestSlowLinkDoesNotMakeAReadWithABrokenRateOutlastItsPeriod(t *testing.T) {
+	const text = `avg(level{id="p000"})`
+	m := withBrokenRate(t, 20*ms)
+	m.downBy = 900 * ms
+	if refused, _ := m.repeat(20, 2300*ms, text, 5, 5*time.Second); refused > 0 {
+		t.Errorf("%d were refused on a link that is quicker than the period", refused)
+	}
+	for before := m.reads; m.reads == before; {
+		m.pass(ms)
+	}
+	m.pass(200 * ms)
+	m.trip, m.offset = time.Minute, 30
+	if reply := m.ask(text, 5, 5*time.Second); reply.High < m.value(0, m.now) {
+		t.Errorf("got %+v", reply)
+	}
+}
+
 func TestBrokenRateDoesNotBoundTheAgeOfARead(t *testing.T) {
 	m := withBrokenRate(t, 20*ms)
 	m.age = 10 * time.Second

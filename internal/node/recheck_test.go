@@ -156,7 +156,7 @@ func TestDecisionAwaitsNoReadThatItsBudgetDenies(t *testing.T) {
 }
 
 func TestLimitThatSettlesOneSideOfARangeIsChecked(t *testing.T) {
-	for _, budget := range []float64{0, 0.05} {
+	for _, budget := range []float64{0, 0.15} {
 		m, outside := newMeters(t, meterCount, 20*ms), api.Request{Query: `count(level{id="p009"} < 20 or > 150) > 0`}
 		m.offset = 75
 		reply := m.askPaying(outside, 0)
