@@ -500,6 +500,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [Markers made a jittery unit miss its periods](bug-r3-new-markers-delay-a-sample.md)
 - [A full disk marked only 10,000 breaches](bug-r3-new-marks-stop-at-ten-thousand.md)
 - [A refusal lacked its reachable part](bug-r3-new-missing-reachable-part.md)
+- [A lone server joined samples from both sides of its pause](bug-r3-new-near-and-far-across-a-stop.md)
 - [A newer backup brought a revoked token back](bug-r3-new-newer-backup-revives-a-token.md)
 - [A reply's number ended the debt of a later master](bug-r3-new-number-ended-a-later-debt.md)
 - [The end of an old excursion dropped a reading that an edit had left out](bug-r3-new-old-end-drops-a-left-out-reading.md)

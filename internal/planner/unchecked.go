@@ -69,11 +69,26 @@ func (p *Planner) needsCheck(r *round) bool {
 }
 
 // checkAfterMove spares most rounds a second check. If the clock has stood still since the first, the new instant stands for
-// an earlier true one, which is still after the queries came. That fails only for a station's clock that was related anew since.
+// an earlier true one, which is still after the queries came. That fails for a station's clock that was related anew since,
+// and if only some of the stations stood still with this server.
 func (p *Planner) checkAfterMove(r *round) {
-	if from := min(r.instant.At, p.store.RelatedAt); from > r.checkFrom {
+	from := min(r.instant.At, p.store.RelatedAt)
+	if p.mixesClocks(r) {
+		from = r.instant.At
+	}
+	if from > r.checkFrom {
 		p.awaitCheck(r, from)
 	}
+}
+
+// mixesClocks reports whether a round has both stations that share this server's clock, and others.
+func (p *Planner) mixesClocks(r *round) bool {
+	has := func(shared bool) bool {
+		return slices.ContainsFunc(r.lane.layouts, func(set *layout) bool {
+			return slices.ContainsFunc(set.parts, func(part part) bool { return p.NeedsNoCheck(part.station) == shared })
+		})
+	}
+	return p.NeedsNoCheck != nil && has(true) && has(false)
 }
 
 func (p *Planner) checkHasCome(r *round) bool { return r.unchecked && p.checked.At >= r.checkFrom }

@@ -231,11 +231,16 @@ func TestLoneServerAnswersOverASlowLinkBesideOneThatHasSlowed(t *testing.T) {
 // sharedMachineScene has station near on the lone server's machine, and station far behind a link of 100 ms each way.
 func sharedMachineScene(t *testing.T) scene {
 	s := loneScene(t, 2, meter{id: "a", station: "a-near", reads: counting}, meter{id: "b", station: "b-far", reads: counting})
-	s.SharedMachine, s.detours = true, map[route]time.Duration{{1, -2}: 100 * time.Millisecond, {-2, 1}: 100 * time.Millisecond}
+	s.shareMachine(100 * time.Millisecond)
+	return s
+}
+
+// shareMachine restarts the first process on the server's machine, and the second behind a link that takes so long each way.
+func (s scene) shareMachine(way time.Duration) {
+	s.SharedMachine, s.detours = true, map[route]time.Duration{{1, -2}: way, {-2, 1}: way}
 	s.strike(0.1, workload.Fault{Kind: KillField})
 	s.strike(0.1, workload.Fault{Kind: KillField, Server: 1})
 	s.wait(10)
-	return s
 }
 
 // The checks at the end of the scene find an old sample.
@@ -263,5 +268,58 @@ func TestStationsOnALoneServersMachineNeedNoWordFromOthers(t *testing.T) {
 	messages = 0 // The first query asks for a check before it is known to need none.
 	if refused += s.askThroughout(10, request); refused > 0 || messages > 0 {
 		t.Errorf("%d were refused, and the far process sent %d messages", refused, messages)
+	}
+}
+
+// The round moves past the near station's boundary, and the machine stands still between its check and that.
+// The far load rises during the stop, and the near one after it. So the sum is 0, 50 and then 60, but never 10.
+func TestRoundThatMovesJoinsNoSamplesFromBothSidesOfALoneServersStop(t *testing.T) {
+	const ms = time.Millisecond
+	for sent := 15772 * ms; sent <= 15788*ms; sent += 4 * ms {
+		s := loneScene(t, 2, meter{id: "a", station: "a-near", phase: 800 * ms, reads: turns(0, 15, 10)}, meter{id: "b", station: "b-far", reads: turns(0, 16, 50)})
+		s.shareMachine(10 * ms)
+		request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500}
+		s.RunUntil(15300 * ms)
+		s.request(request)
+		s.RunUntil(sent)
+		s.Inject(workload.Fault{At: sent + 10*ms, For: 300 * ms, Kind: Suspend, Server: 1})
+		if reply := s.request(request); reply.Status != api.Answer || reply.Low != 60 {
+			t.Errorf("sent at %v: %s from %g to %g", sent, reply.Status, reply.Low, reply.High)
+		}
+	}
+}
+
+func TestSharedMachineSeedThatOnceFailed(t *testing.T) {
+	if _, err := survive(AnyStopSeeds+44002240, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// refusedNearAndFar is how many of 500 exact sums are refused, over a station on the server's machine and one elsewhere.
+func refusedNearAndFar(t *testing.T, trip time.Duration, deadlineMs int) int {
+	s := loneScene(t, 2, meter{id: "a", station: "a-near", reads: counting}, meter{id: "b", station: "b-far", reads: counting})
+	s.shareMachine(trip / 2)
+	request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: deadlineMs}
+	s.askThroughout(10, request)
+	var tickets []uint64
+	for range 500 {
+		tickets = append(tickets, s.Send(1, request))
+		s.wait(0.012)
+	}
+	s.wait(3)
+	return len(slices.DeleteFunc(tickets, func(ticket uint64) bool { return s.Record(ticket).Reply.Status == api.Answer }))
+}
+
+func TestLoneServerAnswersAboutNearAndFarStationsGivenTimeForASecondCheck(t *testing.T) {
+	for trip, deadlineMs := range map[time.Duration]int{60 * time.Millisecond: 200, 120 * time.Millisecond: 360, 360 * time.Millisecond: 1000} {
+		if refused := refusedNearAndFar(t, trip, deadlineMs); refused > 0 {
+			t.Errorf("%d of 500 were refused over a round trip of %v", refused, trip)
+		}
+	}
+}
+
+func TestKnownBugSecondCheckOfALoneServersClockMissesTheDeadline(t *testing.T) {
+	if refused := refusedNearAndFar(t, 120*time.Millisecond, 200); refused <= 5 {
+		t.Errorf("only %d of 500 were refused, so update docs/known-issues.md", refused)
 	}
 }
