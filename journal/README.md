@@ -524,6 +524,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A sensor stayed silent for good after its station began afresh](bug-r3-new-silent-for-good-after-a-rival.md)
 - [A gateway's slow refusal counted as its device's answer](bug-r3-new-slow-refusals-starve-a-line.md)
 - [One sensor's short heartbeat blinded its topic](bug-r3-new-slow-topics-and-bridges-copies.md)
+- [A device with a small MTU stayed silent after its station's outage](bug-r3-new-small-mtu-silences-a-device.md)
 - [A server that restarted lost the last readings, if a snapshot came before its copy](bug-r3-new-snapshot-before-the-copy.md)
 - [A request whose body stalled was called a mistake](bug-r3-new-stalled-body.md)
 - [A stretched limit capped an on-demand meter for a minute](bug-r3-new-stretched-limit-caps-a-meter.md)
