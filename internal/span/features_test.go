@@ -49,33 +49,47 @@ func gist(c *call) string {
 
 func TestSplitSiteRepliesAsAWholeOneDoes(t *testing.T) {
 	search(t, func(t *testing.T, seed uint64, split *site) {
-		whole, random := newSite(seed, 0), rand.New(rand.NewPCG(seed, 1))
-		whole.pass(split.now.Sub(whole.now))
-		for _, s := range []*site{whole, split} {
-			s.edit(testtool.MustGet(s.catalog.Site().WithOutOfService("m1-0", "broken")))
-			s.inject(workload.Fault{Kind: workload.Cut, For: time.Hour, Stations: []string{fmt.Sprint("s", seed%stations)}})
-			s.ask(1, api.Request{Query: "sum(load)", DeadlineMs: 1000}, 0)
-			s.pass(7 * time.Second)
-		}
-		for range 25 {
-			// Near a boundary the two may speak of different samples.
-			for whole.untilBoundary(20*time.Millisecond) < 50*time.Millisecond {
-				whole.pass(30 * time.Millisecond)
-			}
-			split.pass(whole.now.Sub(split.now))
-			r, server := request(random), 1+random.IntN(4)
-			r.AgeMs, r.SkipOutOfService = 0, random.IntN(2) == 0
-			if r.SampledAfter != "" && random.IntN(2) == 0 {
-				r.DeadlineMs = 500
-			}
-			want, got := whole.ask(server, r, 0), split.ask(server, r, 0)
-			whole.await(t, want)
-			if split.await(t, got); gist(got) != gist(want) {
-				t.Errorf("%v\nis not like\n%v", got, want)
-			}
-			whole.pass(split.now.Sub(whole.now))
-		}
+		compareWithWhole(t, seed, split, func(got, want *call) { t.Errorf("%v\nis not like\n%v", got, want) })
 	})
+}
+
+// Only m2-6 is cut off. A sample of m3-3 ends while the query waits.
+func TestKnownBugRefusedRankNamesASoundSensor(t *testing.T) {
+	const seed = 44001710
+	named := false
+	compareWithWhole(t, seed, newSearchedSite(seed), func(_, whole *call) { named = named || slices.Contains(whole.reply.Blockers, "m3-3") })
+	if !named {
+		t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
+	}
+}
+
+func compareWithWhole(t *testing.T, seed uint64, split *site, differ func(got, want *call)) {
+	whole, random := newSite(seed, 0), rand.New(rand.NewPCG(seed, 1))
+	whole.pass(split.now.Sub(whole.now))
+	for _, s := range []*site{whole, split} {
+		s.edit(testtool.MustGet(s.catalog.Site().WithOutOfService("m1-0", "broken")))
+		s.inject(workload.Fault{Kind: workload.Cut, For: time.Hour, Stations: []string{fmt.Sprint("s", seed%stations)}})
+		s.ask(1, api.Request{Query: "sum(load)", DeadlineMs: 1000}, 0)
+		s.pass(7 * time.Second)
+	}
+	for range 25 {
+		// Near a boundary the two may speak of different samples.
+		for whole.untilBoundary(20*time.Millisecond) < 50*time.Millisecond {
+			whole.pass(30 * time.Millisecond)
+		}
+		split.pass(whole.now.Sub(split.now))
+		r, server := request(random), 1+random.IntN(4)
+		r.AgeMs, r.SkipOutOfService = 0, random.IntN(2) == 0
+		if r.SampledAfter != "" && random.IntN(2) == 0 {
+			r.DeadlineMs = 500
+		}
+		want, got := whole.ask(server, r, 0), split.ask(server, r, 0)
+		whole.await(t, want)
+		if split.await(t, got); gist(got) != gist(want) {
+			differ(got, want)
+		}
+		whole.pass(split.now.Sub(whole.now))
+	}
 }
 
 func TestVerdictIsExactAcrossPartitions(t *testing.T) {

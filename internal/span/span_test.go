@@ -44,12 +44,16 @@ func search(t *testing.T, trial func(t *testing.T, seed uint64, s *site)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSite(seed, 1+int(seed%4))
-			s.slowBeats = s.IntN(5)
-			s.pass(100 * time.Millisecond)
-			trial(t, seed, s)
+			trial(t, seed, newSearchedSite(seed))
 		})
 	}
+}
+
+func newSearchedSite(seed uint64) *site {
+	s := newSite(seed, 1+int(seed%4))
+	s.slowBeats = s.IntN(5)
+	s.pass(100 * time.Millisecond)
+	return s
 }
 
 func demandAnswers(t *testing.T, calls []*call) {

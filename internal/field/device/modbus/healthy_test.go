@@ -169,22 +169,36 @@ func TestDeviceThatClosesAtEveryOtherRequestOfAnyConnectionIsRead(t *testing.T) 
 
 func TestNoisySpellLeavesNoPause(t *testing.T) {
 	eachSeed(t, func(t *testing.T, g *gateway, random *rand.Rand) {
-		start, spell := time.Now(), millis(random, 60_000, 900_000)
-		g.serve = func(q query) []byte {
-			if time.Sleep(10 * time.Millisecond); time.Since(start) < spell && random.IntN(3) == 0 {
-				return nil
-			}
-			return q.give(int(time.Since(start).Seconds()))
-		}
-		s := g.open(t, "10?unit=1", "20?unit=1")
-		for ; time.Since(start) < spell+time.Minute; time.Sleep(time.Second - time.Since(start)%time.Second) {
-			s.Read()
-		}
-		began := time.Now()
-		if s.Read(); time.Since(began) > 500*time.Millisecond {
-			t.Errorf("a minute after the repair, a round took %v", time.Since(began))
+		if took := roundAfterNoisySpell(t, g, random); took > 500*time.Millisecond {
+			t.Errorf("a minute after the repair, a round took %v", took)
 		}
 	}, 811130)
+}
+
+func TestKnownBugPauseOutlastsANoisySpell(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		if roundAfterNoisySpell(t, g, rand.New(rand.NewPCG(44002096, 5))) <= 500*time.Millisecond {
+			t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
+		}
+	})
+}
+
+// roundAfterNoisySpell returns how long a round takes, a minute after the line has stopped losing requests.
+func roundAfterNoisySpell(t *testing.T, g *gateway, random *rand.Rand) time.Duration {
+	start, spell := time.Now(), millis(random, 60_000, 900_000)
+	g.serve = func(q query) []byte {
+		if time.Sleep(10 * time.Millisecond); time.Since(start) < spell && random.IntN(3) == 0 {
+			return nil
+		}
+		return q.give(int(time.Since(start).Seconds()))
+	}
+	s := g.open(t, "10?unit=1", "20?unit=1")
+	for ; time.Since(start) < spell+time.Minute; time.Sleep(time.Second - time.Since(start)%time.Second) {
+		s.Read()
+	}
+	began := time.Now()
+	s.Read()
+	return time.Since(began)
 }
 
 func TestTimeThatARequestTakesIncludesItsPause(t *testing.T) {

@@ -1,6 +1,7 @@
 package feeding
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -16,14 +17,30 @@ func TestPaddedAgesDropNoNewerValue(t *testing.T) {
 }
 
 func TestExactAgesKeepTheirOrderThroughRepeatedStops(t *testing.T) {
-	try(t, func(seed uint64) *world {
-		w := newWorld(seed)
-		for _, f := range w.feeders {
-			f.tells = seed%2 == 0
+	try(t, newWorldOfRepeatedStops)
+}
+
+// Only the server's messages from within the stop prove it, since the stall makes the next ones late.
+func TestKnownBugStallJustAfterAStopMarksASoundRate(t *testing.T) {
+	t.Parallel()
+	w := newWorldOfRepeatedStops(44001873)
+	if w.suffer(10 * time.Second); len(w.faults) == 0 {
+		t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
+	}
+	for _, fault := range w.faults {
+		if !strings.Contains(fault, "was found not to") {
+			t.Error(fault)
 		}
-		w.stopRepeatedly()
-		return w
-	})
+	}
+}
+
+func newWorldOfRepeatedStops(seed uint64) *world {
+	w := newWorld(seed)
+	for _, f := range w.feeders {
+		f.tells = seed%2 == 0
+	}
+	w.stopRepeatedly()
+	return w
 }
 
 func (w *world) stopRepeatedly() {
