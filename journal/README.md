@@ -463,6 +463,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [The audit rejected a refusal that the manual allows](bug-r3-39-audit-rejects-a-stalled-refusal.md)
 - [CI ran no planted bug, and one test under the race detector](bug-r3-39-planted-bugs-and-races.md)
 - [Two planted bugs slipped past the default seeds](bug-r3-39-planted-bugs-slipped-past-their-seeds.md)
+- [The seeds that failed in the final searches](bug-r3-39-seeds-of-the-final-searches.md)
 - [A serial line's stalls rested a live unit](bug-r3-39-stalls-rest-a-live-unit.md)
 - [The random trials could not see a late reply during faults](bug-r3-39-trials-dropped-late-replies.md)
 - [Seven seeds of the feeders' simulation had not been traced](bug-r3-39-untraced-seeds-of-the-feeders.md)
