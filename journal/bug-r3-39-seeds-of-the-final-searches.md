@@ -5,7 +5,7 @@ The chaos seeds 44002013 and 9044002240 are not dealt with here. Every other wro
 
 | kind | test | seeds | verdict | how it was checked |
 | --- | --- | --- | --- | --- |
-| A Sparkplug loss leaves no gap | Five searches of Sparkplug nodes | 17, in 21 runs | A wrong age, or another metric's value. Known: "A Sparkplug value seems fresh after a loss that leaves no gap". | 13 traced to a lost birth, and 4 matched by the judge's label |
+| A Sparkplug loss leaves no gap | Five searches of Sparkplug nodes | 20, in 24 runs | A wrong age, or another metric's value. Known: "A Sparkplug value seems fresh after a loss that leaves no gap". | 13 traced to a lost birth, and 7 matched by the judge's label |
 | A copy takes a lost birth's place | `TestCopiesOfBirthsBringNothingBack` | 44003093 | A wrong age. The same issue. | Traced |
 | A birth overtakes data within a tick | `TestConformingNodesWithCoarseClocksStayTrue` | 44002779 | A wrong value. The same issue. | Traced |
 | Late changes follow a birth | `TestLateChangesStayTrueBesideAnotherStationAndThroughStops` | 44000027, 44000719, 44004132, 44004142 | A needless refusal. Known: "A Sparkplug sensor can be unknown just after a birth". | The first two traced, and the others matched by the label |
@@ -16,6 +16,7 @@ The chaos seeds 44002013 and 9044002240 are not dealt with here. Every other wro
 | A removed server had a full disk | `TestChaosWithFullDisksInAChangeOfServers` | 44003408, which several batches share | A change has an unknown outcome. Known: "A removed server can cause one election". | Matched by the message, the removal and the full disk |
 | Reordered messages prove a false stop | `TestPromisesHoldOverTheSensorLink` | 44003083 | A needless refusal, after a fault that a TCP connection cannot have. | Traced |
 | A nearly exact rank is refused between centres | `TestPromisesHoldWhileClocksStopInDistantCentres` | 30044004503, 130044004503 | A needless refusal. Probably known: "An exact query can be refused between distant centres". | Matched by its narrow blockers and its moved instant. Why the judge did not excuse it was not traced. That morning's code fails both. |
+| A probed sensor stays silent, 10 s after the last edit | `TestPromisesHoldWhileEveryColumnIsEdited` | 5544004510 | A refusal that the judge calls needless. No known issue has been shown to cover it. | Only replayed, and **not traced**. That morning's code fails too. It has no expected failure. |
 | A dithering OPC UA value settles | `TestValueThatDithersUnderStampsForItsChangesIsKnownOnceItSettles` | 11 of the 500 from 44001500, where 10 may be unknown | A needless refusal. Known: "Some sound polled devices are often unknown". | Matched. The code of that morning has the same 11. Of 3,000 seeds, 34 are unknown, which is within the test's 2%. |
 
 ## The new ones
