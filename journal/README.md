@@ -522,6 +522,7 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A second interrogation blinded a busy RTU](bug-r3-new-second-interrogation-refused.md)
 - [The sensor link's sockets lost devices, or held up their station](bug-r3-new-sensor-link-sockets.md)
 - [A short stop left a silent fed sensor too narrow](bug-r3-new-short-stop-and-a-fed-rate.md)
+- [A breach that a reply has shown is missed later](bug-r3-new-shown-breach-is-missed.md)
 - [A sensor stayed silent for good after its station began afresh](bug-r3-new-silent-for-good-after-a-rival.md)
 - [A gateway's slow refusal counted as its device's answer](bug-r3-new-slow-refusals-starve-a-line.md)
 - [One sensor's short heartbeat blinded its topic](bug-r3-new-slow-topics-and-bridges-copies.md)

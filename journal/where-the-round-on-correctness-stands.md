@@ -1,23 +1,10 @@
 # Where the round on correctness stands
 
-The numbers are those of the list of bugs at 8a76d5be. "Fixed" means that the listed cases, or their successors, hold. Other forms that are still open are in docs/known-issues.md.
-
-| bugs | state |
-| --- | --- |
-| 1, 6, 9, 20, 22 to 24, 28 to 30, 37, 38 | Fixed. |
-| 2 to 5, 7, 8, 10 to 19, 26, 27, 31 | Fixed, but other forms are open. |
-| 21 | Open. Its three deleted cases are back in known/. |
-| 25 | Mostly fixed in simulation. A heavier form is open: `TestKnownBugOverloadOutlastsARestartOfTheField`. |
-| 32 | Fixed. A restart of all the servers still refills a budget. |
-| 33 | Open: `report-numbers-fall-after-a-move`, `idle-station-not-counted` and, now and then, `dividing-uncounts-a-dead-meter`. |
-| 34 | Its four cases hold, and site 7335 and `tail -seed 6113 --plain` are mended. `edit-refuses-its-neighbours` and many of the older known issues are open. |
-| 36 | Its three cases hold, but other forms are open. |
-| 40 | [Each disagreement is settled](bug-r3-40-pages-disagree.md). |
-| 35, 39, 41 | Partly done. |
+[Another entry](every-bug-of-the-round.md) lists every bug with its state. The numbers are those of the list at 8a76d5be.
 
 No whole bug has been shown to be unfixable. A second reader agreed that these forms have the same bytes as a sound site:
 
-- 4: the first name in a list for a lone source, a list with no names, payloads that repeat, and a bridge's copy within a heartbeat.
+- 4: the first name in a list for a lone source, a list with no names, payloads that repeat, a bridge's copy within a heartbeat, and a lone quality of 0.
 - 5: a gateway with no sign of life, values that are polled less often than their heartbeat, and a value that froze before its first read.
 - 7: a file with no stamp that is cut between rows, and `1.255` in the first release's columns.
 - 11: a first delay, a cached birth, and the loss of a birth alone.
@@ -28,17 +15,20 @@ That reader rejected the arguments for the forms below. This is what has become 
 
 | wrong answer | what was done | what is left to try |
 | --- | --- | --- |
-| `lost-birth-leaves-no-gap` | A break in a node's pace, or another node's gap, brings a birth. The case gives neither sign. | A node whose pace is not yet learnt. |
+| `lost-birth-leaves-no-gap` | A break in a node's pace, or another node's gap, brings a birth. The case gives neither sign. | A device's second birth as a sign. |
 | `first-list-is-partial` | Fixed. A lone source is the agreed form above. | |
-| `quality-that-was-always-zero` | Fixed. | A value that is not 0, at a broker with no other quality. |
+| `quality-that-was-always-zero` | Fixed. | |
 | `older-value-replaces-a-padded-one` | Fixed for a steady padding. Doubting every fall blinded sound programs. | An interval that holds every value which may be the newest. |
-| two names of a broker with TLS | Fixed for one IP address. | A roll call across addresses. |
-| a file that is cut inside its last value | [Not changed](bug-r3-07-misread-files.md), since the standard allows such a file. | A second reader's verdict on that. |
+| two names of a broker with TLS | Fixed for one IP address. A roll call across addresses caused a wrong answer, and was undone. | |
+| a file that is cut inside its last value | [Not changed](bug-r3-07-misread-files.md), since the standard allows such a file. | Refusing every file with no last line break. A second reader holds that sparing them is a choice, and no proof. |
 | `stray-reply-within-the-noise` | Fixed once a stray has stood out. Bounding both replies refused sound, noisy meters on quick lines. | |
-| `two-clocks-stand-still` | [Three attempts failed](bug-r3-21-more-than-one-witness.md). | Asking only the stations that a reply uses. |
+| `two-clocks-stand-still` | [Four attempts failed](bug-r3-21-more-than-one-witness.md). | |
 | a rebuild that is taken for a rehearsal | Fixed. An undeclared rehearsal can now stop a site that 8a76d5be would have kept running. | |
-| `old-disks-repeat-report-numbers` | Fixed for a lead of 9 minutes to 37 hours. | Other leads. |
-| `full-restart-denies-a-narrowed-reading` | Fixed. | A rebuild, a lost partition and a large move. |
+| `old-disks-repeat-report-numbers` | Fixed for a lead of 4 s to 37 hours. A cure for longer ones made `version` fall, and was undone. | |
+| `full-restart-denies-a-narrowed-reading` | Fixed, also for a lost partition and a large move. An attempt for a rebuild failed. | |
+| an OPC UA node that freezes as its server moves | Fixed once the freeze has been seen. | Keeping each node's last stamp. |
+| an RTU that has shown no other master | Not changed. | Sending every such RTU the read of no object. |
+| a limit whose check is unpaid | Refusing turned away sound sites, and was undone. | Paying for checks between queries. |
 
 ## Cases whose set-up is outdated
 
@@ -55,9 +45,25 @@ That reader rejected the arguments for the forms below. This is what has become 
 | `slow-link-hides-a-backlog` | Its two rows read one topic, and are now twins. | Each has its own topic. |
 
 The successors are in known/mended, but for the second, which is a test of `sheet`. They hold, and [a second reader](replaced-tests-checked.md) found those nine as strict.
-All 410 older cases were run on f69443de. That showed one regression, `two-periods-in-a-sum`, which is [mended](bug-r3-new-markers-delay-a-sample.md).
-On 8d3e8900, 395 hold. Eight of those needed a second run, after a clash of ports or a failed control. Eight are outdated, as above, and five fail as known issues.
-`proxy-without-readyz` lacked nginx, and `overload-outlasts-a-field-restart` failed its control.
+
+## The final checks
+
+The last two fixes were 0a24ca87 and 79d8ae05. Each check names the code that it ran on.
+
+**A record of clients, on 79d8ae05.** A tester's own checker judged 48 runs of a minute under faults, on four quiet cores each. Of 804,779 requests, none was answered wrongly and nothing was lost.
+Three replies were late by under 50 ms, and 11 more while the checker stalled. Of 59,229 refusals that could be judged, 36 were needless. Another 1,453 broke lesser promises, mostly by report numbers that fell or sensors that were counted late.
+It does not cover tokens, MQTT, OPC UA, IEC 104, backups, or faults of disks and clocks.
+The same seeds on b4e15f20 had 14 replies flagged as wrong. Six led to [a fix](bug-r3-new-read-outlasts-its-period.md). Of the other eight, in seed 929, the one that was seen looked like the checker's mistake.
+
+**The older cases, on 0a24ca87.** Of 410, 393 held on a very busy machine. Nine are outdated, as above, and four fail as known issues. `overload-outlasts-a-field-restart` fails its control.
+`long-ranking-is-lost-in-python` failed, and `replace-that-fails-part-way` and `replaced-machine-boots-again` did not start. The same three did so in an earlier run, and then held on a quieter machine.
+
+**Releases.** On b4e15f20, a site went from 8a76d5be and back under load, and all 90,114 replies passed the audit. That release's Go and Python clients and its C library worked.
+The disks, backups, exports and device folders of 8a76d5be, 2807d74, bd47c2e and df31a54 opened whole.
+
+**Workloads, on 79d8ae05.** The six outside workloads, at a tenth of their size, are all valid in replay. None costs 1% more than at 8a76d5be.
+
+**Two cores.** `make test` passed in 45 minutes on a fresh clone of daa9e84c.
 
 ## What the fixes cost
 
@@ -83,28 +89,40 @@ A third used seed 99253. All twelve runs were valid, and none was starved.
 | answered | 100% | 100% | 71.0 to 71.1% | 71.0 to 71.1% |
 | p99 | 116 to 119 ms | 118 to 128 ms | 971 ms | 971 ms |
 
+The last used seed 110364. All twelve runs were valid. The third run of 8a76d5be lost 638 core-seconds to its host, and gave its worst figures. The third of 27275b35 lost 22.
+
+| | `day`, 8a76d5be | `day`, 27275b35 | `tail`, 8a76d5be | `tail`, 27275b35 |
+| --- | --- | --- | --- | --- |
+| field cost a second | 7,352 to 7,419 | 7,334 to 7,369 | 22,488 to 23,247 | 22,700 to 22,921 |
+| answered | 100% | 100% | 74.2 to 74.4% | 74.3 to 74.4% |
+| p99 | 110, 111 and 132 ms | 111, 115 and 119 ms | 971 to 977 ms | 971 ms |
+
+A whole minute of `trip` (seed 6113, 16 cores) was never valid. It had 40, 48 and 826 bad refusals at 8a76d5be, and 128, 461 and 479 at daa9e84c. No reply was late.
+The manual's figures for the running cluster and a lost centre were taken again on daa9e84c. Bracket's field cost on its nine sites was within 3% of the tables, with and without faults, so those were left. Its other figures were not taken again.
+
 ## The searches
 
-| search | new seeds | failures |
-| --- | --- | --- |
-| Disks and clocks | 4,000 | None. |
-| Brokers, nine tests | 2,000 each | 12 losses with no gap, 2 refusals just after a birth, and `SoundNodes` 9800733, which is not traced. |
-| Fed values, six tests | 2,000 each | `ExactAges` 9400053, which is the known restart after a stopped clock. |
-| False limits | About 1,730 | 9401119, which is fixed. 9410633 seems to be the judge's mistake, and the judge is unchanged. |
+Each search ran with `-seeds 5000`, from 44000000, on b4e15f20. The variants of the main search run a fraction of that. False limits, breaches, jumps, generations and the sensor link were then brought up to about 5,000 real seeds, on 79d8ae05.
+[One entry](bug-r3-39-seeds-of-the-final-searches.md) has most of the failures, and [another](bug-r3-new-shown-breach-is-missed.md) has four suspected wrong answers. The search of the alert rules was not run.
+
+These are not traced, and have no expected failure:
+
+- The sensor link's seeds 44012382, 44012899 and 45100180, and the main search's 5544004510, each refuse a query on a healed site.
+- In seed 44004584 of `TestChaosWithWitnesses`, two servers stay in recovery, and neither says what to do.
 
 ## Leads
 
 Suspected wrong answers come first.
 
-- One `explain` missed a rising on-demand value outside its limits by 0.02. That was before such values were widened, and has not been tried since.
-- That widening allows for 5 s of the rate at once, so a reading of 800 with a rate of 400 gives about 2,900. Widening by the read's real age would be tighter.
-- By reading: a full disk marks at most 10,000 breaches, and skips the rest.
-- After two rebuilds, a newer backup no longer revokes a token that an older one restored. Two servers that still run 8a76d5be can undo a rollback.
+- On a divided site with servers of two releases, moving a dead station's sensor and narrowing its limits gave 0 to 350 for a reading of 597.
+- By reading: a local link that drops just as a round moves may still skip a lone server's second check of its clock. An OPC UA server's new name and address lose what a namespace index meant.
+- Listeners of one broker with different mount points may be taken for one.
+- An on-demand value outside its limits is widened by 5 s of its rate at once. Widening by the read's real age would be tighter.
+- Freeing the disks after 48,000 marks gave some `no_quorum` refusals. A nearly full simulated site answered under 5% for 25 s after it was divided.
+- A Modbus value with a heartbeat that often falls to 0 loses up to 41% of its answers. A retained topic with occasional gaps loses up to 36%.
 - After an unbounded stop of its clock, a server can date both an old hold and its no too late. `cleared_age_seconds` vanished after restarts with one server away.
 - The case of a Mosquitto bridge's third copy failed once in 14 runs, perhaps because two runs shared ports.
 - One run of `trip` in seven had 387 late replies after [the change of scheduling](bug-r3-34-looks-starve-other-queries.md), with no sign of a starved machine.
-- A stored reading outside the limits briefly became unbounded again while other sensors were edited.
-- Seed 8810012 of the healed linked site is traced. Having an idle station show its clock's stop at once cures it, but a planted bug then needs a test of its own.
 - A broker that is paused during a roll call costs its neighbour about 3 s. One dropped interrogation blinds an RTU that ignores group 16 for about 30 s.
 - An edit that returns to a broken `max_rate` trusts it again, as the manual says. Remembering it would need a new level.
 - An RTU with 12 groups that its gateway slowly refuses costs its neighbour half its answers. So does a slow refusal of group 16, for short deadlines. Many dead units may fill a line, since a rest is at most a minute.
@@ -115,7 +133,7 @@ Suspected wrong answers come first.
 
 ## Not yet tested
 
-- These open bugs have no test that is expected to fail: limits that a small budget leaves unchecked, a number that gets the reports of `bdSeq`, RTUs that reply out of order, and several of the refusals.
+- These open bugs have no test that is expected to fail: a check of a limit that outlasts half the deadline, last readings in a move between servers that are cut off, a reading that cannot be stored and is not named, and several of the refusals.
+- No fix was tried for the first of those, for `loose-refusals`, or for the bugs that the last searches found.
 - The simulations still excuse a raced query's `no_server`, and demand answers only once faults have healed. The feeders' simulation does not demand a reply.
-- No tester has tried the cure for the overload, the change of scheduling, the new alert rules, the record's gaps, or the cures for the last testers' finds in the checks of limits, Modbus, MQTT and the feed.
-- No tester has run the C library, or the device folders of OPC UA, IEC 104 and MQTT across releases.
+- No tester has tried the cure for the overload under a lasting load, or the lone server's second check of its clock on real processes.
