@@ -58,7 +58,7 @@ The same seeds on b4e15f20 had 14 replies flagged as wrong. Six led to [a fix](b
 **The older cases, on 0a24ca87.** Of 410, 393 held on a very busy machine. Nine are outdated, as above, and four fail as known issues. `overload-outlasts-a-field-restart` fails its control.
 `long-ranking-is-lost-in-python` failed, and `replace-that-fails-part-way` and `replaced-machine-boots-again` did not start. The same three did so in an earlier run, and then held on a quieter machine.
 
-**Releases.** On b4e15f20, a site went from 8a76d5be and back under load, and all 90,114 replies passed the audit. That release's Go and Python clients and its C library worked.
+**Releases.** On 79d8ae05, a site went from 8a76d5be and back under load, and all 90,114 replies passed the audit. That release's Go and Python clients and its C library worked with b4e15f20.
 The disks, backups, exports and device folders of 8a76d5be, 2807d74, bd47c2e and df31a54 opened whole.
 
 **Workloads, on 79d8ae05.** The six outside workloads, at a tenth of their size, are all valid in replay. None costs 1% more than at 8a76d5be.
@@ -103,7 +103,7 @@ The manual's figures for the running cluster and a lost centre were taken again 
 ## The searches
 
 Each search ran with `-seeds 5000`, from 44000000, on b4e15f20. The variants of the main search run a fraction of that. False limits, breaches, jumps, generations and the sensor link were then brought up to about 5,000 real seeds, on 79d8ae05.
-[One entry](bug-r3-39-seeds-of-the-final-searches.md) has most of the failures, and [another](bug-r3-new-shown-breach-is-missed.md) has four suspected wrong answers. The search of the alert rules was not run.
+[One entry](bug-r3-39-seeds-of-the-final-searches.md) has most of the failures, and [another](bug-r3-new-shown-breach-is-missed.md) has five suspected wrong answers. The search of the alert rules was not run.
 
 These are not traced, and have no expected failure:
 
