@@ -7,7 +7,7 @@ VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)
 .PHONY: test
 test:
 	go test -p 2 -count=1 -timeout 60m ./...
-	go test -race -count=1 -run BesideThePlanner ./internal/node
+	go test -race -count=1 -run BesideThePlanner ./internal/engine/node
 
 # Fails unless the tests catch every planted bug. It fills every core, so run nothing timed beside it.
 .PHONY: planted

@@ -14,8 +14,8 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/lab/uptest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/testkit/uptest"
 )
 
 // described makes requests, and checks them and their responses against the server's own description.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestDownloadThatHoldsUpHealthChecksIsNotCutOff(t *testing.T) {

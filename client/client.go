@@ -13,8 +13,8 @@ import (
 	"sync"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 // Config says where a cluster is and how to get in.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestQueryLeavesABalancersServerThatIsCutOff(t *testing.T) {

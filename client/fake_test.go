@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const answerJSON = `{"status":"answer","low":1,"high":2}`

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // TestAnotherModuleImportsTheClient runs the manual's program by the manual's commands, against a port where nothing listens.

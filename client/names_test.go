@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestSlowNameServerIsNotHeldAgainstAServer(t *testing.T) {

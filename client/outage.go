@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // In an outage thousands of queries wait, and are all moved at once as each server goes or returns. The servers may be starting

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 func mustRefuse(t *testing.T, c *Client, deadlineMs int) *RefusalError {

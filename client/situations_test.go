@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // The Python client is held to the same table. Each server's reply has its place as its id, and Returns is the id that the caller gets.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 const (

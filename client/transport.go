@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 const (

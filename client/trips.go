@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A round trip that is older than tripLasts may be of a slow spell, so the least that was ever seen is told.

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // rereadEvery is how long a replaced authority file can go unnoticed.

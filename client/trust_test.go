@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 func TestRevokedServerGetsNoToken(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 var errOld = errors.New("the reply was read after its deadline, and is no longer current")

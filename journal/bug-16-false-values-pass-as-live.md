@@ -8,7 +8,7 @@
 | 640 was answered as [0, 0] when a gateway zeroed a dead unit | The heartbeat's fall counted as a beat | Values that are all zeros or all ones count only between two reads of the heartbeat that are not | `TestRegistersThatAGatewayHasBlankedAreUnknown` |
 | A frozen OPC UA value was fresh if its stamp lay ahead, or its reply had no time | A negative age was taken as 0 | The server's time is asked for. Without it, or with a stamp ahead of it, the value is unknown | `TestOPCUAOldValueIsUnknownUnlessTheServerStampsOnlyChanges`, `TestOPCUAStampThatStoppedInTheFutureNeverComesTrue` |
 | 640 was answered as [1, 1] | Of two types at one IEC 104 address, the last won | The point is unknown. A parameter is no type | `TestRTUAddressWithTwoTypesIsUnknownButAParameterIsNoType` |
-| A register in whole degrees gave replies that held neither it nor the temperature | Nothing enforced that `max_rate` covers the step | Such a row is refused. Where only a reply shows the step, or the row is already stored, the read is dated back | `TestWideningOnDemandCoversARegistersStep`, and the refusals in `internal/inventory/ondemand_test.go` |
+| A register in whole degrees gave replies that held neither it nor the temperature | Nothing enforced that `max_rate` covers the step | Such a row is refused. Where only a reply shows the step, or the row is already stored, the read is dated back | `TestWideningOnDemandCoversARegistersStep`, and the refusals in `internal/model/inventory/ondemand_test.go` |
 
 The heartbeat now also goes by the clock that counts a suspension. No test shows that.
 

@@ -13,6 +13,6 @@ number before it revoked it. The authority was told from a party by its name as 
 and only then writes the folder: signing comes first so that a mistyped host revokes nothing. A name must be one folder's, and its
 certificate not an authority's. `issue` had the same fault as `replace`, since it overwrote a certificate that it could not read; it now refuses.
 
-**Tests.** `internal/creds/site_test.go`.
+**Tests.** `internal/transport/creds/site_test.go`.
 
 **Cost.** None. A party whose folder is taken out of the site still cannot be revoked; the manual says to keep the site whole.

@@ -22,8 +22,8 @@
 **What was rejected.** The tried fix gave the limits before a read was asked for. But a slow request reaches its device later than that, so a narrower window of double counting remained.
 Keeping only the latest read would have let a quick sensor undo a round that waits for a slow one, again and again.
 
-**Tests.** In `internal/node`: `TestReadWithABrokenRateSaysNothingOfAnEarlierInstant`, `TestBrokenRateDoesNotBoundTheAgeOfARead` and `TestWaitingQueryDropsARateThatBreaksMeanwhile`.
-The last passed on the old code at first, since both its sensors were in one part. In `internal/evidence`: `TestEarlierInstantKeepsItsLimitsHoweverOftenTheyNarrow`, `TestBadReadingBeforeTheEndOfAnExcursionIsPartOfIt` and `TestBrokenRateNoLongerNarrowsABand`.
+**Tests.** In `internal/engine/node`: `TestReadWithABrokenRateSaysNothingOfAnEarlierInstant`, `TestBrokenRateDoesNotBoundTheAgeOfARead` and `TestWaitingQueryDropsARateThatBreaksMeanwhile`.
+The last passed on the old code at first, since both its sensors were in one part. In `internal/engine/evidence`: `TestEarlierInstantKeepsItsLimitsHoweverOftenTheyNarrow`, `TestBadReadingBeforeTheEndOfAnExcursionIsPartOfIt` and `TestBrokenRateNoLongerNarrowsABand`.
 
 **Cost.** A query that must read a sensor with a broken rate takes one more barrier. Such a sensor stands at its limits while its values are older than its heartbeat, or three periods, until its rate is corrected.
 Each live sensor keeps 64 bytes for each read of the last 5 s.

@@ -15,7 +15,7 @@ Every decision, min and max waits, for up to half its deadline, for the first re
 A later check of the core broke that fix. A station that has never timed a sensor's reply calls a slow one silent, and any silence ended the wait. It now ends only when the sensor is unreachable, as the manual says.
 `TestFirstReadIsAwaitedAlthoughItsStationTakesItForSilent` shows that.
 
-**Tests.** `TestVerdictByLimitsNeverComesBeforeTheFirstRead` and `TestLimitsOfAnUnreadSensorDoNotCompleteADecision` in `internal/node`, and `TestEachGroupIsSettledByItsOwnLimit` in `internal/query`.
+**Tests.** `TestVerdictByLimitsNeverComesBeforeTheFirstRead` and `TestLimitsOfAnUnreadSensorDoNotCompleteADecision` in `internal/engine/node`, and `TestEachGroupIsSettledByItsOwnLimit` in `internal/model/query`.
 
 **Cost.** The first such decision about a slow sensor is refused if its read does not fit three quarters of the deadline.
 

@@ -12,7 +12,7 @@ The fuzzer's inventory had no numbers, so it could not get there.
 **Fix.** The scaled limit stops at the largest float. The code that already moves an inexact limit to its right side then keeps the verdict exact.
 Refusing large limits was rejected: a script may well use its language's largest float for "never".
 
-`internal/contain` turns a panic into a logged error. It is deferred inside the functions that parse or resolve a query, a scope, a file or a JSON body, so no caller can forget it.
+`internal/base/contain` turns a panic into a logged error. It is deferred inside the functions that parse or resolve a query, a scope, a file or a JSON body, so no caller can forget it.
 They change nothing that is shared, but for caches of finished results. The engine and the log still stop at a panic.
 
 `missing_number` and `mixed_numbers` were also missing from the mistakes that need a confirmed inventory, so a server that was cut off called good queries wrong, and gave numbers away.

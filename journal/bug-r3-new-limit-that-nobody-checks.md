@@ -10,7 +10,7 @@ The two with a budget were regressions from bug 32.
 A bad read is repeated with the same backoff as a silent one. A budget pays for these reads, and keeps half its savings from those on which no verdict or extreme hangs.
 A verdict is withheld for a meter with no read since the floor, and for one whose first reads are bad, until 5 s after the first.
 
-**Tests.** Those in `internal/node/recheck_test.go`. All but the one of a meter that always reads badly failed first.
+**Tests.** Those in `internal/engine/node/recheck_test.go`. All but the one of a meter that always reads badly failed first.
 The first passed on the old code at first, because another point of its meter was out of range, which had the meter read each period.
 
 **Cost.** One read a minute for each meter near a limit while it is asked about. A decision or extreme that has not been asked for over a minute waits for those reads, for up to half its deadline.

@@ -102,5 +102,5 @@ Three and two sums with 5 s deadlines were refused, which left their classes 98.
 [Waiting](waiting-for-later-vouches.md) saves 2 to 3% of field cost.
 
 One run that held queries back for up to 60% of their deadlines had a class that was 98.9% good.
-The simulation encodes each link message afresh, so only the real runs and `internal/wire`'s tests cover the coding against a sensor's last contact.
+The simulation encodes each link message afresh, so only the real runs and `internal/model/wire`'s tests cover the coding against a sensor's last contact.
 The Python client was installed from a git URL with a local `setuptools`, and the package's install scripts were not run by hand.

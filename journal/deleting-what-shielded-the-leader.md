@@ -42,7 +42,7 @@ Each cell is lines, numeric constants, and the durations among those.
 | `internal/cluster` | 2,864; 42; 21 | 3,166; 49; 21 | 2,814; 34; 6 |
 | all that a query waits for | 15,538; 279; 108 | 16,540; 296; 119 | 15,657; 261; 92 |
 
-The last row is the sum of the three, without `internal/cluster` in the last column. "Decisions" is `internal/node` and all that it imports, apart from the
+The last row is the sum of the three, without `internal/cluster` in the last column. "Decisions" is `internal/engine/node` and all that it imports, apart from the
 vocabulary (`api`, `inventory`, `query`, `wire`, `clock`, `interval`) and `internal/cluster`. Lines include comments and blanks, and leave out tests and generated codecs.
 A constant is a value in a `const` declaration, found with `go/ast`, that holds a number or a unit of time and no `iota`. So limits and sizes of formats count, and
 numbers written inline do not.

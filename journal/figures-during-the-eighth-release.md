@@ -105,7 +105,7 @@ A station process on two cores held 10,000 devices over DTLS in under 1 GB, and 
 
 ## Reading on demand
 
-    go test ./internal/node -run TestReadsFollowWhatIsAsked -v
+    go test ./internal/engine/node -run TestReadsFollowWhatIsAsked -v
 
 Twenty modelled meters of ten points, with no free signal and round trips of 300 ms, are asked for their average each second, in virtual time.
 Reading each once a second would take 1,200 reads a minute. [On demand](../docs/devices.md#reading-on-demand) it takes 32 for an accuracy of 2, 210 for 0.35, and none once the questions stop.
@@ -120,7 +120,7 @@ Its one planning goroutine was busy nearly all the time, so that is close to the
 
 ## New questions
 
-    go test ./internal/planner -run none -bench NewQuestion
+    go test ./internal/engine/planner -run none -bench NewQuestion
 
 This measures all the time that the planner spends on a question which it has never seen. Each count has a new threshold, and each sum or max a new selector.
 The field is scripted: its stations have 25 sensors and clocks of their own, and keep vouching and pushing. Except under a max, one sensor in 4,000 is silent.
@@ -162,7 +162,7 @@ These runs have 100,000 sensors and 3,000 queries a second, in virtual time. All
 The next table gives the processor time for a [new question](#new-questions) over 48,000 sensors, in milliseconds. Each cell is the range of three runs on one core of a busy machine.
 Its last three rows are the work of reading a new text, which each server does once, outside the planner.
 
-    go test ./internal/planner ./internal/query -run none -bench 'NewQuestion|NewLimit'
+    go test ./internal/engine/planner ./internal/model/query -run none -bench 'NewQuestion|NewLimit'
 
 | | plain | with a number |
 | --- | --- | --- |
@@ -202,7 +202,7 @@ These are the ratios of field cost on twelve other sites of about 10,000 sensors
 | `quantile(0.5)` | its count | 1.48 | 3.07, and 2.22 on the next |
 | `quantile(0.95)` | its count | 1.43 | 2.39, and 1.84 on the next |
 
-    go test ./internal/planner -run none -bench 'NewQuestion/(max|topk|quantile)/48000$'
+    go test ./internal/engine/planner -run none -bench 'NewQuestion/(max|topk|quantile)/48000$'
 
 In one run on a busy shared machine, a new `topk(10)` of 48,000 sensors took 4.7 ms of the planner's time, a new quantile 5.9 ms, and a new max 2.3 ms.
 Asked 100 times a second, they took 2.2, 2.6 and 0.9 ms each time.
@@ -218,7 +218,7 @@ The cold start fills that machine, and replies were late in three other runs, wh
 Each server keeps the whole inventory, at about 110 bytes a sensor, or more with sources or long names. A change of one cell takes about half a second.
 `bracket inventory apply` takes about 6 s, and 600 MB of the leader's memory, for each million sensors.
 
-    go test ./internal/planner -run none -bench LongestTick -benchtime 1x
+    go test ./internal/engine/planner -run none -bench LongestTick -benchtime 1x
 
 This asks one very dear question over 480,000 of a million sensors, and reports the most CPU time for which the planner kept frames waiting.
 In four runs on two machines that was 2 to 10 ms for an exact count, an exact max, 10,000 groups, a list and an explanation. It was 19 to 28 ms for a sum that probes most of its sensors.

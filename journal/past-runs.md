@@ -199,8 +199,8 @@ These are from the shared 32-core machine while it was busy. They are of the sec
 
 | operation | time | command |
 | --- | --- | --- |
-| choosing among 48,000 probes for a count, a sum, a min | 0.27, 0.38, 0.58 to 0.65 ms; counts and sums within 0.13% of the fractional bound, or that bound rounded up | `go test -bench . ./internal/cover` |
-| reading an inventory of 100,000 and 1,000,000 rows | 0.30 and 2.2 s | `go test -bench Read ./internal/inventory` |
+| choosing among 48,000 probes for a count, a sum, a min | 0.27, 0.38, 0.58 to 0.65 ms; counts and sums within 0.13% of the fractional bound, or that bound rounded up | `go test -bench . ./internal/engine/cover` |
+| reading an inventory of 100,000 and 1,000,000 rows | 0.30 and 2.2 s | `go test -bench Read ./internal/model/inventory` |
 | applying them to three idle servers on 10 cores, three times at `c7eab30` | 0.81 to 0.87 s, and 8.1 to 8.5 s | `bracket inventory apply` |
 | applying 100,000 rows at 3,000 queries/s, 16 times at `964e6f4` | 2.6 to 2.9 s; no late reply, and at most 12 refusals | `bracket inventory apply` |
 | electing a leader after the last one's connections close, or after it is cut off | median 21 and 142 ms | `go test ./internal/cluster -run '^$' -bench Failover -benchtime 30x` |

@@ -17,7 +17,7 @@ in a bare carriage return are refused with advice, not read.
 
 ## A million rows
 
-`go test -bench Read ./internal/inventory`, 12 columns, on a 32-core machine with other work running:
+`go test -bench Read ./internal/model/inventory`, 12 columns, on a 32-core machine with other work running:
 
 | version | 100,000 rows | 1,000,000 rows | allocated for the million |
 | --- | --- | --- | --- |

@@ -95,7 +95,7 @@ This one was for design, and then for the [safe defaults](safe-defaults.md). It 
 | what was found | what was done |
 | --- | --- |
 | One package of 39 files held every command | A package for each audience: `ask`, `operate`, `site` and `lab`. The test of imports now sees that only `lab` uses the harness |
-| Seven packages of tests had their own `must`, and others their own waiting and ports | `internal/lab/testtool`. The audit keeps its own, since it shares no code |
+| Seven packages of tests had their own `must`, and others their own waiting and ports | `internal/testkit/testtool`. The audit keeps its own, since it shares no code |
 | The checker's yardstick lay in two other files, and the launcher's data folder among its start and stop | Each has a file |
 | The docs' test followed only paths under `internal` | It also checks scripts, names of tests and links |
 | The driver for time-series databases had no test, and counted every value at a relative accuracy as wrong | Mended, and tested against Prometheus. The published comparison asked none |

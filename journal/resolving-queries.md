@@ -11,7 +11,7 @@ Two separate caches fail the second, because a cached question keeps its evicted
 one least-recently-used list with a budget in bytes, and using a question uses its selection just after. A selection
 therefore leaves only after all its questions. A test sends 50,000 selectors through a 1 MB budget and checks that.
 
-`go test -bench Resolve ./internal/query`, 48,000 sensors that all have different limits, 32 cores:
+`go test -bench Resolve ./internal/model/query`, 48,000 sensors that all have different limits, 32 cores:
 
 | case | time |
 | --- | --- |
@@ -57,7 +57,7 @@ passed this test, and not one that excludes a real sensor, so it was not done.
 
 One must read and write 400 kB of members and read about 1 MB of codes and limits: about 0.2 ms. It took thirty times
 that, because the limits were read from the inventory's wide rows and counted in two maps. The catalog now keeps each sensor's
-rank among the distinct limits. `go test -bench FleetWide ./internal/query`, 100,000 sensors, in ms:
+rank among the distinct limits. `go test -bench FleetWide ./internal/model/query`, 100,000 sensors, in ms:
 
 | selector | limits | at first | with look-ups and the DFA | with ranks too, and tighter loops |
 | --- | --- | --- | --- | --- |

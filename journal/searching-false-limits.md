@@ -19,4 +19,4 @@ On the last release, 27 of the first 60 seeds failed: 26 for a denied value, and
 
 After those fixes, 200 more seeds gave one failure, which was the judge's. In seed 5061 a bound at 6 s happened to equal the value that the sensor took at 24 s, and so passed for a showing of it. A value now counts as shown only once it has come.
 
-The simulated field has no real devices that are read on demand, so those have their own tests in `internal/node`. The search never restarts all the holders of a reading at once, which would lose it.
+The simulated field has no real devices that are read on demand, so those have their own tests in `internal/engine/node`. The search never restarts all the holders of a reading at once, which would lose it.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // followDeviceGuide runs a protocol's page, with the values that a reader would give its variables.

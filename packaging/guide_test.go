@@ -9,8 +9,8 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // guideBlocks returns the commands of the site guide. The first block installs.

@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // shell runs a script in the checkout with bash, and returns what it printed. It ends the script's background jobs.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // withoutDownloads also has each of the guide's pauses last as long as a busy machine needs, and lets a refusal pass.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // untilTheFeederShowsIt has the tutorial's pauses last as long as a busy machine needs, and lets a refusal pass.

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/sensorwire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestSilenceAllowsForOneHeartbeat(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/sensorwire"
 )
 
 // memory is what a point needs in order to find a breach and tell of it. It outlasts gaps in the samples, and sessions.

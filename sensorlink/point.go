@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/sensorwire"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // timingMemory is how far back a point's timing speaks, in milliseconds.

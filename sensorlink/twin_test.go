@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/sensorwire"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (

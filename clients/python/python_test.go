@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/lab/uptest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/testkit/uptest"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 func python(t *testing.T, environment []string, args ...string) (string, error) {

@@ -18,8 +18,8 @@ import (
 
 	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/check"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func tinyWorkload(t *testing.T, length time.Duration, faults ...workload.Fault) (dir string) {

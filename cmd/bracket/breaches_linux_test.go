@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // These tests run real servers and a real station, and kill them. Their one meter has limits of 0 and 100.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 func TestCredentialsNameTheStationsThatAPatternMatches(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestEstimateFitsOneScreen(t *testing.T) {

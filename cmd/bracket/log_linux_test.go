@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestServerOutlivesItsLogCollector(t *testing.T) {

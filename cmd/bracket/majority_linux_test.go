@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // This is the drill of docs/tasks/rebuild-from-a-survivor.md. Servers 1 and 2 are lost for good, and server 3 goes on alone.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // TestAnOperatorsDay runs each command against a server that starts with no inventory.

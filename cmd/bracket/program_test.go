@@ -5,7 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // asProgram makes the test binary act as bracket, for a test and for the processes that it starts in turn.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/uptest"
+	"halden.example/bracket/internal/testkit/uptest"
 )
 
 func TestQueryAndWatch(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var update = flag.Bool("update", false, "rewrite the reference of commands")

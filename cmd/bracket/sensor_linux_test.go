@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // linkedSite is a real server and a real station, with one meter on the sensor link.

@@ -18,9 +18,9 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/lab/launch"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const tinyScale = 0.01

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/cluster/lineage"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // lateAfter leaves a change's caller time to ask for its confirmation, so that it is not recorded twice.

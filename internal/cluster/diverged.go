@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const divergedPoll = time.Second

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"sync"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 // diskFaults passes on why a server's log cannot be written, since to the others it only looks slow.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/mailbox"
+	"halden.example/bracket/internal/base/mailbox"
 )
 
 func TestEveryServerNamesALogThatOneHasSetAside(t *testing.T) {

@@ -3,9 +3,9 @@ package cluster
 import (
 	"cmp"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/cluster/lineage"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // hear notes what a process has said of its disk.

@@ -3,8 +3,8 @@ package cluster
 import (
 	"fmt"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // leadership is what a seat knows only while it leads, for one term. The term is the epoch.

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Config is what a Member is made of.

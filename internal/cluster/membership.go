@@ -12,8 +12,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // changes are a leader's changes to the member list, which go through the log one at a time.

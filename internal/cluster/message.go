@@ -5,7 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halden.example/bracket/internal/cluster/lineage"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 //go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false -unexported

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const permitPoll = 100 * time.Millisecond

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster/lineage"
-	"halden.example/bracket/internal/lab/linktest"
+	"halden.example/bracket/internal/testkit/linktest"
 )
 
 func TestMessagesPassBetweenReleases(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/cluster/lineage"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

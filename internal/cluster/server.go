@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/base/mailbox"
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/cluster/lineage"
-	"halden.example/bracket/internal/mailbox"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 const (

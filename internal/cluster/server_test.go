@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 var noLog = slog.New(slog.DiscardHandler)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 var errUnsettled = errors.New("this server has stored changes that it has yet to apply")

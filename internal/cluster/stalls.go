@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A server whose disk is full or hangs still votes and answers heartbeats, and acknowledges nothing.

@@ -3,8 +3,8 @@ package cluster
 import (
 	"slices"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/lineage"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // ReceiveStray takes a message from a process that has a server's number, while Network sends to another.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // bulkLink carries a leader's bulk messages in order, as a connection does, and loses those that find its queue full.

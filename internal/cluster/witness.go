@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/lineage"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Disks that were put back are in the state that they had on the day of the copy, so they cannot tell that they are old.

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // scrapedSite is a Prometheus that holds two minutes of scrapes of three servers, at which every group says no.

@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 )
 
 // Ask implements httpapi.Engine.

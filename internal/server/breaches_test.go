@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // expectStretch asks a server as soon as it is ready. No reply may deny the reading, and one must come to show it.

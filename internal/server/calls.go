@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 //go:generate go tool msgp -file calls.go -o codec_gen.go -io=false -tests=false -unexported

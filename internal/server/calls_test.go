@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestACallEndsSoonAfterItOrItsOutcomeIsLost(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // revokeAcrossACut revokes a token while one server is cut off. honoured reports whether that server still names a question to it.

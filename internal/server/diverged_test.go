@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // copyDisk returns a function that puts the stopped server's disk back to what it is now.

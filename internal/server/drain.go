@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestStoppingServerAnswersNewConnectionsWhileItIsUnready(t *testing.T) {

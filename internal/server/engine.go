@@ -3,9 +3,9 @@ package server
 import (
 	"sync/atomic"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/resolver"
 )

@@ -6,10 +6,10 @@ import (
 	"runtime"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 // coordinateEvery is shorter than a node's tick, since a round passes its coordinator several times.

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"testing"
 
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/lab/linktest"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/peer"
-	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/replica"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/testkit/linktest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 // FuzzPeerMessages demands that what one server sends another is refused, or reads the same when it is sent on.

@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing"
 )
 

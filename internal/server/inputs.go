@@ -5,14 +5,14 @@ import (
 	"runtime"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/memory"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/placement"
-	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/base/memory"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/placement"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // agreeWithin is longer than the servers wait for one that is slow to build an inventory.

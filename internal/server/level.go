@@ -3,11 +3,11 @@ package server
 import (
 	"context"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/wire"
 )
 
 // enforceLevel has both links turn away the programs that cannot work at it.

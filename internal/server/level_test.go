@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestSiteTellsItsLevelsAndIsNotRaisedPastThem(t *testing.T) {

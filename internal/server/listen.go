@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 // listenAddress is where to listen so as to be reached at address. Debian gives a machine its own name as 127.0.1.1,

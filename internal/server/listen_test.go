@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 func TestOnlyAGuardedServerWidensANameThatMeansLoopback(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/replica"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

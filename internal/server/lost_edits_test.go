@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"halden.example/bracket/client"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // operator is one administrator of a site.

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"sync"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/durable"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 const (

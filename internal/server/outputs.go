@@ -5,11 +5,11 @@ import (
 	"log/slog"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
-	"halden.example/bracket/internal/wire"
 )
 
 // The methods of node.Outputs run on the nodes' goroutines, so none of them waits or encodes.

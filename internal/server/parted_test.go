@@ -12,8 +12,8 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // relay returns an address that leads to another, until ctx ends.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/census"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // newSplitSite has station north in one partition, and south in another.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestPatchIsInForceOnEveryServerAndOutlivesThem(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/peer"
-	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/replica"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 // messageEncoder writes a beat's runs after the rest of its message. Each peer is usually sent the same run, which is encoded once.

@@ -4,10 +4,10 @@ import (
 	"reflect"
 	"testing"
 
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/replica"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestEachPeerGetsItsOwnRunsWhateverWasEncodedBefore(t *testing.T) {

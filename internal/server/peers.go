@@ -5,11 +5,11 @@ import (
 	"log/slog"
 	"sync"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/peer"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 const peerQueue = 4096

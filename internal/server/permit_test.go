@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // loseEveryDisk also takes the operator's first step towards a restore.

@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 const alertRules = "../../packaging/alerts.yml"

@@ -18,8 +18,8 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // listen calls serve for each connection to the address that it returns, until the test ends.

@@ -17,14 +17,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/base/gobs"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/durable"
-	"halden.example/bracket/internal/gobs"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // The log on this server's disk may have breaches that the cluster has lost, and joining the cluster replaces that log.

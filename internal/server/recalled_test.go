@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestServerWithADamagedCopyOfItsBreachesRejoins(t *testing.T) {

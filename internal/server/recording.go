@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/peer"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/costs"
 	"halden.example/bracket/internal/server/record"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 // keepRecord writes the record of replies, each with its part of the pushes and vouches.

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/record"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestAnyServerLooksUpAnyReply(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestDamagedDiskDoesNotBringBackTheFirstInventory(t *testing.T) {

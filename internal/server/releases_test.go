@@ -3,10 +3,10 @@ package server
 import (
 	"testing"
 
-	"halden.example/bracket/internal/lab/linktest"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/server/costs"
 	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/testkit/linktest"
 )
 
 func TestMessagesPassBetweenReleases(t *testing.T) {

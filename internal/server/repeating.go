@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 // repeatQuestions asks this server's share of the standing questions, and trades results with the other servers.

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 func TestRestoreRevivesNoRevokedToken(t *testing.T) {

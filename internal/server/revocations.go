@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 //go:generate go tool msgp -file revocations.go -o revocations_gen.go -io=false -tests=false -unexported

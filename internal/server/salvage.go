@@ -7,8 +7,8 @@ import (
 	"os"
 	"strings"
 
+	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/durable"
 	"halden.example/bracket/internal/server/registry"
 )
 

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // security closes a server's three ports. The zero value leaves them plain, which is allowed on loopback only.

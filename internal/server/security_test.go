@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 func codeOf(err error) string {

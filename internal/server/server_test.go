@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestEveryServerAnswers(t *testing.T) {

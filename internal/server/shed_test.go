@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // Just after the cut its lease still runs, as it does for a server whose clock has stood still.

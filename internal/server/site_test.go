@@ -15,14 +15,14 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/live"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // The sensors read 1, 2 and 3, always.

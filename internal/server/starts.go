@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/record"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 //go:generate go tool msgp -file starts.go -o starts_gen.go -io=false -tests=false -unexported

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // headerBytes is IPv4 and TCP with timestamps. A plain stream sends one TLS record a second, which TCP acknowledges.

@@ -7,14 +7,14 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/census"
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // stepWindow is the usual gap between scrapes, so that every step is seen by one.

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/lineage"
-	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 const offerEvery, doubtEvery = 25 * time.Millisecond, 250 * time.Millisecond

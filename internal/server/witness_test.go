@@ -13,11 +13,11 @@ import (
 
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/cluster/lineage"
-	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // startWitness runs a station that starts with the given witness, and returns its latest.

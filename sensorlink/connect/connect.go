@@ -12,9 +12,9 @@ import (
 	"os"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/transport/creds"
 	"halden.example/bracket/sensorlink"
 )
 

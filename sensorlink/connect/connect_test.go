@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/sensorwire"
 	"halden.example/bracket/sensorlink"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/pion/dtls/v3"
 	dtlsnet "github.com/pion/dtls/v3/pkg/net"
 
-	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // nextAddress gives each of the station's addresses a try, in whatever order its name gives them, before any has another.

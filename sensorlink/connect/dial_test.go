@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/sensorlink"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/pion/dtls/v3"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 func TestDeviceStopsSpeakingToARevokedStation(t *testing.T) {

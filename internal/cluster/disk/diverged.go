@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 )
 
 // DivergedPattern names the logs that were set aside because the one that replaced them lacked some of their changes.

@@ -16,8 +16,8 @@ import (
 	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
 
-	"halden.example/bracket/internal/durable"
-	"halden.example/bracket/internal/mailbox"
+	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/base/mailbox"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 )
 
 // A note is kept in the name of an empty file, since a full disk can still rename that.

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 )
 
 // Permit is an operator's leave to do one thing, once. It is an empty file beside the log's folder, which is deleted as it is used.

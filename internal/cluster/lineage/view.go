@@ -3,7 +3,7 @@ package lineage
 import (
 	"slices"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // View is all that one server knows, at one moment, of its own log and of the others'.

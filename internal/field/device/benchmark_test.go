@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // BenchmarkRead reads 100 sensors of one device over loopback. Most of the time is the Python server's.

@@ -7,7 +7,7 @@ import (
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/field/device/modbus"
 	"halden.example/bracket/internal/field/device/opcua"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // These are all that a caller needs in order to read.

@@ -3,8 +3,8 @@ package device
 import (
 	"testing"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestSensorWithoutAValidSourceIsUnknown(t *testing.T) {

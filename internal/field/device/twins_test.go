@@ -6,8 +6,8 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestOneOriginUnderTwoNamesIsUnknown(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/sensor"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // channel is one sensor of a station's sensor list.

@@ -15,15 +15,15 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/feedsocket"
 	"halden.example/bracket/internal/field/hub"
 	"halden.example/bracket/internal/field/sensorsocket"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // Links is the servers' side, as fieldlink.Dial gives it.

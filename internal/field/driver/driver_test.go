@@ -11,13 +11,13 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 const period = 100 * time.Millisecond

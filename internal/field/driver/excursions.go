@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/base/mailbox"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/mailbox"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A reading that keeps climbing is saved only once in excursionsRest.

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/field/feedsocket"
 	"halden.example/bracket/internal/field/mqtt"
 	"halden.example/bracket/internal/field/mqttsocket"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // fedSensors joins the sampler of fed sensors to what brings their values.

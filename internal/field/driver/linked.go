@@ -6,9 +6,9 @@ import (
 	"net"
 	"sync"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/hub"
 	"halden.example/bracket/internal/field/sensorsocket"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // startHub returns the devices' datagrams, or nil if there is no socket for them.

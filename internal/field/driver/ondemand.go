@@ -3,8 +3,8 @@ package driver
 import (
 	"context"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // standBy opens a poller that reads only when it is asked to. It holds no goroutine in between.

@@ -7,9 +7,9 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 	"github.com/otfabric/go-iec104/server"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // twoPoints start devices whose points read 10 and 11, and give their addresses and sources.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // sample is one reply of a device. Readings[i] is of its poller's channels[i].

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestEachKindOfCauseIsLoggedOnce(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/durable"
-	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 const saveAgainAfter = 10 * time.Second

@@ -7,8 +7,8 @@ import (
 	"reflect"
 	"testing"
 
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 func TestWitnessOutlastsARestartUnlessItsFileIsDamaged(t *testing.T) {

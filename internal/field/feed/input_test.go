@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // meter writes to an Input. Each value is the millisecond at which it was measured.

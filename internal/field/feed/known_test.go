@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestKnownBugFedSensorIsUnknownAfterARestart(t *testing.T) {

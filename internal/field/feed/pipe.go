@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // LookEvery is how often an idle pipe must be looked at. A value is dated up to so much too early.

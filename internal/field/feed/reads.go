@@ -3,8 +3,8 @@ package feed
 import (
 	"slices"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // maxOpenReads is how many reads of one point may still be answered. So a head-end that is slower than Config.Wait is heard too.

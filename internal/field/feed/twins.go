@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // twins has the channels that read each value at a broker, whatever options they read it with.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/model/clock"
 )
 
 func TestProgramsThatFindNoRoomShareOneWait(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"os"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Watch tells of all that is written to a file such as standard input, as a Socket does for one program. It returns at the file's end.

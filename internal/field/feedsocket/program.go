@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // lastWords is how long a program that has ended its input has to read its errors.

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Watched is a connection that tells how far its reader has caught up. It fits under TLS, which reads only once it has given out all that it can.

@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"slices"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // agenda is a heap of all the devices, by when each must next be attended to.

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/sensorwire"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Host is the part of a station.Host that linked sensors need.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/sensorwire"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/sensorwire"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/sensorlink"
 )
 

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/sensorlink"
 )
 

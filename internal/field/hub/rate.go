@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/sensorwire"
 )
 
 // Any two good samples bound a rate, and each end compares all that it knows of. The device has those that were never reported,

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/sensorwire"
 )
 
 // jump has the device tell of one that needed 5 s more. It reports whether a band then leaves.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/sensorwire"
 )
 
 const (

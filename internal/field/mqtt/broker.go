@@ -12,9 +12,9 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const oddStep = 5 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 var errUnprovenZero = errors.New("its quality has only ever been 0, which is bad in classic OPC; if 0 is good, add quality=FIELD&good=0")

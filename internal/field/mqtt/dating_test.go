@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // The simulation's broker catches up quickly. This one answers pings at once, and takes nearly as long as it may over what has waited.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // errand sends the requests for births once one may have ended the main connection, as a forbidden one does with some brokers.

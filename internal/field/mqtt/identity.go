@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // After so many spoilt roll calls in a row, a broker has none for rollCallRest. It may allow a user only one connection.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // host has several brokers at one IP address. The first letter of a name says which it leads to.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/mqtt/sparkplug"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 func expectBug(t *testing.T, form, got, want string) {

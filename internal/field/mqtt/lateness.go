@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A lateness that leaves a sensor known is remembered for at least latenessMemory.

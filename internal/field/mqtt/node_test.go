@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/mqtt/sparkplug"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func sentAgo(seconds int64) []byte { return whole(1, uint64(noon.UnixMilli()-1000*seconds)) }

@@ -3,7 +3,7 @@ package mqtt
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

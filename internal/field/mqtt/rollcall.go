@@ -6,7 +6,7 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A broker ends a connection within oustingTakes of accepting another with its client's name.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 func TestBrokersBacklogIsDatedBeforeAProvenStop(t *testing.T) {

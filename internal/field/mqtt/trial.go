@@ -5,7 +5,7 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // trial tries filters on a connection of its own, since some brokers end a connection that asks for a forbidden one.

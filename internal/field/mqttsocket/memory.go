@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/field/mqtt"
 )
 

@@ -3,7 +3,7 @@ package mqttsocket
 import (
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestLessonsOfEveryProcessOutlastARestartAndACutLine(t *testing.T) {

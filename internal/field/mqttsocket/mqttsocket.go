@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feedsocket"
 	"halden.example/bracket/internal/field/mqtt"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // secrets is read anew for each connection. Each host has its own folder, so no edit of the inventory can send a password to another.

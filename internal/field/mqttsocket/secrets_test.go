@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestFilesAsEditorsSaveThemAreReadOrTheCauseIsNamed(t *testing.T) {

@@ -3,8 +3,8 @@ package sensor
 import (
 	"math"
 
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/shape"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/shape"
 )
 
 // historyLen bounds how far back a probe can reach. It is a power of two.

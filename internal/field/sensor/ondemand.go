@@ -3,8 +3,8 @@ package sensor
 import (
 	"math"
 
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // OnDemand numbers the reads of a sensor that keeps no promise and no history.

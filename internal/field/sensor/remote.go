@@ -1,6 +1,6 @@
 package sensor
 
-import "halden.example/bracket/internal/wire"
+import "halden.example/bracket/internal/model/wire"
 
 // Remote does the choosing for a device that takes its own samples and compares them with bands. It knows only the samples that were reported.
 type Remote struct{ sensor *Sensor }

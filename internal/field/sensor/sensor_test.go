@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 var (

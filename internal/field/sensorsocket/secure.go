@@ -12,9 +12,9 @@ import (
 	"github.com/pion/dtls/v3"
 	"golang.org/x/time/rate"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"github.com/pion/dtls/v3"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 func newSite(t *testing.T) (open func(party string) *creds.Identity) {

@@ -7,9 +7,9 @@ import (
 	"net"
 	"slices"
 
-	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/hub"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/sensorwire"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // unlistedKnock is how often a station that the inventory does not name asks again, in case its welcome is lost.

@@ -1,10 +1,10 @@
 package station
 
 import (
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Breach is what a station keeps on disk: a Rate that a sensor has jumped past or, if that is nil, a Reading outside its limits.

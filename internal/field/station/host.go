@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/prefetch"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/base/prefetch"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Driver is the sensors' side of a host's stations. A station is named by its index in Config.Stations.

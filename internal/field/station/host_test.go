@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // yard is a host with three servers and one station, whose two sensors sample on the second and have promised.

@@ -3,9 +3,9 @@ package station
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // A linked sensor takes its own samples, by its own clock, and may speak only when it is asked.

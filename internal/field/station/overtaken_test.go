@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestNewGenerationNeverGetsAReportOlderThanTheLastOnes(t *testing.T) {

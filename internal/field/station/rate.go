@@ -4,11 +4,11 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // A real device's value moves on while its station's clock stands still, so that clock alone cannot show that a rate is broken.

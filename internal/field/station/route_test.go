@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func (y *yard) push() {

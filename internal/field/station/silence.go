@@ -3,8 +3,8 @@ package station
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // tellSilenceAfter leaves time for the news to arrive by when a sensor is unreachable, at 5 s.

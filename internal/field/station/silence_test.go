@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // healthAfter has both sensors take samples for some seconds with nobody asking, and returns the health that is told.

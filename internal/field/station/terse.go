@@ -3,8 +3,8 @@ package station
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // On a terse link a push waits for its station's vouch, until pushWait into its sample, or one part in pushShare of it.

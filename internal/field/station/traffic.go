@@ -3,8 +3,8 @@ package station
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // The devices' traffic rides on messages that leave anyway: once in trafficEvery while it grows,

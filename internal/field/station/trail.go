@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
 )
 
 // read is an interval that held the truth no earlier than a sample of some length.

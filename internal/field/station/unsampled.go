@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // unsampled is the furthest values below and above a sensor's limits that may be its latest, while no sample says which is.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // witnessWait is how long a verdict waits for a server that knew this clock before the jump, if the one in use did not.

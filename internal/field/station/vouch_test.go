@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // patientYard vouches each second, with a patience of 700 ms. It has learnt that its sensors' signals take that long.

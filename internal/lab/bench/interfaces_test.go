@@ -14,8 +14,8 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/lab/uptest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/testkit/uptest"
 )
 
 // A caller asks one query b.N times, one after another, and returns the time that passed and the CPU time that it used.

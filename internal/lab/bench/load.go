@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/launch"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/memory"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestPlainCallerMovesOnWithWhatIsLeftOfTheDeadline(t *testing.T) {

@@ -3,9 +3,9 @@ package bench
 import (
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // explainedPerDeadlineMs keeps an explanation small enough to be written, sent and read well within its deadline.

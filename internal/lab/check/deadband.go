@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // deadband is that of the sensor at one place of a track. Its series is what its station was told, and a reply must allow for all that lies so near.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // Edition is one version of an inventory that was edited during a run.

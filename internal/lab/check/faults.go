@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // index finds the sensors that a question is about, without reading the whole inventory each time.

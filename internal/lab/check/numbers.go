@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // ownTerms is what a group's sensors' own numbers make of their values. Its lists run parallel to the sensors.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // From second 10 on something is wrong with c, which last read 30. The other two add up to 61.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // rateTrusted is how long a declared rate may stand in for samples that are not known.

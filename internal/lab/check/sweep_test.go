@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func builtinRun(tb testing.TB, o workload.Options) (Run, *workload.Workload) {

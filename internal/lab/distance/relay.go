@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 // A relay reads up to pieceBytes at a time, and has up to piecesInFlight of those on their way in each direction.

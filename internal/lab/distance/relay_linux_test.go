@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestRelayDelaysAndACutHoldsWithoutClosing(t *testing.T) {

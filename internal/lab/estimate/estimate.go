@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim/replay"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 )
 
 const (

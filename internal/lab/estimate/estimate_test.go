@@ -10,8 +10,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var site = testtool.MustGet(sheet.Read(strings.NewReader(`id,station,quantity,min,max,period_ms,cost,feeder

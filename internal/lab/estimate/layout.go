@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
 )
 
 // The headings are matched without their case, spaces and signs.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // replayed is the inventory as the export bears it out. It also notes where that differs from the site's.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"os"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/sensorlink"
 	"halden.example/bracket/sensorlink/connect"
 )

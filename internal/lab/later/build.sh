@@ -21,21 +21,21 @@ add_field() { # FILE STRUCT TYPE
 	edit "$1" 's|^import \($|&\n\t"halden.example/bracket/internal/later"|'
 }
 
-add_field peer/framing.go greeting later.Greeting
-add_field replica/beat.go Beat later.Beat
-add_field evidence/batch.go Batch later.Batch
-add_field evidence/extract.go SensorExtract later.Copy
+add_field transport/peer/framing.go greeting later.Greeting
+add_field engine/replica/beat.go Beat later.Beat
+add_field engine/evidence/batch.go Batch later.Batch
+add_field engine/evidence/extract.go SensorExtract later.Copy
 add_field server/rpc/call.go Call later.Call
 add_field server/standing/update.go Update later.Standing
-add_field node/message.go Message '*later.Message'
+add_field engine/node/message.go Message '*later.Message'
 edit server/server.go 's/^.*s\.peers\.start\(.*/&\n\tparts.Go(func() { s.sendLaterMessages(ctx) })/'
 
-add_field fieldlink/preamble.go preamble later.Preamble
-add_field wire/field.go Spec later.Spec
-edit fieldlink/stream.go 's/^func \(s \*stream\) run\(.*/&\n\tgo s.sendLaterNotices()/'
-edit fieldlink/hub.go 's/notices\{/&laterNotice: readLater("notice-up"), /'
-edit fieldlink/links.go 's/notices\{/&laterNotice: readLater("notice-down"), /'
+add_field transport/fieldlink/preamble.go preamble later.Preamble
+add_field model/wire/field.go Spec later.Spec
+edit transport/fieldlink/stream.go 's/^func \(s \*stream\) run\(.*/&\n\tgo s.sendLaterNotices()/'
+edit transport/fieldlink/hub.go 's/notices\{/&laterNotice: readLater("notice-up"), /'
+edit transport/fieldlink/links.go 's/notices\{/&laterNotice: readLater("notice-down"), /'
 
-edit wire/levels.go 's/Highest: [0-9]+/& + 1/'
+edit model/wire/levels.go 's/Highest: [0-9]+/& + 1/'
 go generate ./... >/dev/null
 go build -o "$program" ../cmd/bracket

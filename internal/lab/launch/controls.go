@@ -14,7 +14,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 const longestSandboxFaultMs = 3_600_000

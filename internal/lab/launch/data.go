@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/admin"
 )
 

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // probesStopped is longer than any gap between the batches of first contacts.

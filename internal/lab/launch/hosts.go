@@ -10,10 +10,10 @@ import (
 	"strings"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // Role is what a host does in a run on many machines.

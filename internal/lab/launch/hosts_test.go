@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func readHosts(t *testing.T, text string) (Hosts, error) {

@@ -16,10 +16,10 @@ import (
 
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/distance"
 	"halden.example/bracket/internal/lab/fleet"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/census"
 	"halden.example/bracket/internal/server/httpapi"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/lab/sim/record"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // ackLog follows one station's reports from the frame that carries them to its acknowledgement.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/base/prefetch"
 	"halden.example/bracket/internal/field/sensor"
-	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/prefetch"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // delaySigma is the spread of the log-normal factor on every delay between a sensor and its station.

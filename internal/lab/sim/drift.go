@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // DriftingClock is a machine's monotonic clock, as a function of true time. It may run fast or slow, or stand still.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // faults is what has yet to end, and its present effect on sensors, by their index in the inventory.

@@ -7,14 +7,14 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/hub"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/sim/record"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Host is the station logic that a field drives, as station.Host provides it.

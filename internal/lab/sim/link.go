@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Receive takes a message from a server, counted from 0, or nil if its link has closed. Orders to stations that are cut off are lost.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // bareCost is the price of an exchange that holds neither a contact nor a vouch.

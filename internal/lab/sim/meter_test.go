@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // promisedStation has sensors that cost 2, 3, 5 and 7. All but the first hold a promise, with evidence through sample 0.

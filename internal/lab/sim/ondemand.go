@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // read has an on-demand sensor give the samples from the probe's instant to its arrival. Exact values that all

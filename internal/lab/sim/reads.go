@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Read is when a station reads one sample of a device itself, counted from the start of that sample's period.

@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/hub"
-	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/sensorwire"
 )
 
 // A remote device runs in another process. Its unit then has no Device, and only prices, delays and loses its datagrams.

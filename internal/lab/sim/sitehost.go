@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // siteHost is one station as a hub sees it. Each has a hub of its own, since its sampling clock has a phase of its own.

@@ -3,7 +3,7 @@ package sim
 import (
 	"math/bits"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

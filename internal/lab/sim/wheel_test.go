@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 func TestWheelIsNeverEarlyAndAtMostOneSlotLate(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // Kind is a kind of fault.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/model/interval"
 )
 
 // Options size a generated workload. A zero stands for the default.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // grid is a recipe's sensors at one seed and scale.

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
 )
 
 // The files of a workload's folder.

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 const (

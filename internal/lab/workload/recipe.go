@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/model/interval"
 )
 
 // recipe describes a generated workload at scale 1.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/prefetch"
+	"halden.example/bracket/internal/base/prefetch"
 )
 
 // Series is one sensor's true values. Sample k holds from Phase + k*period until the next.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/model/interval"
 )
 
 // signal is a kind of generated series. A sample is a pure function of a seed and its number, so a

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/model/interval"
 )
 
 // siteName is the case whose every seed is another utility: its quantities, network, labels and clients are all drawn.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestEachSeedIsAnotherSoundSite(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestStoriesKeepToLimitsAndRatesThroughTheIncident(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"math"
 	"strconv"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // valuesRow is one line of values.csv. A row that is not wanted has no values.

@@ -5,7 +5,7 @@ package workload
 import (
 	"time"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // WarmUp is the start of a run, whose cost and answer rate are reported apart.

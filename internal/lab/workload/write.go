@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/model/inventory/sheet"
 )
 
 // Write saves the workload as a folder that Open reads. An endless series is cut off after the last query's deadline.

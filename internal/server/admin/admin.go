@@ -10,7 +10,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )

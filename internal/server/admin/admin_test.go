@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const oneSensor = "id,quantity,min,max\nc,load,0,1\n"

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )

@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"testing"
 
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var benchSensors = flag.Int("sensors", 1_000_000, "the size of BenchmarkLargeSite's site")

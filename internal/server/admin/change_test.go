@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/rpc"
 )
 

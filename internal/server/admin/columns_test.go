@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestOperatorWithAScopeLeavesColumnsForTheSite(t *testing.T) {

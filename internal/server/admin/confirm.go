@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/rpc"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func (c soloCluster) Restore(ctx context.Context, data []byte, _ cluster.Origin) error {

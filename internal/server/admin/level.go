@@ -9,9 +9,9 @@ import (
 	"sync"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 const levelsOperation = "levels"

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 func TestLevelWaitsForEveryServerAndFieldProcess(t *testing.T) {

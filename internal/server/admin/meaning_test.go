@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const twoRegions = "id,quantity,min,max,region,state,kv,number:rating\nn,load,0,900,north,live,11.0,400\ns,load,0,900,south,live,6.6,7\n"

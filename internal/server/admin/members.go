@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // NewServer is the body of PUT /v1/servers/{n}.

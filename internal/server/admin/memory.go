@@ -7,9 +7,9 @@ import (
 	"sync"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/placement"
+	"halden.example/bracket/internal/engine/placement"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/rpc"
 )
 

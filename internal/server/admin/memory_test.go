@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // manySensors keeps those of newAdmin. Each new one has a value of its own in each label.

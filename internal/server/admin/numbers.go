@@ -3,8 +3,8 @@ package admin
 import (
 	"context"
 
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"context"
 
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )

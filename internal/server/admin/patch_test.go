@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestPatchCannotGrowTheInventoryPastItsLimit(t *testing.T) {

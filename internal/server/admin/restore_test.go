@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func backupOf(a *Admin) []byte { return testtool.MustGet(a.Registry.State().Backup([]string{"lost"})) }

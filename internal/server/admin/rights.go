@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )

@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestChangeThatWaitsBehindTheRevocationOfItsTokenIsNotMade(t *testing.T) {

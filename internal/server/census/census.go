@@ -4,11 +4,11 @@ package census
 import (
 	"slices"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // maxListed bounds the lists of sensors, as in one node's report.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func sensorAt(station string) inventory.Sensor {

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/lab/uptest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/testkit/uptest"
 )
 
 func TestInChromium(t *testing.T) {

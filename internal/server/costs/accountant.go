@@ -1,7 +1,7 @@
 package costs
 
 import (
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/record"
 )
 

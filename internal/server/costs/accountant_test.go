@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/record"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // counting adds up what its Accountant charges.

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/record"
 )
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/record"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const sensors = `id,station,quantity,min,max

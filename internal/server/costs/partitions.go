@@ -3,8 +3,8 @@ package costs
 import (
 	"slices"
 
-	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // In a split site, a server sees the cost of only the partitions that it holds. So one replica of each divides that between

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/record"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // North is partition 1, on servers 1 and 2. South is partition 2, on the one of those that is not lost. Server 3 holds neither.

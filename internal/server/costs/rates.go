@@ -1,6 +1,6 @@
 package costs
 
-import "halden.example/bracket/internal/query"
+import "halden.example/bracket/internal/model/query"
 
 // claim is the weights of all questions over one set, or what a unit of each weight costs there.
 type claim struct{ onPushes, onStations float64 }

@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/share"
-	"halden.example/bracket/internal/tally"
 )
 
 // Host is the server around a desk. None of its methods may wait, and only Ask may call the desk.

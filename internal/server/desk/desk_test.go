@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const ms = time.Millisecond

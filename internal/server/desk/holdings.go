@@ -3,7 +3,7 @@ package desk
 import (
 	"sync"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/share"
 )
 

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func largeCatalog() *query.Catalog {

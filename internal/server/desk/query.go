@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/share"
 )

@@ -10,7 +10,7 @@ import (
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 // local is whoever calls a loopback server that asks for no token.

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (

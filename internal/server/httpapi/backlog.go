@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 const (

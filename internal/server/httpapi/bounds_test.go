@@ -14,9 +14,9 @@ import (
 	"testing/iotest"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func siteOfStations(sensors int, note string) string {

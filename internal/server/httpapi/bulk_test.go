@@ -16,10 +16,10 @@ import (
 	"github.com/prometheus/common/model"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func feeders(n int) string {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"weak"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/registry"
 )
 

@@ -4,8 +4,8 @@ import (
 	"net/http"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/rpc"

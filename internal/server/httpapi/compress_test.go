@@ -7,7 +7,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestOnlyALargeReplyIsCompressedAndOnlyForAClientThatAcceptsIt(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/share"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 const (

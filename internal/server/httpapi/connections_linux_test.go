@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 func TestOnlyPromptCallersGetQuickResends(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 // listen serves h as a server does, and returns a way to connect.

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/socket"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/socket"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 // A deadline runs on the client's clock, and part of it passes where no handler sees it. This file measures that part,

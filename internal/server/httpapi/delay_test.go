@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const ms = time.Millisecond

@@ -12,9 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // pipeListener accepts one connection, which has no buffer.

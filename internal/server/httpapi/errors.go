@@ -4,7 +4,7 @@ import (
 	"errors"
 	"net/http"
 
-	"halden.example/bracket/internal/contain"
+	"halden.example/bracket/internal/base/contain"
 	"halden.example/bracket/internal/server/rpc"
 )
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/console"
 	"halden.example/bracket/internal/server/record"

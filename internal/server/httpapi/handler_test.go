@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/record"
@@ -25,6 +24,7 @@ import (
 	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // stuckEngine takes every question and never replies.

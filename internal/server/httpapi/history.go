@@ -11,11 +11,11 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/wire"
 )
 
 const (

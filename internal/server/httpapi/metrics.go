@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 )

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/share"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 // lineReader is a client that takes each response as it is written.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/registry"

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // BenchmarkQuery is what a query costs outside the engine and the sockets.

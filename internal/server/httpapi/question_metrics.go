@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing"
 )
 

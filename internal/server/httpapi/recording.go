@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/record"
-	"halden.example/bracket/internal/wire"
 )
 
 // replyIDs names the refusals that are made without the engine.

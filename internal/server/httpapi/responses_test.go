@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/mailbox"
+	"halden.example/bracket/internal/base/mailbox"
 )
 
 func TestInterimRefusalOvertakesTheResponsesThatAWriterIsBehindWith(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 const (

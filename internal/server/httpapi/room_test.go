@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // crowd opens connections that have no sockets, and counts those that are closed by their party.

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/record"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 // refusalCacheBytes bounds what one stream keeps.

@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 func TestBackupMayBeLargerThanAnInventoryFile(t *testing.T) {

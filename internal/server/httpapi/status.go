@@ -5,7 +5,7 @@ import (
 	"context"
 	"net/http"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/census"
 	"halden.example/bracket/internal/server/registry"

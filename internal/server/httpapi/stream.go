@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/mailbox"
+	"halden.example/bracket/internal/base/mailbox"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 const (

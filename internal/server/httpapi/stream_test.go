@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/tagged"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/tagged"
 )
 
 // conversation is a stream whose request stays open.

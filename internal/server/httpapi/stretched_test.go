@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 )
 
 func TestUnbegunRefusalHoldsAReadingOutsideTheLimits(t *testing.T) {

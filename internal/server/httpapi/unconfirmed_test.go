@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestUnconfirmedInventoryBlamesNoQueryAndBoundsNoValue(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // The verdict changes while the reader is paused. Whatever it then reads before the change must show that it is from the pause.

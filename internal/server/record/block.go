@@ -12,8 +12,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Neither fails with these options.

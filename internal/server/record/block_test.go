@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestStationWithNoListedSensorComesBackWithAnEmptyList(t *testing.T) {

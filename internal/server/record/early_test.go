@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // seeing is an Accountant that looks at each block as it ends.

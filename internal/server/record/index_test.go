@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // plainSearch shares no code with Search.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Find gives the record of one reply, or nil and what it could not see.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var benchReplies = flag.Int("replies", 1_000_000, "how many replies BenchmarkSearch records")

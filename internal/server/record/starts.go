@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 )
 
 const startsFile, mostStarts = "starts", 64

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestOnlyAFolderThatMissedAStartAdmitsAGap(t *testing.T) {

@@ -3,7 +3,7 @@ package record
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // start is when this log was opened. A machine often boots with its wall clock wrong, and has it set soon afterwards.

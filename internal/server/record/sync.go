@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // syncEvery leaves a slow disk most of the 35 s that a loss of power may take.

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 type noAccounts struct{}

@@ -11,10 +11,10 @@ import (
 	"strings"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
 )
 
 // backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, and 4 no breaches.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestDamagedBackupIsRefusedOrReadsTheSame(t *testing.T) {

@@ -1,6 +1,6 @@
 package registry
 
-import "halden.example/bracket/internal/breach"
+import "halden.example/bracket/internal/model/breach"
 
 // amendmentFormat is the first byte of an entry that amends the breaches.
 // That is no new revision: it must not void an administrator's change that is under way.

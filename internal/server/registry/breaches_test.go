@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestBreachLastsUntilItsRowIsMended(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // stateAfter makes a first inventory, and then the changes that the letters name.

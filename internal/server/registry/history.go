@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // The history holds at most this many names of sensors and columns, of up to 200 bytes each.

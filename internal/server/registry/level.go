@@ -3,7 +3,7 @@ package registry
 import (
 	"fmt"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // LevelInForce is what every server and field process that still takes part can work at.

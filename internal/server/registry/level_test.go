@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/gobs"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/base/gobs"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestLevelIsEnforcedFromAnEntryOrASnapshot(t *testing.T) {

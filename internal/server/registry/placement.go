@@ -3,8 +3,8 @@ package registry
 import (
 	"fmt"
 
-	"halden.example/bracket/internal/gobs"
-	"halden.example/bracket/internal/placement"
+	"halden.example/bracket/internal/base/gobs"
+	"halden.example/bracket/internal/engine/placement"
 )
 
 // placementFormat is the first byte of an entry that proposes the next placement. Like an amendment, that is no new revision.

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"halden.example/bracket/internal/placement"
+	"halden.example/bracket/internal/engine/placement"
 )
 
 func TestPlacementIsKeptBesideTheRevisions(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/base/gobs"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/gobs"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/placement"
+	"halden.example/bracket/internal/engine/placement"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // format is the first byte of every change and snapshot. Gob skips fields that it does not know, so one may be added

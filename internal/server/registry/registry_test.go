@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func open(t *testing.T, fail func(error)) *Registry {

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestSensorThatIsMovedBackLeavesItsStationsWithOtherRosters(t *testing.T) {

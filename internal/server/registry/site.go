@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // PartitionSizeFor is what a site's Split is to be given.

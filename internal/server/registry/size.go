@@ -3,7 +3,7 @@ package registry
 import (
 	"fmt"
 
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 const (

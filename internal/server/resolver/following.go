@@ -3,7 +3,7 @@ package resolver
 import (
 	"time"
 
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 )
 
 // Hundreds of scripts may ask one new question in the same moment. If each looked its sensors up, none would be done in time.

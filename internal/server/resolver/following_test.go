@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestCallerWaitsForAnothersSearchButOnlyForHalfItsTime(t *testing.T) {

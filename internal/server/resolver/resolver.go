@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/share"
 )

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/contain"
+	"halden.example/bracket/internal/base/contain"
 )
 
 // DecodeJSON accepts exactly one object, with no field that into lacks.

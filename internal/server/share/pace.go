@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Pace tells connections apart by how they ask. It is 0 for a first request, 1 for a mean pause between requests

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Rounds of 5 ms pass 2,000 a second of one name's, and 4,000 of an owner's. 2,000 connections ask without a pause.

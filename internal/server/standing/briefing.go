@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // briefing is how a server comes to count towards a majority, after its start and after each change of members.

@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // holdersWait is how long a result may lack a majority before its question is asked again, as after a round by every server at once.

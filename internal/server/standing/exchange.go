@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A post may wait in a socket for any time, so its arrival is only the latest that it can have been sent. For the earliest,

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A server's witnesses are its peers or, while it has none, those of its node. Where one set ends before the next begins, there is a gap.

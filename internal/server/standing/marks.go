@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // An alarm is on from a hold until it is cleared: by a no, by the question's removal, or by another query that lacks its group.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 func (r *room) say(d time.Duration, verdict api.Verdict, groups ...string) {

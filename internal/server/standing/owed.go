@@ -1,6 +1,6 @@
 package standing
 
-import "halden.example/bracket/internal/clock"
+import "halden.example/bracket/internal/model/clock"
 
 // OldestUnrecorded is when the oldest no was asked that another server may have shown, unknown to this one. It is clock.Never if there is none.
 // One that waited through grace while this server was ready was shown by nobody.

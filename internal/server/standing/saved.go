@@ -3,7 +3,7 @@ package standing
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // SavedAlarm carries a hold over a restart, which monitoring may not have seen, or may need to hear the end of.

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // share divides the questions between the servers that hear a majority. Any two of those hear each other or the same third,

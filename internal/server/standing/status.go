@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Groups gives a reply's groups, or the whole of it as one with no name. No reply is like one that claims nothing.

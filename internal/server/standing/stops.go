@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // A result's age is bounded only as far as a second machine's clock spans it, which is the rule of clock.Witnesses.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestAnUpdateArrivesAsItWasSent(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 func TestTimeThatTheFirstYesTookIsNoPartOfTheWait(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 )
 
 // listedInAll is a reply's list, followed by those of its groups.

@@ -12,7 +12,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 )
 
 // questionFlags is what query and watch share.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // UplinkFlags is embedded by the commands that run a field process.

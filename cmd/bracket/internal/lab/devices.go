@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"runtime/debug"
 
-	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/sensorsocket"
 	"halden.example/bracket/internal/lab/fleet"
 	"halden.example/bracket/internal/lab/sim/live"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // connectionsGCPercent makes collections rare. Each must visit the goroutines of every DTLS connection, and delays their datagrams.

@@ -10,8 +10,8 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/estimate"
+	"halden.example/bracket/internal/model/inventory/sheet"
 )
 
 type estimateCommand struct {

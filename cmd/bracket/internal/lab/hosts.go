@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"halden.example/bracket/client"
-	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 type hostsCommand struct {

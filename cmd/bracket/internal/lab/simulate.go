@@ -15,12 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/lab/distance"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/live"
-	"halden.example/bracket/internal/memory"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // simulatedSensorBytes is what a sensor adds to the heap once its station has its list, with the garbage of its first contacts.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 )

@@ -14,7 +14,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/admin"
 )
 

@@ -19,9 +19,9 @@ import (
 	"halden.example/bracket/internal/field/device/iec104"
 	"halden.example/bracket/internal/field/device/opcua"
 	"halden.example/bracket/internal/field/mqtt"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 const linesAtOnce = 256

@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/field/mqtt"
 	"halden.example/bracket/internal/field/mqttsocket"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 var errBeyondHeartbeat = errors.New("which is beyond its heartbeat_ms")

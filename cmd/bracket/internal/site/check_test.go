@@ -11,12 +11,12 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 
 	"halden.example/bracket/internal/field/device"
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/iec104"
 	"halden.example/bracket/internal/field/device/opcua"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestCheckConnectsToAnRTUOnlyOnceTold(t *testing.T) {

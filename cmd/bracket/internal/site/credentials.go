@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 type credentialsCommand struct {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 type partyFlags struct {

@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"time"
 
-	"halden.example/bracket/internal/memory"
+	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/server"
 )
 

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/field/feedsocket"
 	"halden.example/bracket/internal/field/sensorsocket"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // deviceFlags is embedded by the commands that read real devices.

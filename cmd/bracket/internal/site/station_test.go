@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 const yardInventory = `id,station,quantity,min,max

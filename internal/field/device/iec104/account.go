@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/ledger"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 const (

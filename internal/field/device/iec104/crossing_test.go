@@ -9,8 +9,8 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // stallingConn keeps what the RTU sends from the station, for as long as anything is in its gate.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // The search covers the decisions. This covers their timers and files, with the library at both ends.

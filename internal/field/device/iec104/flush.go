@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // flushTrialEvery is long, since an RTU may log such a read.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // plainRTU ignores groups and has no originator address. It serves everything in turn, also the SCADA's interrogations.

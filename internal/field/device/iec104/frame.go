@@ -3,7 +3,7 @@ package iec104
 import (
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // subject is what a request asks one RTU for.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // The frames are looked at on the library's goroutine, where a panic would end the station.

@@ -47,7 +47,7 @@ import (
 	"github.com/otfabric/go-iec104/client"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 const (

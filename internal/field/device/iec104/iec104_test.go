@@ -21,12 +21,12 @@ import (
 	"github.com/otfabric/go-iec104/client"
 	"github.com/otfabric/go-iec104/server"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/socket"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 // openRTU takes what follows the RTU's address in each source. The RTU is known to be quick, so that its first reply is not doubted for all of a long wait.

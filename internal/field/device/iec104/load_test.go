@@ -8,9 +8,9 @@ import (
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestEveryReadingHasAMarkerIfAllOfThemFit(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // ErrFirstConnection is the cause for an RTU to which nobody has yet chosen to connect from this machine.

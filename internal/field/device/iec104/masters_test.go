@@ -13,10 +13,10 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 	"github.com/otfabric/go-iec104/server"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // sharedRTU confirms any master's interrogation at once, takes its values then, and delivers them later, in order, to the station.

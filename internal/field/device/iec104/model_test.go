@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // kind is one RTU with its gateway, among those that the package comment allows, and how it is read.

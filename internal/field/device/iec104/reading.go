@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // mostRequests bounds what one reading may cost.

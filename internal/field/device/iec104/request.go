@@ -12,7 +12,7 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // repeatsWithin is the longest pause among the frames that an RTU repeats on a new connection, and before the reply that follows them.

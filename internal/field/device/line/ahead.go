@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // BeatPause is no whole number of seconds, at which a bit that toggles could seem still.

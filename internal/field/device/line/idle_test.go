@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // forgetfulPath is silent on a connection that has been unused for too long.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 const (

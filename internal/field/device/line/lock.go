@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 )
 
 // visitorMark begins the name of a process that has Options.Visitor.

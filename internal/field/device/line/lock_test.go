@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestNameThatCannotBeOverwrittenIsOneVisit(t *testing.T) {

@@ -22,9 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 // DefaultWait covers a satellite or a poor cellular link.

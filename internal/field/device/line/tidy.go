@@ -3,8 +3,8 @@ package line
 import (
 	"context"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // mostTidyings bounds the requests between two reads, however long the period is.

@@ -5,8 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Traffic returns the totals since the Network was made.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // twins finds sensors that read one origin, also under two names, such as a host's name and its address, or a namespace's

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/ledger"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // block is what one request reads.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // A check delays the samples behind it, so those that no period allows for get only a share of the line's spare time.

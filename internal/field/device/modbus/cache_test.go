@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 var (

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // echoesKept is more requests than one connection leaves unanswered before it is replaced.

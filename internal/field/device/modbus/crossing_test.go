@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // timedGateway has a timeout of its own, and passes on whichever reply comes first on its serial line.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestDevicesLeaveDescriptorsForTheRestOfTheProcess(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestReplyHandedToTheNextConnectionIsNotTakenForAnotherRegister(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/model/clock"
 )
 
 var (

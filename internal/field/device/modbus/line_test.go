@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestStationsAndUnitsShareOneConnectionAndTakeTurns(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // process is another one on the gateway's machine.

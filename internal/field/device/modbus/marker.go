@@ -1,6 +1,6 @@
 package modbus
 
-import "halden.example/bracket/internal/inventory/source"
+import "halden.example/bracket/internal/model/inventory/source"
 
 // A marker is a read whose reply cannot pass for that of any of the unit's blocks. Its data ends every debt before it.
 // If it is refused, it takes the place of the oldest debt that the refusal fits, and the next value skips it.

@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // gateway plays the habits of real Modbus gateways, on a fake clock. It serves one request at a time, and like

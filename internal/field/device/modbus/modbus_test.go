@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestModbusTypesInAllFourOrders(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // A stray is a reply that the unit's ledger cannot list: another master's, or another unit's under this one's number.

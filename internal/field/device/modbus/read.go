@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // modbusRequest reads the neighbouring registers of one unit and table.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // retrying makes the gateway send a request again, up to three times, before it tells of a timeout.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var scriptDepth = flag.Int("script-depth", 2, "how many events in a row the whole driver is put through")

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // lastRounds reads one register for 100 rounds. It returns how many of the last ten gave a value, and their requests.

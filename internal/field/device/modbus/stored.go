@@ -7,7 +7,7 @@ import (
 	"os"
 	"strconv"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 func recordName(id uint8) string { return strconv.Itoa(int(id)) }

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // Processes end while unit 1 is slow, each with a request for the table that its bit names. Then the disk fills, and unit 2 is read.

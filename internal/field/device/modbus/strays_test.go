@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // A unit falls silent for good. The replies that it owed come in a row, at any later time, in place of its neighbour's.

@@ -3,7 +3,7 @@ package modbus
 import (
 	"context"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // isUntidy reports whether the unit's next read would begin with a marker, which it is likely to refuse.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 // directory puts the gateway at whatever address a name has.

@@ -3,7 +3,7 @@ package opcua
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // forever is the age of a stamp that cannot be dated.

@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // identity is the same for a connected server under any name. Its URI alone will not do, since controllers of one make share theirs.

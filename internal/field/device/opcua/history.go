@@ -7,7 +7,7 @@ import (
 	"github.com/gopcua/opcua/ua"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // history is what one node's stamps have shown to any of its readers. A frozen node cannot show it again,

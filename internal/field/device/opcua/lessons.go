@@ -13,9 +13,9 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
-	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // namespaces remembers the URI that each index of one OPC UA server stood for when this machine first used it.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func newNetwork(o line.Options) *line.Network { return line.NewNetwork(o, Speak) }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // These count renewals in a row. A renewal is a move of the source's stamp under an unchanged value and status.

@@ -8,8 +8,8 @@ import (
 	"github.com/gopcua/opcua/ua"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // stampsEachRead is a server that puts the time of the read in its own stamp.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // opcuaRequest reads some nodes of one server. It reads apart those that hold up or spoil a read, such as a dead controller's.

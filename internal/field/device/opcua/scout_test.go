@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 func TestSmallControllerHasItsTurnSoonWhicheverEndOfItsNamesDiffers(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/model/clock"
 )
 
 var (

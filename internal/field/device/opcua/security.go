@@ -20,8 +20,8 @@ import (
 	"github.com/gopcua/opcua/uapolicy"
 	"github.com/gopcua/opcua/uasc"
 
-	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // strongPolicies leaves out those that the OPC Foundation has deprecated.

@@ -16,7 +16,7 @@ import (
 	"github.com/gopcua/opcua/uasc"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // opcuaSession is a channel to a server, and the session on it. It stands in for opcua.Client, which cannot close

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/testkit/devicetest"
 )
 
 func TestOPCUANodeThatFailsToDecodeWithNoStatusIsReadApart(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // A status has its code in the top 16 bits, of which the top two say uncertain or bad. Bits 8 and 9 say that the value is stuck at a limit.

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // exporter serves each sensor's true value, with none of the field's delays. /2/20 is the second twentieth of the sensors.

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func twoMeters() (*inventory.Inventory, []workload.Series) {

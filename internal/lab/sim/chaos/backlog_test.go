@@ -9,7 +9,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // answersAroundARestart gives the share that is answered in each 5 s. Twenty field processes share one queue,

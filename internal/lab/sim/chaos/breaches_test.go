@@ -16,11 +16,11 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // These trials have sensors leave their limits and break their rates, and hold the servers to whatever they have shown.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // budgetScene has six stations of 30 meters, and three servers that are so far apart. An exact sum of a station costs 30.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 func TestBlockerOutsideItsLimitsIsNeverJustSlow(t *testing.T) {

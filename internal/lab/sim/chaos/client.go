@@ -5,7 +5,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/check"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 )
 
 // Client is who asks. Its Budget is field cost per second, or zero for no limit.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func counting(second int) float64 { return float64(second) }

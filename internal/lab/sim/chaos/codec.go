@@ -3,7 +3,7 @@ package chaos
 import (
 	"encoding/binary"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Each message of a field link is encoded as a new connection's first, since this network loses and reorders them.

@@ -3,8 +3,8 @@ package chaos
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/host"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // restAfter is how long a real server's loop gathers inputs after a turn that left nothing undone.

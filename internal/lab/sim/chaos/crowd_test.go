@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // Each of 300 processes has sensors whose replies come at different times, and a server's network carries 14,000 messages a second.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // fedMeters rest at their values, give or take the deadband.

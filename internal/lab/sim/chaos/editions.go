@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // editions is the history of an inventory whose edits change the truth. Whatever a station is told anew of a sensor

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // editor changes every column of a random site's inventory, a few rows at a time.

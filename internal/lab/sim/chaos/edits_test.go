@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 func TestPromisesHoldWhileEveryColumnIsEdited(t *testing.T) {

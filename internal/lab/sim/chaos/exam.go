@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/lab/check"
+	"halden.example/bracket/internal/model/interval"
 )
 
 // Between centres, a station's clock is known to within doubtTrips round trips: one to its gateway, one from there to the replica,

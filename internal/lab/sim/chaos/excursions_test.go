@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // edit gives every server a new inventory at once.

@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // In these trials the truth itself leaves the limits and breaks the rates, and edits narrow the limits past it.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 )
 
 // These faults of a server come on top of those that a workload can hold.

@@ -2,10 +2,10 @@ package chaos
 
 import (
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 )
 
 func (l *life) openFront() {

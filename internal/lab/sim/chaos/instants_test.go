@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 func TestSampledAfterLetsNoRateStandInForANewSample(t *testing.T) {

@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/base/gobs"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/gobs"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/placement"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // ledgerState is a server's state machine. The world holds the inventory, so the log has only breaches, what edits do to them, and the placement.

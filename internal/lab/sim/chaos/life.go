@@ -4,17 +4,17 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/placement"
-	"halden.example/bracket/internal/planner"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/placement"
+	"halden.example/bracket/internal/engine/planner"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/desk"
-	"halden.example/bracket/internal/wire"
 )
 
 // whenRead is given as the time at which a message arrived, so that it counts as arriving when its node reads it.

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // noteSamples has the truth follow the times at which the site's devices take their samples. A sample is not the latest until then.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // restless has a meter on each of three stations, which moves every second.

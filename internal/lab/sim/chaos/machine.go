@@ -3,9 +3,9 @@ package chaos
 import (
 	"slices"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // machine is a computer in the field. Its sensors take their samples by its clock.

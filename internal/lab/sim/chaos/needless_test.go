@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // These show open bugs. Each has a control, which leaves out its trigger and must be answered.

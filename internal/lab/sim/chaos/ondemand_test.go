@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // onDemandMeters read 20, 21 and so on, and may move by 1 in a second.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/gobs"
-	"halden.example/bracket/internal/host"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/base/gobs"
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/placement"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 const (

@@ -3,11 +3,11 @@ package chaos
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/record"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 const redialAfter = 100 * time.Millisecond

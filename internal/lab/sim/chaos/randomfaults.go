@@ -3,8 +3,8 @@ package chaos
 import (
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 func (d dice) weather() Weather {

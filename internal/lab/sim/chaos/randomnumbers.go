@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // NumberSeeds may be added to any other. Each sensor then has numbers of its own, and most questions use them.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // question draws any kind of query. Its accuracy can always be met if every sensor can be reached.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // readLate has most stations read their periodic sensors themselves, as real ones do. Their values rest from

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/demand"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/engine/demand"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // dice draws the parts of a trial.

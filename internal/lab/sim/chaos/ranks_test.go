@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // inBothSites runs a scenario in one partition, and with one for each station.

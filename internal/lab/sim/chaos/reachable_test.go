@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // There are more dead meters than a refusal has room to name. The others read so near the limit that only probes give their verdict.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 func readOnDemand(id string, value, rate float64) meter {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // line is meters of one station that are read one after another, in an order that changes with each period.

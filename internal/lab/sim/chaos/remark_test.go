@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 func TestSensorThatReturnsToServiceJustAfterAProbeIsProbedAgain(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestSumWithOneSensorCutOffWidensAndNeverDips(t *testing.T) {

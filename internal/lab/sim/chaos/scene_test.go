@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/demand"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/engine/demand"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // meter is a sensor of load from 0 to 100, which samples once a second, phase after the second.

@@ -4,11 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/lab/sim"
-	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // server is a machine: a disk and a clock that outlast the starts of its process.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // cutMeters has 400 meters that sample in turn, and cuts the first of them at 20 s: 19 for good, which just fit the accuracy,

@@ -3,8 +3,8 @@ package chaos
 import (
 	"time"
 
+	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/node"
 )
 
 // A stop that is drawn by the time of day seldom falls within a copy, or between a probe and its reply.

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // newStopwatch tells an engine that its work takes some microseconds, and now and then so long that it holds rounds back.

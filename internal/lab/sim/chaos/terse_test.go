@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // terseScene has steady meters, so that all their frames are routine.

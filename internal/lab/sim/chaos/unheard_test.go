@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // withUnheardMeter has two meters that read 20, and one whose first reading takes two seconds.

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/tally"
+	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
 )
 
 // report names one of a sensor's reports. Two processes can be given the same incarnation, and their keys then decide.

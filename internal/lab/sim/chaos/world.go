@@ -11,15 +11,15 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
-	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // step is how often every running process is ticked, or twice that in a quick world.

@@ -8,7 +8,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/field/mqtt/sparkplug"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestConformingNodesStayTrue(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/sensorlink"
 )
 

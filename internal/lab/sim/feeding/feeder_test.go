@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // feeder is one program. Until the world has healed, its values come late, twice and out of order, among rubbish.

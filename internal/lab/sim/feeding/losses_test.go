@@ -3,8 +3,8 @@ package feeding
 import (
 	"strings"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/mqtt/sparkplug"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // numbering is the number that a subscriber expects next from a node, and whether it has missed a message since its last.

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/field/hub"
 	"halden.example/bracket/internal/field/mqtt"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // machine runs the station and its feeders. While it is stopped, so is its clock.

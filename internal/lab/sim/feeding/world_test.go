@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/breach"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory/sheet"
-	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/replica"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/replica"
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // flushEvery is how far the record may lag, should the program be killed.

@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/record"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/socket"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/fieldlink"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 const period = 50 * time.Millisecond

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // tick gathers the signals and messages of a moment. Waking for each would take more of the machine than the servers do.

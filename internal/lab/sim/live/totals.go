@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/model/clock"
 )
 
 func (p *Part) read() sim.Reading {

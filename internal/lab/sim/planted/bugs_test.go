@@ -1,7 +1,7 @@
 package planted
 
 func simulation(says string) catcher { return catcher{"lab/sim/chaos", "RandomFaults", says} }
-func model(says string) catcher      { return catcher{"replica", "EveryOrder|RandomWalks", says} }
+func model(says string) catcher      { return catcher{"engine/replica", "EveryOrder|RandomWalks", says} }
 func edits(says string) catcher      { return catcher{"lab/sim/chaos", "WhileEveryColumn", says} }
 func test(pkg, name string) catcher  { return catcher{pkg, name, "--- FAIL: " + name} }
 
@@ -12,7 +12,7 @@ func breaches(says string) catcher { return catcher{"lab/sim/chaos", "BreachThat
 var lateReads = catcher{"lab/sim/chaos", "LateReads", "no instant|wrong:"}
 
 func spanning(says string) catcher {
-	return catcher{"span", "Healthy|AnotherReplica|UnderFaults", says}
+	return catcher{"engine/span", "Healthy|AnotherReplica|UnderFaults", says}
 }
 
 var ownNumbers = catcher{"lab/sim/chaos", "OwnNumbers", "wrong:"}
@@ -25,127 +25,127 @@ var bugs = []bug{
 	},
 	{
 		"a topk is answered once its bounds are narrow",
-		[]edit{{"tally/order.go", "return g.Question.Aggregate.Lists() && !g.metIn(t.Order, known, over)", "return false"}},
+		[]edit{{"engine/tally/order.go", "return g.Question.Aggregate.Lists() && !g.metIn(t.Order, known, over)", "return false"}},
 		spanning("wrong: the ranking"),
 	},
 	{
 		"a rank leaves out the sensors that cannot be reached",
-		[]edit{{"tally/order.go", "1<<Settled | 1<<Awaited | blockers", "1<<Settled | 1<<Awaited | 1<<Late | 1<<Spent"}},
+		[]edit{{"engine/tally/order.go", "1<<Settled | 1<<Awaited | blockers", "1<<Settled | 1<<Awaited | 1<<Late | 1<<Spent"}},
 		test("lab/sim/chaos", "TestDeadSensorRefusesARankingButNotAMedian"),
 	},
 	{
 		"a rank takes what is on its way as proven",
-		[]edit{{"tally/sorter.go", "s.Add(Awaited, sensor, term)", "s.Add(Awaited, sensor, hoped)"}},
+		[]edit{{"engine/tally/sorter.go", "s.Add(Awaited, sensor, term)", "s.Add(Awaited, sensor, hoped)"}},
 		simulation("wrong:"),
 	},
 	{
 		"every group has the first one's limit",
-		[]edit{{"query/grouplimits.go", "return q.bySet[set]", "return q.bySet[0]"}},
+		[]edit{{"model/query/grouplimits.go", "return q.bySet[set]", "return q.bySet[0]"}},
 		ownNumbers,
 	},
 	{
 		"a negative factor leaves a count's comparison as it was",
-		[]edit{{"query/thresholds.go", "if times*over < 0 {", "if false {"}},
+		[]edit{{"model/query/thresholds.go", "if times*over < 0 {", "if false {"}},
 		ownNumbers,
 	},
 	{
 		"a list gives readings without their factors",
-		[]edit{{"query/thresholds.go", "have = outward(t.factor.apply(sensor, have))", "have = outward(have)"}},
+		[]edit{{"model/query/thresholds.go", "have = outward(t.factor.apply(sensor, have))", "have = outward(have)"}},
 		ownNumbers,
 	},
 	{
 		"the reachable sensors' average counts the blockers",
-		[]edit{{"tally/reachable.go", "t.Magnitude, part.sensors)", "t.Magnitude, t.Sensors)"}},
+		[]edit{{"engine/tally/reachable.go", "t.Magnitude, part.sensors)", "t.Magnitude, t.Sensors)"}},
 		ownNumbers,
 	},
 	{
 		"rounding decides a scaled max",
-		[]edit{{"query/ownweights.go", "if w.decision == nil {", "if true {"}},
-		test("query", "TestReadingsOnTheirOwnLimitsGetTheExactVerdict"),
+		[]edit{{"model/query/ownweights.go", "if w.decision == nil {", "if true {"}},
+		test("model/query", "TestReadingsOnTheirOwnLimitsGetTheExactVerdict"),
 	},
 	{
 		"a partition takes the earlier end of an instant",
-		[]edit{{"planner/dealt.go", "at.Earliest, width)", "at.Earliest, 0*width)"}},
+		[]edit{{"engine/planner/dealt.go", "at.Earliest, width)", "at.Earliest, 0*width)"}},
 		spanning("wrong:"),
 	},
 	{
 		"a partition clamps an instant",
-		[]edit{{"planner/dealt.go", "steadyFrom := min(at.Earliest, open.Instant.Echo)", "steadyFrom := p.steadySince\nat.Earliest, at.Latest = max(at.Earliest, steadyFrom), max(at.Latest, steadyFrom)"}},
-		test("span", "TestPartitionDisownsAnotherInventoryOrAnInstantBeforeItsStart"),
+		[]edit{{"engine/planner/dealt.go", "steadyFrom := min(at.Earliest, open.Instant.Echo)", "steadyFrom := p.steadySince\nat.Earliest, at.Latest = max(at.Earliest, steadyFrom), max(at.Latest, steadyFrom)"}},
+		test("engine/span", "TestPartitionDisownsAnotherInventoryOrAnInstantBeforeItsStart"),
 	},
 	{
 		"a partition steps past a boundary by itself",
-		[]edit{{"planner/instant.go", "if r.dealt != nil {", "if false {"}},
+		[]edit{{"engine/planner/instant.go", "if r.dealt != nil {", "if false {"}},
 		spanning("wrong:"),
 	},
 	{
 		"a coordinator joins two rounds' reports",
-		[]edit{{"span/coordinator.go", "if r := c.byName[m.Round];", "r := c.byName[m.Round]\nif r == nil {\nr = c.byName[c.last]\n}\nif"}},
-		catcher{"span", "OverlappingRounds", "wrong:"},
+		[]edit{{"engine/span/coordinator.go", "if r := c.byName[m.Round];", "r := c.byName[m.Round]\nif r == nil {\nr = c.byName[c.last]\n}\nif"}},
+		catcher{"engine/span", "OverlappingRounds", "wrong:"},
 	},
 	{
 		"a coordinator joins two inventories' reports",
-		[]edit{{"span/share.go", "report.InventoryVersion == s.Question.InventoryVersion && ", ""}},
-		test("span", "TestOnlyANewerReportOfTheRoundsInventoryIsTaken"),
+		[]edit{{"engine/span/share.go", "report.InventoryVersion == s.Question.InventoryVersion && ", ""}},
+		test("engine/span", "TestOnlyANewerReportOfTheRoundsInventoryIsTaken"),
 	},
 	{
 		"an overtaken report replaces a newer one",
-		[]edit{{"span/share.go", " || report.Number <= from.number", ""}},
-		test("span", "TestOnlyANewerReportOfTheRoundsInventoryIsTaken"),
+		[]edit{{"engine/span/share.go", " || report.Number <= from.number", ""}},
+		test("engine/span", "TestOnlyANewerReportOfTheRoundsInventoryIsTaken"),
 	},
 	{
 		"a coordinator replies before the site's barrier",
-		[]edit{{"span/query.go", "return site.Confirmed.At >= at", "return true"}},
-		test("span", "TestNoReplyLeavesBeforeTheSitesBarrier"),
+		[]edit{{"engine/span/query.go", "return site.Confirmed.At >= at", "return true"}},
+		test("engine/span", "TestNoReplyLeavesBeforeTheSitesBarrier"),
 	},
 	{
 		"a query that an edit has spread over two partitions is answered by one",
-		[]edit{{"span/relay.go", "len(parts) == 1 && parts[0].Partition == q.partition &&", "parts != nil &&"}},
-		test("span", "TestQueryThatAnEditSpreadsOverTwoPartitionsCountsBoth"),
+		[]edit{{"engine/span/relay.go", "len(parts) == 1 && parts[0].Partition == q.partition &&", "parts != nil &&"}},
+		test("engine/span", "TestQueryThatAnEditSpreadsOverTwoPartitionsCountsBoth"),
 	},
 	{
 		"the width that a boundary takes is dealt out",
-		[]edit{{"span/dealing.go", "target = t.Unstraddled(r.Arithmetic, target)", ""}},
-		test("span", "TestBoundariesTakeTheirWidthBeforeTheRestIsDealt"),
+		[]edit{{"engine/span/dealing.go", "target = t.Unstraddled(r.Arithmetic, target)", ""}},
+		test("engine/span", "TestBoundariesTakeTheirWidthBeforeTheRestIsDealt"),
 	},
 	{
 		"each partition has a budget of its own",
-		[]edit{{"node/rounds.go", "Budgets: budgets,", "Budgets: n.Budgets(),"}},
-		test("span", "TestBudgetIsSpentOnceForAllPartitionsAndServers"),
+		[]edit{{"engine/node/rounds.go", "Budgets: budgets,", "Budgets: n.Budgets(),"}},
+		test("engine/span", "TestBudgetIsSpentOnceForAllPartitionsAndServers"),
 	},
 	{
 		"a silent partition's limits give a verdict at once",
-		[]edit{{"span/round.go", " || s.report == nil && !s.lost", ""}},
-		test("span", "TestVerdictByLimitsWaitsForAPartitionUntilItIsLost"),
+		[]edit{{"engine/span/round.go", " || s.report == nil && !s.lost", ""}},
+		test("engine/span", "TestVerdictByLimitsWaitsForAPartitionUntilItIsLost"),
 	},
 	{
 		"each partition rounds its own sum",
-		[]edit{{"query/decimal.go", "s.exact[0].String(), s.exact[1].String()", "new(big.Rat).SetFloat64(s.nearest[0]).String(), new(big.Rat).SetFloat64(s.nearest[1]).String()"}},
-		test("span", "TestVerdictIsExactAcrossPartitions"),
+		[]edit{{"model/query/decimal.go", "s.exact[0].String(), s.exact[1].String()", "new(big.Rat).SetFloat64(s.nearest[0]).String(), new(big.Rat).SetFloat64(s.nearest[1]).String()"}},
+		test("engine/span", "TestVerdictIsExactAcrossPartitions"),
 	},
 	{
 		"a dead partition is dropped",
-		[]edit{{"span/limits.go", "l.Mirror(terms)", "l.None()"}},
+		[]edit{{"engine/span/limits.go", "l.Mirror(terms)", "l.None()"}},
 		spanning("wrong:"),
 	},
 	{
 		"a partition is left out while another stands at its limits",
-		[]edit{{"span/reply.go", "joined := s.report\n", "if i > 0 && r.shares[0].standIn != nil {\ncontinue\n}\njoined := s.report\n"}},
+		[]edit{{"engine/span/reply.go", "joined := s.report\n", "if i > 0 && r.shares[0].standIn != nil {\ncontinue\n}\njoined := s.report\n"}},
 		catcher{"lab/sim/chaos", "AcrossPartitions", "partitions were joined"},
 	},
 	{
 		"a coordinator waits for a silent replica",
-		[]edit{{"span/share.go", "overdue := ro", "overdue := false && ro"}},
+		[]edit{{"engine/span/share.go", "overdue := ro", "overdue := false && ro"}},
 		spanning("needless:"),
 	},
 	{
 		"a coordinator repeats no message",
-		[]edit{{"span/share.go", "now.Sub(quietSince) < repeatAfter+", "now.Sub(quietSince) < 1000*repeatAfter+"}},
+		[]edit{{"engine/span/share.go", "now.Sub(quietSince) < repeatAfter+", "now.Sub(quietSince) < 1000*repeatAfter+"}},
 		spanning("needless:"),
 	},
 	{
 		"a batch is applied before a majority holds it",
-		[]edit{{"replica/stream.go", "stable := r.agreed(r.lists, s.held(), heldIn(s.Identity))", "stable := s.held()"}},
+		[]edit{{"engine/replica/stream.go", "stable := r.agreed(r.lists, s.held(), heldIn(s.Identity))", "stable := s.held()"}},
 		simulation(olderReport),
 	},
 	{
@@ -155,46 +155,46 @@ var bugs = []bug{
 	},
 	{
 		"a barrier takes an answer from before it began",
-		[]edit{{"replica/barrier.go", "b.at <= beat.Echo && ", ""}},
+		[]edit{{"engine/replica/barrier.go", "b.at <= beat.Echo && ", ""}},
 		model(missedBatch),
 	},
 	{
 		"a majority dissolves as it is counted",
-		[]edit{{"replica/replica.go", "r.learnStarts(b.Starts)", "r.learnStarts([]Identity{b.From})"}},
-		test("replica", "TestPositionIsNotCountedWithOneThatARestartHasLost"),
+		[]edit{{"engine/replica/replica.go", "r.learnStarts(b.Starts)", "r.learnStarts([]Identity{b.From})"}},
+		test("engine/replica", "TestPositionIsNotCountedWithOneThatARestartHasLost"),
 	},
 	{
 		"a restarted server copies from one other",
-		[]edit{{"replica/join.go", "func (r *Replica) Copied() { r.copied = true }", "func (r *Replica) Copied() { r.copied, r.live = true, true }"}},
+		[]edit{{"engine/replica/join.go", "func (r *Replica) Copied() { r.copied = true }", "func (r *Replica) Copied() { r.copied, r.live = true, true }"}},
 		model(missedBatch),
 	},
 	{
 		"a restarted server copies nothing",
-		[]edit{{"replica/replica.go", "live: m.Founder", "live: true"}},
+		[]edit{{"engine/replica/replica.go", "live: m.Founder", "live: true"}},
 		model(missedBatch),
 	},
 	{
 		"a server that holds nothing is counted as heard",
-		[]edit{{"replica/barrier.go", "beat.Live && ", ""}},
+		[]edit{{"engine/replica/barrier.go", "beat.Live && ", ""}},
 		model(missedBatch),
 	},
 	{
 		"a server that holds nothing is copied from",
-		[]edit{{"replica/join.go", "return p.live() && p.heardWithin", "return p.latest != nil && p.heardWithin"}},
-		test("replica", "TestServersThatRestartTogetherDoNotCopyFromEachOther"),
+		[]edit{{"engine/replica/join.go", "return p.live() && p.heardWithin", "return p.latest != nil && p.heardWithin"}},
+		test("engine/replica", "TestServersThatRestartTogetherDoNotCopyFromEachOther"),
 	},
 	{
 		"a copy is made without a barrier",
-		[]edit{{"node/copy.go", "n.replica.Confirm()\n}", "n.sendCopy(clock.Instant{At: n.now}, n.wanted[len(n.wanted)-1])\n}"}},
-		test("node", "TestCopyWaitsForABarrier"),
+		[]edit{{"engine/node/copy.go", "n.replica.Confirm()\n}", "n.sendCopy(clock.Instant{At: n.now}, n.wanted[len(n.wanted)-1])\n}"}},
+		test("engine/node", "TestCopyWaitsForABarrier"),
 	},
 	{
 		"a round tallies before its barrier",
 		[]edit{
-			{"planner/lane.go", "case w.notBefore <= p.confirmed.At:", "case w.notBefore <= now:"},
-			{"planner/lane.go", "joins := w.notBefore <= p.confirmed.At", "joins := w.notBefore <= now"},
-			{"planner/round.go", "instant := evidence.Instant{At: at, Hidden: p.likelyHidden() + doubt}", "instant := evidence.Instant{At: now}"},
-			{"planner/round.go", "\tif changed || now >= r.replyBy {", `
+			{"engine/planner/lane.go", "case w.notBefore <= p.confirmed.At:", "case w.notBefore <= now:"},
+			{"engine/planner/lane.go", "joins := w.notBefore <= p.confirmed.At", "joins := w.notBefore <= now"},
+			{"engine/planner/round.go", "instant := evidence.Instant{At: at, Hidden: p.likelyHidden() + doubt}", "instant := evidence.Instant{At: now}"},
+			{"engine/planner/round.go", "\tif changed || now >= r.replyBy {", `
 				if r.instant.At > p.confirmed.At {
 					p.Out.Confirm()
 					return
@@ -205,18 +205,18 @@ var bugs = []bug{
 	},
 	{
 		"a reply speaks of an instant before its query was sent",
-		[]edit{{"planner/round.go", "at = max(at, w.sent);", "at = max(at, w.sent.Add(-oldestInstant));"}},
+		[]edit{{"engine/planner/round.go", "at = max(at, w.sent);", "at = max(at, w.sent.Add(-oldestInstant));"}},
 		simulation("no instant|wrong:|" + olderReport),
 	},
 	{
 		"a second try speaks of an instant before the first was sent",
-		[]edit{{"planner/ask.go", "-time.Duration(ask.Request.AgeMs)", "-2*time.Duration(ask.Request.AgeMs)"}},
+		[]edit{{"engine/planner/ask.go", "-time.Duration(ask.Request.AgeMs)", "-2*time.Duration(ask.Request.AgeMs)"}},
 		catcher{"lab/sim/chaos", "SecondTries", "no instant|wrong:|" + olderReport},
 	},
 	{
 		"a part is recalled for a later sample",
 		[]edit{
-			{"planner/recall.go", " && r.instant.At.Add(r.instant.Hidden) < s.until", ""},
+			{"engine/planner/recall.go", " && r.instant.At.Add(r.instant.Hidden) < s.until", ""},
 			// The witness would stop the run before any reply had shown it.
 			{"lab/sim/chaos/witness.go", "if joined != want &&", "if false && joined != want &&"},
 		},
@@ -224,52 +224,52 @@ var bugs = []bug{
 	},
 	{
 		"a count is recalled after a bad reading",
-		[]edit{{"planner/index.go", " || p.revision != rd.store.Revisions[p.station]", ""}},
-		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+		[]edit{{"engine/planner/index.go", " || p.revision != rd.store.Revisions[p.station]", ""}},
+		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
 		"the index takes a band that ends on a threshold to straddle it",
-		[]edit{{"planner/index.go", "truly && q.Under == nil", "(truly || true) && q.Under == nil"}},
-		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+		[]edit{{"engine/planner/index.go", "truly && q.Under == nil", "(truly || true) && q.Under == nil"}},
+		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
 		"a quick read understates the size of its terms",
-		[]edit{{"planner/quick.go", "magnitude+max(term.Hi, -term.Lo)", "magnitude+term.Lo"}},
-		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+		[]edit{{"engine/planner/quick.go", "magnitude+max(term.Hi, -term.Lo)", "magnitude+term.Lo"}},
+		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
 		"the index hides a need for more frequent vouches",
-		[]edit{{"planner/index.go", "clearance(need.Stride)", "0"}},
-		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+		[]edit{{"engine/planner/index.go", "clearance(need.Stride)", "0"}},
+		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
 		"the index does not widen an old sample",
-		[]edit{{"evidence/keys.go", "float64(k.step)*float64(row.Sample-k.sample)", "0"}},
+		[]edit{{"engine/evidence/keys.go", "float64(k.step)*float64(row.Sample-k.sample)", "0"}},
 		simulation("short cut:|wrong:"),
 	},
 	{
 		"a sample reaches back past a jump of its station's clock",
-		[]edit{{"planner/quick.go", "s.Station.SteadySince(at)", "-clock.Never"}},
-		test("planner", "TestSampleIsNotTakenToReachBackPastAJumpOfItsClock"),
+		[]edit{{"engine/planner/quick.go", "s.Station.SteadySince(at)", "-clock.Never"}},
+		test("engine/planner", "TestSampleIsNotTakenToReachBackPastAJumpOfItsClock"),
 	},
 	{
 		"a new inventory keeps the evidence of sensors that it has changed",
-		[]edit{{"evidence/succeed.go", "old.Digest != state.WantedDigest", "false"}},
-		test("evidence", "TestNewInventoryKeepsEvidenceUnlessTheStationsSensorsHaveChanged"),
+		[]edit{{"engine/evidence/succeed.go", "old.Digest != state.WantedDigest", "false"}},
+		test("engine/evidence", "TestNewInventoryKeepsEvidenceUnlessTheStationsSensorsHaveChanged"),
 	},
 	{
 		"a query keeps its instant although a sensor has a new source",
-		[]edit{{"inventory/samerow.go", "return v.At(i) ==", "row := v.At(i)\nrow.Source = other.At(j).Source\nreturn row =="}},
-		test("query", "TestEditSparesOnlyTheQuestionsWhoseRowsAreUnchanged"),
+		[]edit{{"model/inventory/samerow.go", "return v.At(i) ==", "row := v.At(i)\nrow.Source = other.At(j).Source\nreturn row =="}},
+		test("model/query", "TestEditSparesOnlyTheQuestionsWhoseRowsAreUnchanged"),
 	},
 	{
 		"a query keeps its instant if its sensors keep their names",
-		[]edit{{"inventory/samerow.go", "v.At(i) == other.At(j)", "v.At(i).ID == other.At(j).ID"}},
+		[]edit{{"model/inventory/samerow.go", "v.At(i) == other.At(j)", "v.At(i).ID == other.At(j).ID"}},
 		edits("true at no instant"),
 	},
 	{
 		"a round outlives its inventory if the store does",
-		[]edit{{"planner/edits.go", "waiters := p.recallWaiters()", `
+		[]edit{{"engine/planner/edits.go", "waiters := p.recallWaiters()", `
 			if rounds := p.rounds; store == p.store {
 				p.rounds = nil
 				defer func() { p.rounds = rounds }()
@@ -279,23 +279,23 @@ var bugs = []bug{
 	},
 	{
 		"a new query reaches back across an edit",
-		[]edit{{"planner/edits.go", "w.followed == nil ||", "w.followed != nil &&"}},
+		[]edit{{"engine/planner/edits.go", "w.followed == nil ||", "w.followed != nil &&"}},
 		edits("true at no instant"),
 	},
 	{
 		"a version that a server skipped is taken to have changed nothing",
-		[]edit{{"query/edit.go", "after.InventoryVersion > before.InventoryVersion+1", "false"}},
-		test("query", "TestEditSparesOnlyTheQuestionsWhoseRowsAreUnchanged"),
+		[]edit{{"model/query/edit.go", "after.InventoryVersion > before.InventoryVersion+1", "false"}},
+		test("model/query", "TestEditSparesOnlyTheQuestionsWhoseRowsAreUnchanged"),
 	},
 	{
 		"a snapshot leaves older evidence in place",
-		[]edit{{"evidence/apply.go", "sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq", "false"}},
-		test("evidence", "TestSnapshotDropsEvidenceOlderThanAReportThatWasMissed"),
+		[]edit{{"engine/evidence/apply.go", "sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq", "false"}},
+		test("engine/evidence", "TestSnapshotDropsEvidenceOlderThanAReportThatWasMissed"),
 	},
 	{
 		"a replica goes on after it has heard of a later generation",
-		[]edit{{"replica/replica.go", "r.outdated = r.outdated || b.Generation > r.generation", ""}},
-		test("replica", "TestLaterGenerationEndsAReplica"),
+		[]edit{{"engine/replica/replica.go", "r.outdated = r.outdated || b.Generation > r.generation", ""}},
+		test("engine/replica", "TestLaterGenerationEndsAReplica"),
 	},
 	{
 		"servers on old disks ignore what the stations have seen",
@@ -309,7 +309,7 @@ var bugs = []bug{
 	},
 	{
 		"a restored cluster stays below the field's generation",
-		[]edit{{"node/peers.go", "n.Out.Renew(n.fieldGeneration)", ""}},
+		[]edit{{"engine/node/peers.go", "n.Out.Renew(n.fieldGeneration)", ""}},
 		test("lab/sim/chaos", "TestVersionRisesAfterEveryDiskIsLost"),
 	},
 	{
@@ -324,100 +324,100 @@ var bugs = []bug{
 	},
 	{
 		"only the newest list of servers counts",
-		[]edit{{"replica/members.go", "r.learnLists([]List{r.lists[0], r.voters})", "r.learnLists([]List{r.voters})"}},
+		[]edit{{"engine/replica/members.go", "r.learnLists([]List{r.lists[0], r.voters})", "r.learnLists([]List{r.voters})"}},
 		model(missedBatch),
 	},
 	{
 		"a list settles before it holds what was stable",
-		[]edit{{"replica/members.go", "b.target(r.lists, heldIn(s.Identity)) > r.agreed([]List{last}, s.held(), heldIn(s.Identity))", "s == nil"}},
+		[]edit{{"engine/replica/members.go", "b.target(r.lists, heldIn(s.Identity)) > r.agreed([]List{last}, s.held(), heldIn(s.Identity))", "s == nil"}},
 		model(missedBatch),
 	},
 	{
 		"a new server forgets a retired stream that it never had",
-		[]edit{{"replica/retire.go", "r.appliedBefore(x.Before) != x.Entries", "false"}},
-		test("replica", "TestNewServerThatMissedAllOfARetiredStreamCopiesAfresh"),
+		[]edit{{"engine/replica/retire.go", "r.appliedBefore(x.Before) != x.Entries", "false"}},
+		test("engine/replica", "TestNewServerThatMissedAllOfARetiredStreamCopiesAfresh"),
 	},
 	{
 		"the inventory does not pass the barrier",
-		[]edit{{"replica/barrier.go", "b.target(lists, wantedIn) > r.using || ", ""}},
+		[]edit{{"engine/replica/barrier.go", "b.target(lists, wantedIn) > r.using || ", ""}},
 		model("old inventory"),
 	},
 	{
 		"an inventory is used as soon as it is built",
 		[]edit{
-			{"replica/inventory.go", "{ return r.agreed(r.lists, r.wanted, wantedIn) }", "{ return r.built }"},
-			{"replica/barrier.go", " || r.using > r.agreed(r.lists, r.wanted, wantedIn) && r.live", ""},
+			{"engine/replica/inventory.go", "{ return r.agreed(r.lists, r.wanted, wantedIn) }", "{ return r.built }"},
+			{"engine/replica/barrier.go", " || r.using > r.agreed(r.lists, r.wanted, wantedIn) && r.live", ""},
 		},
 		simulation("old inventory"),
 	},
 	{
 		"the version counts the server's own seconds",
-		[]edit{{"node/ask.go", "versionBase+n.replica.Generation()", "versionBase+n.replica.Generation()+uint64((n.wallClockOffsetMs+int64(n.now)/1e6)/1000)"}},
+		[]edit{{"engine/node/ask.go", "versionBase+n.replica.Generation()", "versionBase+n.replica.Generation()+uint64((n.wallClockOffsetMs+int64(n.now)/1e6)/1000)"}},
 		simulation("backwards: .*version"),
 	},
 	{
 		"lost time leaves the stations' clocks as they were",
-		[]edit{{"node/outputs.go", "n.store.ClockLost(loss); ", ""}},
+		[]edit{{"engine/node/outputs.go", "n.store.ClockLost(loss); ", ""}},
 		simulation("no instant|wrong:"),
 	},
 	{
 		"what a round trip could hide is no part of the doubt",
-		[]edit{{"clock/witnesses.go", "max(0, t.Heard.Sub(t.Sent)-k.lead(t.Back).likely+owed)", "0"}},
-		test("replica", "TestLostTimeIsKnownOrAllowedForByTheNextBarrier"),
+		[]edit{{"model/clock/witnesses.go", "max(0, t.Heard.Sub(t.Sent)-k.lead(t.Back).likely+owed)", "0"}},
+		test("engine/replica", "TestLostTimeIsKnownOrAllowedForByTheNextBarrier"),
 	},
 	{
 		"a time from before a loss is composed with one from after",
-		[]edit{{"clock/witness.go", "k.out.by(reading)", "k.out.by(Never)"}},
-		test("replica", "TestTimesFromBeforeAPeerWasKnownAreNotTrusted"),
+		[]edit{{"model/clock/witness.go", "k.out.by(reading)", "k.out.by(Never)"}},
+		test("engine/replica", "TestTimesFromBeforeAPeerWasKnownAreNotTrusted"),
 	},
 	{
 		"a frame that waited through a loss of time sets a station's clock",
-		[]edit{{"evidence/clocks.go", "s.losses.Since(dated.echo)", "s.losses.Since(now)"}},
-		test("evidence", "TestFrameThatWaitedThroughALossOfTimeDoesNotSetTheClock"),
+		[]edit{{"engine/evidence/clocks.go", "s.losses.Since(dated.echo)", "s.losses.Since(now)"}},
+		test("engine/evidence", "TestFrameThatWaitedThroughALossOfTimeDoesNotSetTheClock"),
 	},
 	{
 		"a peer that started after a loss of time is taken for a witness",
-		[]edit{{"clock/witnesses.go", ".plus(-2*AnyLoss)", ""}},
-		test("replica", "TestPeerThatStartedAfterALossOfTimeIsNoWitness"),
+		[]edit{{"model/clock/witnesses.go", ".plus(-2*AnyLoss)", ""}},
+		test("engine/replica", "TestPeerThatStartedAfterALossOfTimeIsNoWitness"),
 	},
 	{
 		"a frame's echo is dated by its gateway's clock alone",
-		[]edit{{"replica/clocks.go", "if len(e.Batch.Arrivals) == 0 {", "if true {"}},
-		test("replica", "TestEchoKeepsItsAgeThroughAServerThatStoodStill"),
+		[]edit{{"engine/replica/clocks.go", "if len(e.Batch.Arrivals) == 0 {", "if true {"}},
+		test("engine/replica", "TestEchoKeepsItsAgeThroughAServerThatStoodStill"),
 	},
 	{
 		"a copy leaves out what its source's clock may have lost",
-		[]edit{{"node/copy.go", ", Hidden: checked.Hidden", ""}},
-		test("node", "TestCopyAllowsForAStopThatItsSourcesRoundTripCouldHide"),
+		[]edit{{"engine/node/copy.go", ", Hidden: checked.Hidden", ""}},
+		test("engine/node", "TestCopyAllowsForAStopThatItsSourcesRoundTripCouldHide"),
 	},
 	{
 		"a witness forgets what it has gained",
-		[]edit{{"clock/witnesses.go", "k.base = k.base.atMost(lead)", "k.base = lead"}},
-		test("clock", "TestNoStopGoesUnseenAsWitnessesComeAndGo"),
+		[]edit{{"model/clock/witnesses.go", "k.base = k.base.atMost(lead)", "k.base = lead"}},
+		test("model/clock", "TestNoStopGoesUnseenAsWitnessesComeAndGo"),
 	},
 	{
 		"a new witness is excused what an older one could not rule out",
-		[]edit{{"clock/witnesses.go", "then.plus(-w.covered.Hidden)", "then"}},
-		test("clock", "TestNoStopGoesUnseenAsWitnessesComeAndGo"),
+		[]edit{{"model/clock/witnesses.go", "then.plus(-w.covered.Hidden)", "then"}},
+		test("model/clock", "TestNoStopGoesUnseenAsWitnessesComeAndGo"),
 	},
 	{
 		"a frame from after a stop raises the bound at an instant before it",
-		[]edit{{"evidence/clocks.go", "if least > wasLeast {", "if false {"}},
-		test("evidence", "TestFrameFromAfterTheServersClockStoodStillDoesNotDateAnEarlierInstant"),
+		[]edit{{"engine/evidence/clocks.go", "if least > wasLeast {", "if false {"}},
+		test("engine/evidence", "TestFrameFromAfterTheServersClockStoodStillDoesNotDateAnEarlierInstant"),
 	},
 	{
 		"a read that a server holds ages by its station's clock alone",
-		[]edit{{"evidence/clocks.go", "s.ageReads(station, wasMost.Sub(most))", ""}},
-		test("node", "TestReadsAgeWhileTheirStationsClockStandsStill"),
+		[]edit{{"engine/evidence/clocks.go", "s.ageReads(station, wasMost.Sub(most))", ""}},
+		test("engine/node", "TestReadsAgeWhileTheirStationsClockStandsStill"),
 	},
 	{
 		"a read that was under way ages by its station's clock alone",
-		[]edit{{"evidence/ondemand.go", "stoodSince(arrived, asked)", "stoodSince(arrived, max(asked, left))"}},
-		test("node", "TestReadsAgeWhileTheirStationsClockStandsStill"),
+		[]edit{{"engine/evidence/ondemand.go", "stoodSince(arrived, asked)", "stoodSince(arrived, max(asked, left))"}},
+		test("engine/node", "TestReadsAgeWhileTheirStationsClockStandsStill"),
 	},
 	{
 		"a process on a lone server's machine is a witness for the others",
-		[]edit{{"gateway/links.go", "up.Machine != 0 && up.Machine == g.machine", "false"}},
+		[]edit{{"engine/gateway/links.go", "up.Machine != 0 && up.Machine == g.machine", "false"}},
 		test("lab/sim/chaos", "TestProcessOnALoneServersMachineIsNoWitnessForOthers"),
 	},
 	{
@@ -432,7 +432,7 @@ var bugs = []bug{
 	},
 	{
 		"a lower bound on lateness reaches back",
-		[]edit{{"wire/timing.go", "l.Before == 0 || t >= l.Since", "true"}},
+		[]edit{{"model/wire/timing.go", "l.Before == 0 || t >= l.Since", "true"}},
 		lateReads,
 	},
 	{
@@ -442,42 +442,42 @@ var bugs = []bug{
 	},
 	{
 		"a reading outside the limits is shown before it is logged",
-		[]edit{{"evidence/breaches.go", "limits.Hi = open", "_ = open"}},
+		[]edit{{"engine/evidence/breaches.go", "limits.Hi = open", "_ = open"}},
 		breaches("forgotten: "),
 	},
 	{
 		"a log from old disks replaces one that has more breaches",
-		[]edit{{"node/unlogged.go", "{Breaches: lost.Breaches}", "{}"}},
+		[]edit{{"engine/node/unlogged.go", "{Breaches: lost.Breaches}", "{}"}},
 		breaches("after old disks: |wrong: "),
 	},
 	{
 		"wider limits end a stretch",
-		[]edit{{"breach/breach.go", "	if b.Rate != nil && *b.Rate", "	if b.Stretch.Over(row.Limits) == row.Limits {\nb.Stretch = nil\n}\nif b.Rate != nil && *b.Rate"}},
+		[]edit{{"model/breach/breach.go", "	if b.Rate != nil && *b.Rate", "	if b.Stretch.Over(row.Limits) == row.Limits {\nb.Stretch = nil\n}\nif b.Rate != nil && *b.Rate"}},
 		breaches("after an edit was undone: "),
 	},
 	{
 		"a broken rate is kept only in memory",
-		[]edit{{"evidence/breaches.go", "b.seen.Rate != nil || b.logged.Rate != nil", "b.seen.Rate != nil"}},
+		[]edit{{"engine/evidence/breaches.go", "b.seen.Rate != nil || b.logged.Rate != nil", "b.seen.Rate != nil"}},
 		breaches("wrong: "),
 	},
 	{
 		"a jump is shown before its broken rate is logged",
-		[]edit{{"evidence/jumps.go", " || b.rateIsUnlogged()", ""}},
+		[]edit{{"engine/evidence/jumps.go", " || b.rateIsUnlogged()", ""}},
 		catcher{"lab/sim/chaos", "JumpThatWasShown", "forgotten: "},
 	},
 	{
 		"a jump is shown before its station has judged it",
-		[]edit{{"evidence/jumps.go", "sensor.awaitsVerdict() && b.logged.Rate == nil || ", ""}},
+		[]edit{{"engine/evidence/jumps.go", "sensor.awaitsVerdict() && b.logged.Rate == nil || ", ""}},
 		catcher{"lab/sim/chaos", "JumpThatWasShown", "forgotten: "},
 	},
 	{
 		"the end of an excursion is not logged",
-		[]edit{{"breach/ledger.go", "range a.Ends {", "range a.Ends[:0] {"}},
+		[]edit{{"model/breach/ledger.go", "range a.Ends {", "range a.Ends[:0] {"}},
 		breaches("the healed site gave"),
 	},
 	{
 		"what was logged of one excursion serves for the next",
-		[]edit{{"breach/breach.go", " && !s.At.Before(other.At)", ""}},
-		test("evidence", "TestLateEndOfOneExcursionDoesNotEndTheNext"),
+		[]edit{{"model/breach/breach.go", " && !s.At.Before(other.At)", ""}},
+		test("engine/evidence", "TestLateEndOfOneExcursionDoesNotEndTheNext"),
 	},
 }

@@ -48,12 +48,12 @@ var linkBugs = []bug{
 	},
 	{
 		"a device's sample outlasts a stop of its station's clock",
-		[]edit{{"evidence/leads.go", "l.stoppedBy = next.From", "_ = next"}},
+		[]edit{{"engine/evidence/leads.go", "l.stoppedBy = next.From", "_ = next"}},
 		stationStops,
 	},
 	{
 		"a device's sample counts if its station's clock stood at its very start",
-		[]edit{{"evidence/leads.go", "leads.stoppedBy.Add(wire.Tick)", "leads.stoppedBy"}},
-		test("evidence", "TestStopAtTheVeryStartOfALinkedSampleVoidsIt"),
+		[]edit{{"engine/evidence/leads.go", "leads.stoppedBy.Add(wire.Tick)", "leads.stoppedBy"}},
+		test("engine/evidence", "TestStopAtTheVeryStartOfALinkedSampleVoidsIt"),
 	},
 }

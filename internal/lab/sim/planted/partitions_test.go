@@ -9,42 +9,42 @@ func scenario(name string) catcher { return test("lab/sim/chaos", name) }
 var hostBugs = []bug{
 	{
 		"a partition takes an edit before the site",
-		[]edit{{"replica/inventory.go", "if r.led {", "if false {"}},
+		[]edit{{"engine/replica/inventory.go", "if r.led {", "if false {"}},
 		scenario("TestPartitionTakesAnEditOrABreachOnlyAfterTheSite"),
 	},
 	{
 		"a partition shows a breach before the site",
-		[]edit{{"node/following.go", "n.search(n.site.stableRevision + 1)", "len(n.known), false"}},
+		[]edit{{"engine/node/following.go", "n.search(n.site.stableRevision + 1)", "len(n.known), false"}},
 		scenario("TestPartitionTakesAnEditOrABreachOnlyAfterTheSite"),
 	},
 	{
 		"an era is known by its generation alone",
-		[]edit{{"node/following.go", "fmt.Sprint(site.Group, ", "fmt.Sprint("}},
-		test("node", "TestRoundOfAnotherEraGetsNoReport"),
+		[]edit{{"engine/node/following.go", "fmt.Sprint(site.Group, ", "fmt.Sprint("}},
+		test("engine/node", "TestRoundOfAnotherEraGetsNoReport"),
 	},
 	{
 		"a lost partition forgets its readings outside the limits",
-		[]edit{{"node/status.go", "Excursions: n.Excursions(),", ""}},
+		[]edit{{"engine/node/status.go", "Excursions: n.Excursions(),", ""}},
 		scenario("TestLostPartitionKeepsItsReadingOutsideTheLimits"),
 	},
 	{
 		"only a partition's own servers give back its lost breaches",
-		[]edit{{"node/unlogged.go", "recalled := n.fromLog", "if n.Grid.Site.Site().IsSplit() {\nn.Recalled = nil\n}\nrecalled := n.fromLog"}},
+		[]edit{{"engine/node/unlogged.go", "recalled := n.fromLog", "if n.Grid.Site.Site().IsSplit() {\nn.Recalled = nil\n}\nrecalled := n.fromLog"}},
 		scenario("TestPartitionsForgetNoBreach"),
 	},
 	{
 		"a sensor that moves leaves its unlogged breach behind",
-		[]edit{{"node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}, {"evidence/last.go", "if _, denied := trace.deniedBy(sensor.Limits); denied {", "if false {"}},
+		[]edit{{"engine/node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}, {"engine/evidence/last.go", "if _, denied := trace.deniedBy(sensor.Limits); denied {", "if false {"}},
 		catcher{"lab/sim/chaos", "NotYetLogged", "after the first split"},
 	},
 	{
 		"a moved station ranks by its new partition's generation",
-		[]edit{{"gateway/partitions.go", "max(g.generation, g.highest)", "g.generation"}},
+		[]edit{{"engine/gateway/partitions.go", "max(g.generation, g.highest)", "g.generation"}},
 		scenario("TestStationThatMovesWhileItIsDownNeverGoesBackwards"),
 	},
 	{
 		"a move does not raise a station's incarnation",
-		[]edit{{"wire/field.go", "(generation + roster)", "(generation + 0*roster)"}},
+		[]edit{{"model/wire/field.go", "(generation + roster)", "(generation + 0*roster)"}},
 		scenario("TestStationThatMovesWhileItIsDownNeverGoesBackwards"),
 	},
 	{
@@ -54,42 +54,42 @@ var hostBugs = []bug{
 	},
 	{
 		"a restarted server takes itself for a partition's founder",
-		[]edit{{"host/members.go", "slices.Contains(r.Founders, placement.Founder{Server: seat.Server, Start: start})", "true"}},
-		test("host", "TestIdentityRisesWithEachStartAndEachSeat"),
+		[]edit{{"engine/host/members.go", "slices.Contains(r.Founders, placement.Founder{Server: seat.Server, Start: start})", "true"}},
+		test("engine/host", "TestIdentityRisesWithEachStartAndEachSeat"),
 	},
 	{
 		"a server that is seated again keeps its identity",
-		[]edit{{"host/members.go", "start<<seatBits + seat.Since", "start << seatBits"}},
-		test("host", "TestIdentityRisesWithEachStartAndEachSeat"),
+		[]edit{{"engine/host/members.go", "start<<seatBits + seat.Since", "start << seatBits"}},
+		test("engine/host", "TestIdentityRisesWithEachStartAndEachSeat"),
 	},
 	{
 		"a replica that is cut off renews its partition",
-		[]edit{{"node/following.go", " && now.Sub(n.lackedMajorityAt) > regainFor", ""}},
+		[]edit{{"engine/node/following.go", " && now.Sub(n.lackedMajorityAt) > regainFor", ""}},
 		scenario("TestReplicaThatIsCutOffRenewsNothing"),
 	},
 	{
 		"a partition renews without a higher generation",
-		[]edit{{"placement/next.go", "site.Epoch <= t.Highest", "site.Epoch < t.Highest"}},
-		test("placement", "TestPartitionRenewsAloneAndAboveEveryOther"),
+		[]edit{{"engine/placement/next.go", "site.Epoch <= t.Highest", "site.Epoch < t.Highest"}},
+		test("engine/placement", "TestPartitionRenewsAloneAndAboveEveryOther"),
 	},
 	{
 		"a move goes on before its last step has settled",
-		[]edit{{"placement/next.go", "case !settled:", "case false:"}},
-		test("placement", "TestReplicasMoveOneSeatAtATimeUntilTheyAreEven"),
+		[]edit{{"engine/placement/next.go", "case !settled:", "case false:"}},
+		test("engine/placement", "TestReplicasMoveOneSeatAtATimeUntilTheyAreEven"),
 	},
 	{
 		"a partition ignores a higher generation in the field",
-		[]edit{{"host/partitions.go", "if w.Above != 0 && ", "if false && "}},
+		[]edit{{"engine/host/partitions.go", "if w.Above != 0 && ", "if false && "}},
 		scenario("TestPartitionPassesAGenerationThatOnlyTheFieldRemembers"),
 	},
 	{
 		"a lone server's partitions ignore its stops",
-		[]edit{{"node/following.go", "n.witnesses.Follow(n.now, last, n.testimony)", "n.witnesses.Follow(n.now, []clock.Testimony{last, n.testimony}[1], n.testimony)"}},
+		[]edit{{"engine/node/following.go", "n.witnesses.Follow(n.now, last, n.testimony)", "n.witnesses.Follow(n.now, []clock.Testimony{last, n.testimony}[1], n.testimony)"}},
 		lonePartitions("no instant|wrong:"),
 	},
 	{
 		"a restarted server is ready before its replicas",
-		[]edit{{"host/status.go", " && r.host.hasCaughtUp(now)", ""}},
+		[]edit{{"engine/host/status.go", " && r.host.hasCaughtUp(now)", ""}},
 		scenario("TestRestartedServerIsReadyOnlyOnceItsReplicasAre"),
 	},
 }

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var plant = flag.Bool("plant", false, "build and run the tests with each bug, which takes minutes")

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/lab/sim/chaos"
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // The faults begin once the promises have settled, and each has time to end before the next.

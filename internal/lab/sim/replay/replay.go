@@ -14,12 +14,12 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/demand"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/engine/demand"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/chaos"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 const (

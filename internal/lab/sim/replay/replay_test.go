@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func replayed(t *testing.T, policy string) (*Result, string) {

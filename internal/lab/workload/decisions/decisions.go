@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 )
 
 // A limit lies between these shares of the aggregate away from it.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestScriptsAskAboutLimitsTenToThirtyPercentAway(t *testing.T) {

@@ -111,7 +111,7 @@ async function reasonsOutOfService() {
   return new Map(sensors.filter((row) => row[reason]).map((row) => [unguard(row[id]), unguard(row[reason])]));
 }
 
-// As in internal/inventory/sheet/words.go.
+// As in internal/model/inventory/sheet/words.go.
 const truthWords = "true|false|wahr|falsch|vrai|faux|verdadero|falso|waar|onwaar";
 const dateWords =
   "jan|feb|mar|apr|may|jun|jul|aug|sep|sept|oct|nov|dec|january|february|march|april|june|july|august|september|october|november|december|" +

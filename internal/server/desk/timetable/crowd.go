@@ -3,7 +3,7 @@ package timetable
 import (
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Scripts that ask in lockstep all run out of time together, and thousands of refusals cannot share one moment.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 )
 
 func TestRepliesAreSpreadOnlyWhenManyAreDueTogether(t *testing.T) {

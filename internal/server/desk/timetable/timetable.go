@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 )
 
 // What it takes to encode, carry and decode one line of a reply.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/model/query"
 )
 
 func TestEveryDeadlineLeavesTimeForBothEngineAndClient(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/later"
-	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/transport/peer"
 )
 
 // sendLaterMessages sends one kind among the beats, and another on a stream of its own.

@@ -1,0 +1,58 @@
+package shaped
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/model/clock"
+)
+
+const (
+	// Each call of routineScan looks at about routineScanSensors, and at no sample group twice.
+	routineScanSensors = 5000
+	// A sample group is taken to be vouched for if one of its sensors is asked about in vouchedShare of the samples.
+	vouchedShare = 0.1
+	// Guesses that began together are renewed in turns over regrowSpread, or their contacts would swamp the servers.
+	turns, regrowSpread = 29, 8 * time.Second
+)
+
+// unfit reports whether a sensor's promise was only a guess, or would lapse where no probe could follow in time.
+func (a *account) unfit(now clock.Time, state *evidence.Sensor) bool {
+	return state.Profile.Young || now < a.hurriedUntil && state.LatestSample >= state.Promise.PushUntil
+}
+
+// routineScan looks at the next sample groups in turn, and adds the sensors that need a contact whatever is asked of them.
+//
+// Every sensor is met once, so that the first question about it finds a profile to solve a price from.
+// And a vouch costs as much as the cheapest sensor that it speaks for, so that one should hold a promise, and seldom push.
+func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
+	for sampleGroups, seen := 0, int32(0); sampleGroups < len(p.store.SampleGroups) && seen < routineScanSensors; sampleGroups++ {
+		sampleGroup := &p.store.SampleGroups[p.nextSampleGroup]
+		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%len(p.store.SampleGroups), seen+sampleGroup.End-sampleGroup.First
+		cheapest, promised, asked, secondCost := sampleGroup.First, int32(-1), total(0), math.Inf(1)
+		grown := int64((grownUp + regrowSpread*time.Duration(p.nextSampleGroup%turns)/turns) / sampleGroup.Period)
+		for i := sampleGroup.First; i < sampleGroup.End; i++ {
+			state, a := &p.store.Sensors[i], &p.accounts[i]
+			a.regrow = a.regrow && a.unfit(now, state)
+			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {
+				sensors, a.regrow = append(sensors, i), false
+			}
+			if least := p.store.Sensors[cheapest].Cost; state.Cost < least {
+				cheapest, secondCost = i, least
+			} else if i != cheapest {
+				secondCost = min(secondCost, state.Cost)
+			}
+			if state.Promise.Live() && (promised < 0 || state.Cost < p.store.Sensors[promised].Cost) {
+				promised = i
+			}
+		}
+		if !math.IsInf(secondCost, 1) {
+			p.accounts[cheapest].surcharge = float32((secondCost - p.store.Sensors[cheapest].Cost) * asked.chance())
+		}
+		if promised >= 0 && asked.chance() > vouchedShare && p.store.Sensors[cheapest].Cost < p.store.Sensors[promised].Cost {
+			sensors = append(sensors, cheapest)
+		}
+	}
+	return sensors
+}

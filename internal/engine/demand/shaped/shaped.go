@@ -1,0 +1,188 @@
+// Package shaped is the default policy. It turns the questions being asked into prices,
+// and lets each sensor take the promise that is cheapest for it at those prices.
+//
+// Asked and Terms touch one demand and one sensor. All that passes over the members of a set is in Work,
+// which charges each demand into its members' accounts. Stale accounts cost money, never answers.
+package shaped
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/base/sparse"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
+)
+
+const (
+	// Questions whose widths are within widthStep of each other share a demand.
+	widthStep = 1.15
+	// A sensor pushes if it is asked about in pushShare of its samples, for at least minLease of them.
+	// One that is too slow to lapse and be probed pushes for at least slowLease.
+	pushShare, minLease, slowLease = 0.6, 60, 1000
+	// A server that has just started needs warmSamples to see the demand that the sensors' terms came from.
+	warmSamples = 3
+)
+
+// Policy keeps no state that a server cannot learn again in a few samples.
+type Policy struct {
+	store    *evidence.Store
+	demands  map[key]*demand
+	accounts []account
+	tables   sparse.Column[table]
+	claims   claims
+	dueQueue dueQueue
+	pass     pass
+	// late is how long the latest pass had been due.
+	late time.Duration
+	// held is the memory that the demands take, in members.
+	held int
+	// thresholds counts those of all the demands.
+	thresholds int
+	// renewals is the sensors whose promises are worth a contact to change.
+	renewals        []int32
+	nextSampleGroup int
+	// preloaded keeps the compiler from dropping the loads of preload.
+	preloaded int64
+	// born is the first call of Work, and Never until then.
+	born clock.Time
+}
+
+// key names a demand.
+type key struct {
+	// form is empty unless the question uses each sensor's own numbers.
+	set, form string
+	kind      query.Aggregate
+	width     int
+	// ranks says that a min or a max stands for a question with this rank.
+	ranks bool
+	rank  query.Rank
+}
+
+func keyOf(q *query.Question, set *query.Set, width float64) key {
+	k := key{set: set.Key, form: q.Scaling, kind: kindOf(q.Aggregate), ranks: q.Aggregate.Ranks(), rank: q.Rank}
+	if k.kind != query.Count {
+		k.width = int(math.Round(math.Log(max(width, tiny)) / math.Log(widthStep)))
+	}
+	return k
+}
+
+// tiny stands in for a width of zero.
+const tiny = 1e-30
+
+// New returns a policy that has seen no demand.
+func New(store *evidence.Store) *Policy {
+	return &Policy{store: store, demands: map[key]*demand{}, accounts: make([]account, len(store.Sensors)), born: clock.Never}
+}
+
+// Asked notes a query.
+func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
+	q, set, width := asked.Question, asked.Question.Sets[asked.Set], asked.Width
+	if !(width < math.MaxFloat32) || len(set.Members) == 0 {
+		return
+	}
+	if q.Aggregate != query.Count {
+		p.note(now, keyOf(q, set, width), asked)
+		return
+	}
+	eachTest(q, set, func(k key, test query.Comparison, own *query.OwnTest) {
+		if d := p.note(now, k, asked); d != nil {
+			p.noteThreshold(now, p.thresholdsOf(now, d, own, test.Limit), test)
+		}
+	})
+}
+
+// noteThreshold makes room at the cost of the count that wants more, once all together have too many.
+func (p *Policy) noteThreshold(now clock.Time, t *thresholds, test query.Comparison) {
+	had := len(t.seen)
+	if _, known := t.find(test.Cut()); !known && had >= fewThresholds && p.thresholds >= mostThresholds {
+		t.forgetOlderHalf()
+	}
+	t.asked(now, test)
+	p.thresholds += len(t.seen) - had
+}
+
+// note returns the demand that it has entered a query in, or nil if there is no room for that.
+func (p *Policy) note(now clock.Time, k key, asked *evidence.Asked) *demand {
+	q, width := asked.Question, asked.Width
+	d := p.admit(k, q.Sets[asked.Set].Members)
+	if d == nil {
+		return nil
+	}
+	d.undercut, d.lowest = asked.Undercut, asked.Lowest
+	if d.weights = q.Weights; d.asked(now, max(width, 0), asked.Deadline) {
+		d.price.beginEpisode(asked.Spare)
+		p.hasten(now, d)
+	}
+	if d.ranks {
+		d.standsAt(now, asked.Lowest)
+	}
+	return d
+}
+
+// thresholdsOf returns those of a count that has just been asked with a limit. Its first pass will include the other members' limits.
+func (p *Policy) thresholdsOf(now clock.Time, d *demand, own *query.OwnTest, limit float64) *thresholds {
+	if first := d.members[0]; d.thresholds == nil {
+		d.thresholds = &thresholds{own: own, pricedAt: now, novelty: novelty{born: now, limits: p.store.Sensors[first].Limits, period: d.period}}
+		if own != nil {
+			d.thresholds.limits = interval.Point(limit)
+			d.thresholds.include(first, p.store.Sensors[first].Limits)
+		}
+	}
+	d.thresholds.own = own
+	return d.thresholds
+}
+
+// Probed notes what slack was worth to a count, or width to a sum.
+func (p *Policy) Probed(_ clock.Time, asked *evidence.Asked) {
+	q, set, dearest := asked.Question, asked.Question.Sets[asked.Set], asked.Dearest
+	if q.Aggregate != query.Count {
+		if d := p.demands[keyOf(q, set, asked.Width)]; d != nil {
+			d.price.dearest = max(d.price.dearest, dearest)
+		}
+		return
+	}
+	eachTest(q, set, func(k key, test query.Comparison, _ *query.OwnTest) {
+		if d := p.demands[k]; d != nil {
+			d.thresholds.probed(test, dearest)
+		}
+	})
+}
+
+// Terms sums up all that is asked of one sensor.
+func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
+	state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
+	period := p.store.SampleGroups[state.SampleGroup].Period
+	if pushed && now.Add(-warmSamples*period) < p.born {
+		return wire.Terms{Rule: wire.Unchanged}
+	}
+	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, state, period)}
+	marks, price := p.claims.marks(now, sensor, state, period)
+	if summed := a.price.float() / state.Limits.Width(); summed > 0 {
+		price += summed
+		beat, share := a.beat()
+		terms.Beat, terms.OnBeat = beat, wire.Fine(share*summed/price)
+	}
+	terms.Marks, terms.Price = marks, wire.Fine(price)
+	if deadband := state.Deadband(&p.store.SampleGroups[state.SampleGroup]); deadband > 0 {
+		allowForDeadband(&terms, state.Reading, deadband)
+	}
+
+	// A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is nearly
+	// free while most samples are asked about, and is needed where a lapse and a probe would not fit a deadline.
+	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil {
+		terms.PushFor = max(wanted, slowLease)
+	} else if a.asked.chance() >= pushShare {
+		terms.PushFor = max(wanted, minLease)
+	}
+	return terms
+}
+
+// Renewals returns the sensors that are worth a contact although no query needs them.
+func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
+	sensors, p.renewals = p.renewals, nil
+	return p.routineScan(now, sensors)
+}

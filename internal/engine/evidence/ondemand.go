@@ -1,0 +1,152 @@
+package evidence
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
+)
+
+// An on-demand sensor's evidence is its latest read, which its rate widens for as long as nobody asks.
+//
+// A live value was true at some time in a span. Widening from the far end of that span is the same as widening
+// from its middle, by half its length more. So that is what is kept, and it is then evidence like any other.
+//
+// A live value also moves while its station's clock stands still. The samples do not count that time, so a read is widened
+// by whatever the upper bound on the station's clock has fallen behind this server's since the device was asked.
+
+// recordLive keeps the read of a live sensor, whose frame left at a reading of the sampling clock, and arrived by a time.
+func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left clock.Time) {
+	sensor, reading := &s.Sensors[index], r.Values[len(r.Values)-1]
+	if r.Seq <= sensor.Seq {
+		return
+	}
+	until := left.Add(wire.Tick).Sample(wire.LiveSample)
+	from := min(r.Sample, until)
+	middle := from + (until-from)/2
+	if sensor.latestSeq != 0 {
+		middle = max(middle, sensor.LatestSample) // The later read must replace the earlier, whatever its age.
+	}
+	declared := s.Inventory.Numbers(index).Limits
+	var value interval.Interval
+	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
+		value = sensor.stretchedTo(reading)
+	} else {
+		value = widenedWithin(s.widestLimits(index), sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1))
+	}
+	measured := from + int64(min(r.Margin, uint64(until-from)))
+	s.noteRead(index, liveRead{sample: middle, from: from, measured: measured, left: until, arrived: min(arrived, s.now), seq: r.Seq})
+	s.record(index, middle, value, 2*r.Seq)
+	sensor.ReadAt = from // Until now it has dated the anchor that a bad read drops.
+
+	// The period by which a device may be late is in true time, and no clock measured it.
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	asked := clock.StartOf(from+1, wire.LiveSample).Add(sampleGroup.Period)
+	if f := s.fedOf(index); f != nil && f.measured.Sample == r.Sample {
+		asked = f.measured.At // Nor did the station's measure the age that a feeder gave.
+	}
+	s.ageRead(index, s.Stations[sampleGroup.Station].stoodSince(arrived, asked))
+}
+
+// ageOfRead is how long before its frame left a live sensor's read may have been true. It is zero for other sensors.
+func (s *Store) ageOfRead(index int32, r *wire.Report, left clock.Time) time.Duration {
+	if s.Layout.RequestOf(index) == nil {
+		return 0
+	}
+	return max(0, left.Sub(clock.StartOf(r.Sample, wire.LiveSample)))
+}
+
+// carriedOutwards widens a live sensor's read on the side where it has passed a limit, since its truth moves on until the next read.
+// It allows for as long as a rate may stand in for a silent sensor. Whole periods keep a steady reading's limits steady.
+func carriedOutwards(declared *inventory.Sensor, read interval.Interval, age time.Duration) interval.Interval {
+	if declared.Kind() != wire.Live {
+		return read
+	}
+	span := age.Truncate(declared.Period) + 2*declared.Period + Overdue
+	moved := widenedWithin(interval.Interval{Lo: -open, Hi: open}, read, declared.MaxRate*span.Seconds())
+	if read.Lo < declared.Limits.Lo {
+		read.Lo = moved.Lo
+	}
+	if read.Hi > declared.Limits.Hi {
+		read.Hi = moved.Hi
+	}
+	return read
+}
+
+// ageReads allows for time that has passed since a station's live sensors were read, and that its clock may not have counted.
+func (s *Store) ageReads(station int32, by time.Duration) {
+	state := &s.Stations[station]
+	for b := state.FirstSampleGroup; b < state.EndSampleGroup && state.OnDemand; b++ {
+		for i := s.SampleGroups[b].First; i < s.SampleGroups[b].End && s.SampleGroups[b].Kind == wire.Live; i++ {
+			s.ageRead(i, by)
+		}
+	}
+}
+
+func (s *Store) ageRead(index int32, by time.Duration) {
+	switch sensor := &s.Sensors[index]; {
+	case sensor.latestSeq == 0 || sensor.Bad || by == 0:
+	case by >= clock.AnyLoss, !sensor.TrustsRate() && by > Slack:
+		s.forgetSensor(index)
+		s.revise(s.StationOf(index))
+	default:
+		limits, reach := s.widestLimits(index), sensor.declaredStep*float64(by)/float64(wire.LiveSample)
+		for i := range s.reads[index] {
+			s.reads[index][i].value = widenedWithin(limits, s.reads[index][i].value, reach)
+		}
+		s.record(index, sensor.LatestSample, widenedWithin(limits, s.latestAside(index), reach), 2*sensor.latestSeq) // That withholds it again.
+		s.redraw(index)
+	}
+}
+
+// WidthAfterRead is the most that an on-demand sensor's width will be at an instant, if it is read between two times.
+func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time) float64 {
+	sensor := &s.Sensors[index]
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	switch {
+	case sampleGroup.Kind == wire.Live:
+		if !sensor.TrustsRate() {
+			instant = max(instant, answered) // Its round must move there.
+		}
+		return 2*sensor.Deadband(sampleGroup) + 2*sensor.declaredStep*float64(max(instant.Sub(asked)+sampleGroup.Period, answered.Sub(instant)))/float64(sampleGroup.SampleLength)
+	case !sensor.TrustsRate():
+		return 0
+	default:
+		return 2 * sensor.Step * math.Ceil(float64(max(0, instant.Sub(asked)))/float64(sampleGroup.SampleLength))
+	}
+}
+
+// lostSince is for an on-demand station that has missed its heartbeat. Its link may have gone just after the last.
+func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4) }
+
+// Lapse puts the sensors that are unreachable at their limits. No age does that for one that is read on demand, or whose period is long.
+// It visits the on-demand sensors that are silent.
+func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
+	s.now = now
+	for b := range s.SampleGroups {
+		sampleGroup := &s.SampleGroups[b]
+		onDemand := sampleGroup.Kind != wire.Periodic
+		lost := onDemand && s.Lost(now, sampleGroup.Station)
+		for i := sampleGroup.First; i < sampleGroup.End && (lost || sampleGroup.Troubled); i++ {
+			sensor := &s.Sensors[i]
+			if sensor.latestSeq != 0 && (lost || now.Sub(sensor.SilentSince) >= Overdue) && (onDemand || s.restsOnOldSample(i)) {
+				if s.forgetSensor(i); !onDemand && !s.Probes[i].InFlight {
+					s.Probes[i].forget()
+				}
+				s.changed(sampleGroup.Station)
+			}
+			if onDemand && !lost && sensor.SilentSince != clock.Never {
+				silent(i)
+			}
+		}
+	}
+}
+
+// restsOnOldSample is false for a sensor that has just returned, since its sample may come before the news that its silence has ended.
+func (s *Store) restsOnOldSample(index int32) bool {
+	view := s.View(s.Sensors[index].SampleGroup, Instant{At: s.now})
+	return view.knows(index) && s.now.Sub(view.TakenAt(s.Sensors[index].LatestSample)) >= Overdue
+}

@@ -1,0 +1,136 @@
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
+)
+
+// relistAfter is how late a sensor may be counted as unreachable. A recovery counts at once.
+const relistAfter = 100 * time.Millisecond
+
+// Trouble is what is wrong in the field, whether or not it blocks any question.
+type Trouble struct {
+	// Sensors has an entry for each sensor.
+	Sensors  []SensorTrouble
+	stations []stationTrouble
+	changes  uint64
+}
+
+// stationTrouble says whether any of a station's entries is set, and until when they stand.
+type stationTrouble struct {
+	until clock.Time
+	some  bool
+}
+
+// SensorTrouble counts a sensor that is out of service as unreachable.
+type SensorTrouble struct{ Unreachable, OutOfRange bool }
+
+// Trouble looks at every station. It is good until the store next changes.
+func (s *Store) Trouble(now clock.Time) *Trouble {
+	for station := range int32(len(s.Stations)) {
+		s.TroubleAt(now, station)
+	}
+	return &s.trouble
+}
+
+// TroubleAt is nil if nothing is wrong with any of a station's sensors. Otherwise only their entries are up to date.
+func (s *Store) TroubleAt(now clock.Time, station int32) *Trouble {
+	own := &s.trouble.stations[station]
+	if now >= own.until {
+		s.listTrouble(now, station)
+	}
+	if !own.some {
+		return nil
+	}
+	return &s.trouble
+}
+
+// TroubleEdition differs whenever TroubleAt may give something else for some station. It is never zero.
+type TroubleEdition struct {
+	until   clock.Time
+	changes uint64
+}
+
+// TroubleEdition is the present one.
+func (s *Store) TroubleEdition(now clock.Time) TroubleEdition {
+	return TroubleEdition{relistAt(now), s.trouble.changes + 1}
+}
+
+// relistAt is the same for all stations, so that a reader can keep its own list until then.
+func relistAt(now clock.Time) clock.Time {
+	return clock.StartOf(now.Sample(relistAfter)+1, relistAfter)
+}
+
+func (s *Store) listTrouble(now clock.Time, station int32) {
+	t, state, lost := &s.trouble, &s.Stations[station], s.Lost(now, station)
+	own := &t.stations[station]
+	was := own.some
+	*own = stationTrouble{until: relistAt(now)}
+	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
+		sampleGroup := &s.SampleGroups[b]
+		var view View
+		if lost {
+			view = s.View(b, Instant{At: now})
+		}
+		for i := sampleGroup.First; i < sampleGroup.End && (was || lost || sampleGroup.Troubled); i++ {
+			// A long period's sample is still the latest, and its sensor is not overdue however long its station has been silent.
+			lost := lost && (sampleGroup.Kind != wire.Periodic || !view.knows(i))
+			found := SensorTrouble{Unreachable: lost}
+			if sensor := &s.Sensors[i]; s.Lag(i) == Unhealthy {
+				found = SensorTrouble{lost || sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue, sensor.Named}
+			}
+			t.Sensors[i], own.some = found, own.some || found != SensorTrouble{}
+		}
+	}
+}
+
+// knows reports whether a sensor's interval rests on any evidence.
+func (v *View) knows(sensor int32) bool {
+	_, _, seq := v.At(sensor)
+	return seq != 0
+}
+
+// Lost reports whether a station has been silent for so long that its sensors are unreachable, once their evidence has ended.
+func (s *Store) Lost(now clock.Time, station int32) bool {
+	if state := &s.Stations[station]; state.OnDemand && state.Synced && now.Sub(state.lostSince()) >= Overdue {
+		return true // It may have been asked for a reply only much later.
+	}
+	at, since := s.SilentAt(station)
+	return now >= at && now.Sub(since) >= Overdue
+}
+
+// passOnSilence is for a station that has restarted. The devices that were lost with it are not back until it has heard them.
+// It leaves out the sensors that only a probe would bring back soon, since no plan probes a silent one.
+func (s *Store) passOnSilence(now clock.Time, station int32) {
+	if !s.Lost(now, station) {
+		return
+	}
+	s.listTrouble(now, station)
+	_, since := s.SilentAt(station)
+	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
+		sampleGroup := &s.SampleGroups[b]
+		if sampleGroup.Kind != wire.Periodic || !sampleGroup.Fed && !sampleGroup.Timed() {
+			continue
+		}
+		for i := sampleGroup.First; i < sampleGroup.End; i++ {
+			if sensor := &s.Sensors[i]; sensor.Heard && !sensor.OutOfService && s.trouble.Sensors[i].Unreachable {
+				sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, since), true
+			}
+		}
+		s.summarize(sampleGroup)
+	}
+}
+
+// InheritsSilence reports whether some sensor counts as silent only on the word of an earlier start of its station.
+func (s *Store) InheritsSilence(station int32) bool {
+	state := &s.Stations[station]
+	for _, b := range s.SampleGroups[state.FirstSampleGroup:state.EndSampleGroup] {
+		if b.Troubled && slices.ContainsFunc(s.Sensors[b.First:b.End], func(sensor Sensor) bool { return sensor.silenceInherited }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"slices"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/shape"
+	"halden.example/bracket/internal/model/wire"
+)
+
+// Frame answers a frame that has become stable, if its process is at this server.
+func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f *wire.Frame, outcome evidence.Outcome) {
+	l, s := g.linkOf(from), &g.store.Stations[station]
+	if l == nil {
+		return
+	}
+	l.spoke = true
+	if outcome == evidence.Taken && s.Synced && s.OnDemand && s.SpokeAt < now {
+		g.orderFor(station).VouchNow = true // The frame seems old, so only another can show that the station is still there.
+	}
+	switch {
+	case outcome == evidence.Outdated:
+		if from != s.Process {
+			g.outbox.add(l, wire.Order{Station: f.Station, Displaced: true})
+		}
+	case outcome == evidence.Waiting && s.Synced && s.Incarnation == f.Incarnation && from == s.Process:
+		g.outbox.add(l, wire.Order{Station: f.Station, Resend: true, Rejected: s.Seq + 1})
+	case outcome == evidence.Waiting:
+		g.outbox.add(l, wire.Order{Station: f.Station, Resync: true, Rejected: f.Seq})
+	case !s.Synced:
+		g.AskSnapshot(now, station)
+	case outcome == evidence.Repeated:
+		g.orderFor(station).Ack = s.Seq
+	case g.holdAck(now, l, station, f):
+		g.acknowledgeExcused(now, station, f)
+	default:
+		order, first := g.orderFor(station), g.store.Inventory.Stations[station].First
+		if order.Ack = f.Seq; f.Snapshot && g.isNewSite() && g.store.HasFed(station) {
+			g.hear(now, hello{station: f.Station, link: l, opens: true})
+		}
+		for i := range f.Reports {
+			r := &f.Reports[i]
+			switch sensor := first + int32(r.Sensor); {
+			case !r.Pushed:
+			case g.store.Sensors[sensor].AwaitsLog():
+				g.unacknowledged[sensor] = r
+			default:
+				delete(g.unacknowledged, sensor)
+				order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
+			}
+		}
+		g.acknowledgeExcused(now, station, f)
+	}
+}
+
+// acknowledgeExcused answers the pushes whose jumps a frame has excused, since those need no commit.
+func (g *Gateway) acknowledgeExcused(now clock.Time, station int32, f *wire.Frame) {
+	for i := range f.Health {
+		g.acknowledgeLate(now, g.store.Inventory.Stations[station].First+int32(f.Health[i].Sensor))
+	}
+}
+
+// AcknowledgeLogged answers the pushes of the breaches that the log now has.
+func (g *Gateway) AcknowledgeLogged(now clock.Time) {
+	var logged []int32
+	for sensor := range g.unacknowledged {
+		if !g.store.Sensors[sensor].AwaitsLog() {
+			logged = append(logged, sensor)
+		}
+	}
+	slices.Sort(logged)
+	for _, sensor := range logged {
+		g.acknowledgeLate(now, sensor)
+	}
+}
+
+// acknowledgeLate answers a sensor's push that was held back, unless it must still wait.
+func (g *Gateway) acknowledgeLate(now clock.Time, sensor int32) {
+	r := g.unacknowledged[sensor]
+	if r == nil || g.store.Sensors[sensor].AwaitsLog() {
+		return
+	}
+	if station := g.store.StationOf(sensor); g.Holds(station) && r.Seq == g.store.Sensors[sensor].Seq {
+		order := g.orderFor(station)
+		order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
+	}
+	delete(g.unacknowledged, sensor)
+}
+
+// acknowledge uses a push's acknowledgement, which is free, to give the sensor a promise that suits today's demand.
+func (g *Gateway) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire.Command {
+	ack, state := wire.Command{Sensor: r.Sensor}, &g.store.Sensors[sensor]
+	if state.OutOfService {
+		return ack
+	}
+	ack.Terms = g.policy.Terms(now, sensor, true)
+	if state.Bad || r.Seq != state.Seq {
+		return ack
+	}
+	switch offer, ok := shape.Choose(&ack.Terms, &r.Profile, state.Limits, r.Sample, r.Values[len(r.Values)-1]); {
+	case !ok:
+	case shape.AsGood(&r.Promise, &offer, &ack.Terms):
+		ack.Terms = wire.Terms{Rule: wire.Unchanged} // Those that the sensor holds evidently serve.
+	default:
+		offer.Number = 2*r.Seq + 1
+		ack.Offer = offer
+		g.store.Offered(sensor, offer)
+		g.requests.Offers = append(g.requests.Offers, evidence.Offer{Sensor: sensor, Promise: offer})
+	}
+	return ack
+}
+
+func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
+	station := g.store.StationOf(p.Sensor)
+	if !g.Holds(station) {
+		return
+	}
+	probe := wire.Command{Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First), Probe: true, From: p.From, Through: p.Through}
+	if g.store.SampleGroups[g.store.Sensors[p.Sensor].SampleGroup].Kind == wire.Periodic {
+		probe.Terms = g.policy.Terms(now, p.Sensor, false)
+	}
+	order := g.orderFor(station)
+	for range 1 + p.Copies {
+		order.Commands = append(order.Commands, probe)
+	}
+}
+
+// AskVouch sends a request for a vouch that the store has found to be new, if its station is at this server.
+func (g *Gateway) AskVouch(now clock.Time, v evidence.VouchRequest) {
+	g.needs[v.SampleGroup].deadlines.note(now, v.Deadline)
+	if station := g.store.SampleGroups[v.SampleGroup].Station; g.Holds(station) {
+		order := g.orderFor(station)
+		if order.VouchNow = true; v.LastCall {
+			order.Patience = prospect.NoPatience
+		}
+	}
+}
+
+// Moved says that a process has changed links, so that the last one's orders may have been lost.
+func (g *Gateway) Moved(p *evidence.Process) {
+	if g.linkOf(p) != nil {
+		g.moved[p] = true
+	}
+}
+
+// repeatOrders asks again for all that the moved processes owe. A station passes no probe on twice.
+func (g *Gateway) repeatOrders(now clock.Time) {
+	if len(g.moved) == 0 {
+		return
+	}
+	for i := range int32(len(g.store.Stations)) {
+		s := &g.store.Stations[i]
+		if !g.moved[s.Process] || !s.Synced || !g.Holds(i) {
+			continue
+		}
+		if s.OwedSince != clock.Never {
+			g.orderFor(i).VouchNow = true
+		}
+		for sensor := g.store.Inventory.Stations[i].First; sensor < g.store.Inventory.Stations[i].End; sensor++ {
+			if p := &g.store.Probes[sensor]; p.InFlight && p.SentAt <= now && now.Sub(p.SentAt) < evidence.ProbeRetry {
+				g.sendProbe(now, evidence.ProbeRequest{Sensor: sensor, From: p.From, Through: p.Through})
+			}
+		}
+	}
+	clear(g.moved)
+}

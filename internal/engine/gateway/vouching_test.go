@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/model/clock"
+)
+
+func TestStandingOrderIsTheOneThatWouldLatelyHaveCostLeast(t *testing.T) {
+	for name, c := range map[string]struct {
+		// strides repeats, with what each sample wanted. Zero is nothing.
+		strides string
+		price   float32
+		want    int
+	}{
+		"every sample":                    {"1", 1, 1},
+		"all can wait a sample":           {"2", 1, 2},
+		"a few cannot wait":               {"2222221", 5, 2},
+		"seldom":                          {"0000001", 1, 0},
+		"most samples":                    {"1111110", 1, 1},
+		"half of them, at a dear station": {"1101000", 20, 0},
+		"a script on the even samples":    {"10", 1, 2},
+	} {
+		g, samples := Gateway{needs: make([]vouchNeed, 1)}, int64(6*len(c.strides)*needMemory)
+		var chosen [evidence.MaxStride + 1]int
+		for k := range samples {
+			if stride := int32(c.strides[int(k)%len(c.strides)] - '0'); stride > 0 {
+				g.Need(clock.StartOf(k, time.Second), evidence.Need{Stride: stride, Sample: k, Deadline: time.Second})
+			}
+			chosen[g.needs[0].stride(clock.StartOf(k, time.Second), time.Second, c.price)]++
+		}
+		if 2*chosen[c.want] < int(samples) {
+			t.Errorf("%s: the strides were chosen %v times, want mostly %d", name, chosen, c.want)
+		}
+		if got := g.needs[0].stride(clock.StartOf(samples+3*needMemory, time.Second), time.Second, c.price); got != 0 {
+			t.Errorf("%s: the order is for a stride of %d long after the last need", name, got)
+		}
+	}
+}
+
+func TestShortDeadlineSetsThePaceForLongOnlyIfItRecurs(t *testing.T) {
+	const short, long = 200 * time.Millisecond, time.Second
+	for times, want := range map[int64]time.Duration{2: long, 10: short} {
+		var d deadlines
+		for k := range times {
+			d.note(clock.StartOf(k, time.Second), short)
+		}
+		later := clock.StartOf(times+3, time.Second)
+		if d.note(later, long); d.shortest(later) != want {
+			t.Errorf("after %d short deadlines the pace is %v, want %v", times, d.shortest(later), want)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package host
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/placement"
+	"halden.example/bracket/internal/model/clock"
+)
+
+const (
+	wallClockEvery = time.Second
+	// loadMemory is about how far back a node's load is measured.
+	loadMemory = 500 * time.Millisecond
+)
+
+// Input is one call of a node, made during its turn.
+type Input func(n *node.Node, now clock.Time)
+
+// Loop is what drives one node.
+type Loop interface {
+	// Start has a loop from Config.NewLoop take the runner through its turns, until that is Dropped. It does not wait.
+	Start(*Runner)
+	// Feed queues an input. It may wait for room, but not once the runner has been dropped.
+	Feed(Input)
+	// Offer is Feed, but reports false in place of waiting.
+	Offer(Input) bool
+	// Take runs the inputs that are queued, each with a time no earlier than its arrival. It may leave some for the next turn.
+	Take(*node.Node)
+	// StatusChanged follows each turn of the site's node.
+	StatusChanged(now clock.Time)
+}
+
+// Runner takes one node through its turns, and tells the rest of the server how it stands.
+type Runner struct {
+	Partition uint64
+	// Node may be used only by its loop. That of a partition is made in its first turn, since that is slow.
+	Node *node.Node
+	host *Host
+	loop Loop
+	// told and table are what the node last heard of the members.
+	told  cluster.Applied
+	table *placement.Table
+	// edition is the last that a partition's node was given, as grid.
+	edition *edition
+	grid    atomic.Pointer[node.Grid]
+	// findings wait for the site's node. It has been offered those up to passed, and its own loop says that it has taken those up to judged.
+	findings       []*node.Findings
+	passed, judged *edition
+
+	// load is the share of the time that went on its turns, as of the end of the last at turnedAt.
+	load     float64
+	turnedAt clock.Time
+
+	nextWallClock, nextWish clock.Time
+	published               atomic.Pointer[published]
+	// seatedAt is when the site's loop last found the partition to be placed here.
+	seatedAt clock.Time
+	dropped  atomic.Bool
+}
+
+func (r *Runner) makeNode(config node.Config) (err error) {
+	config.Partition, config.Out, config.FieldBytes = r.Partition, outputs{config.Out, r}, r.host.shareOfBytes()
+	config.ServersOf = r.host.Servers
+	if r.Node, err = node.New(r.host.config.Now(), config); err != nil {
+		return err
+	}
+	status := r.Node.Status(r.host.config.Now(), nil)
+	if r != r.host.site {
+		status.MajorityAt = status.At // The wait for one begins now.
+	}
+	r.publish(status)
+	return nil
+}
+
+// Close must follow the last turn.
+func (r *Runner) Close() {
+	if r.Node != nil {
+		r.Node.Close()
+	}
+}
+
+// Dropped reports whether the partition has left this server. Any goroutine may call it.
+func (r *Runner) Dropped() bool { return r.dropped.Load() }
+
+// Turn gives the node its inputs and the registry's news, ticks it, and publishes its status.
+// It is due as often as node.Tick is, and reports the same.
+func (r *Runner) Turn() (behind bool) {
+	h, c := r.host, &r.host.config
+	// The registry hands over its inventory and has its ledger before it shows their index or a later placement. So those are read first,
+	// and a new replica never starts from an inventory or a ledger that is older than its members.
+	site, applied := h.site.Status(), c.Applied()
+	table := c.Placement()
+	if r != h.site {
+		r.takeEditions()
+	}
+	began := c.Now()
+	r.loop.Take(r.Node)
+	r.Node.SetLedger(c.Ledger())
+	now := c.Now()
+	if now >= r.nextWallClock {
+		r.Node.SetWallClock(now, c.UnixMs())
+		r.nextWallClock = now.Add(wallClockEvery)
+	}
+	news := applied.Ballot != r.told.Ballot || applied.Index != r.told.Index || table != r.table
+	if news {
+		r.told, r.table = applied, table
+		r.tellMembers(now)
+		now = c.Now()
+	}
+	if r != h.site {
+		r.Node.Follow(now, site)
+		behind = r.Node.Tick(now)
+		r.passFindings()
+		r.publish(r.Node.Status(now, r.Status()))
+		r.wish(now)
+		r.noteTurn(began, c.Now())
+		return behind
+	}
+	r.Node.WantCheck(h.wantedCheck())
+	r.Node.SetUnjudged(h.unjudged())
+	r.Node.SetLagging(h.lagging())
+	behind = r.Node.Tick(now)
+	h.tendPartitions(now, news)
+	// The status comes first, so that the front never has a barrier without the breaches that it brought.
+	r.publishTurn(now)
+	if h.wasSplit = h.wasSplit || r.Node.Grid.Site.Site().IsSplit(); h.wasSplit && h.front != nil {
+		h.front.SiteTurned(now, r.Node, r.Node.Grid.Site)
+	}
+	return behind
+}
+
+func (r *Runner) noteTurn(began, ended clock.Time) {
+	kept := func(d time.Duration) float64 { return math.Exp(-float64(max(0, d)) / float64(loadMemory)) }
+	r.load, r.turnedAt = 1-(1-r.load*kept(began.Sub(r.turnedAt)))*kept(ended.Sub(began)), ended
+	r.Node.SetLoad(r.load)
+}
+
+func (r *Runner) tellMembers(now clock.Time) {
+	r.Node.SetHighest(r.table.Highest)
+	if site := membersOf(r.Node.Self, r.told); r == r.host.site {
+		r.Node.SetMembers(now, site)
+	} else if replicas := r.table.Of(node.EraOf(site), r.Partition); replicas != nil {
+		r.Node.SetMembers(now, partitionMembers(site, replicas))
+	}
+}
+
+// wantedCheck is the time by which the partitions that have no peers need the clock checked.
+func (h *Host) wantedCheck() clock.Time {
+	wanted := -clock.Never
+	for _, r := range h.Runners()[1:] {
+		if status := r.Status(); status.Alone {
+			wanted = max(wanted, status.WantedCheck)
+		}
+	}
+	return wanted
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+func (g *rig) mustRejoin(server int, limit time.Duration) {
+	g.t.Helper()
+	g.restart(server)
+	for end := g.now.Add(limit); !g.servers[server-1].Ready(g.now); g.pass(rigTick) {
+		if g.now > end {
+			g.t.Fatalf("server %d is not ready after %v", server, limit)
+		}
+	}
+}
+
+func TestServerRejoinsOverALongLink(t *testing.T) {
+	g := newRig(t, 1)
+	g.delay = func(int, int, *Message) time.Duration { return 140 * time.Millisecond }
+	g.pass(2 * time.Second)
+	g.mustRejoin(3, 2*time.Second)
+}
+
+func TestServerRejoinsOverAThinLink(t *testing.T) {
+	const parts, eachTakes = 4, 700 * time.Millisecond
+	for _, beatsWait := range []bool{false, true} {
+		g := newRig(t, parts*copySensors/(perStation+1))
+		var freeAt clock.Time
+		g.delay = func(_, to int, m *Message) time.Duration {
+			if m.Copy != nil {
+				freeAt = max(freeAt, g.now).Add(eachTakes)
+			}
+			if to != 3 || !m.OfCopy() && !beatsWait {
+				return 0
+			}
+			return max(0, freeAt.Sub(g.now))
+		}
+		g.mustRejoin(3, 12*parts*eachTakes)
+	}
+}
+
+func TestPartIsSentAgainOnlyIfItWasLost(t *testing.T) {
+	const parts, eachTakes = 4, 3 * time.Second
+	for lost := range 3 {
+		g, sent := newRig(t, parts*copySensors/(perStation+1)), 0
+		var freeAt clock.Time
+		g.delay = func(_, _ int, m *Message) time.Duration {
+			if m.Copy != nil {
+				if sent++; sent <= lost {
+					return time.Hour
+				}
+				freeAt = max(freeAt, g.now).Add(eachTakes)
+			} else if !m.OfCopy() {
+				return 0
+			}
+			return max(0, freeAt.Sub(g.now))
+		}
+		if g.mustRejoin(3, (parts+1)*eachTakes); sent != parts+lost {
+			t.Errorf("with %d lost, %d parts were sent for %d", lost, sent, parts)
+		}
+	}
+}
+
+func TestCopyOverALongLinkKeepsSeveralPartsOnTheirWay(t *testing.T) {
+	const parts = 30
+	for _, lost := range []int{0, 5, 7} {
+		g, sent := newRig(t, parts*copySensors/(perStation+1)), 0
+		g.delay = func(_, _ int, m *Message) time.Duration {
+			if m.Copy != nil {
+				if sent++; sent == lost {
+					return time.Hour
+				}
+			}
+			return 15 * time.Millisecond
+		}
+		began := g.now
+		g.mustRejoin(3, 10*time.Second)
+		if took := g.now.Sub(began); took > 1200*time.Millisecond || sent > parts+min(lost, 1)*mostParts {
+			t.Errorf("with part %d lost, it took %v and %d parts", lost, took, sent)
+		}
+	}
+}
+
+func TestCopyDoesNotFillItsSourcesNetwork(t *testing.T) {
+	const parts, eachTakes = 15, 25 * time.Millisecond
+	g, longest := newRig(t, parts*copySensors/(perStation+1)), time.Duration(0)
+	freeAt := map[int]clock.Time{}
+	g.delay = func(from, _ int, m *Message) time.Duration {
+		if freeAt[from] = max(freeAt[from], g.now); m.Copy != nil {
+			freeAt[from] = freeAt[from].Add(eachTakes)
+		} else {
+			longest = max(longest, freeAt[from].Sub(g.now))
+		}
+		return freeAt[from].Sub(g.now) + 5*time.Millisecond
+	}
+	if g.mustRejoin(3, 10*time.Second); longest > 2*eachTakes {
+		t.Errorf("a beat waited %v behind the copy", longest)
+	}
+}

@@ -1,0 +1,9 @@
+package placement
+
+import (
+	"testing"
+
+	"halden.example/bracket/internal/testkit/linktest"
+)
+
+func TestMessagesPassBetweenReleases(t *testing.T) { linktest.Check(t, new(Wish)) }

@@ -1,0 +1,82 @@
+package planner
+
+import (
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/model/clock"
+)
+
+// Listing a round's sensors takes about listingWork times as long as opening it.
+const listingWork = 5
+
+// leaveFallbacks lets the server refuse from the evidence if this goroutine is held up past a deadline.
+// Each is made when half the time after the last has gone, so a query has few and the last is recent.
+func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
+	replier := replier{Planner: p, now: now, round: r}
+	for _, w := range r.waiters {
+		if w.outdated = w.outdated || changed; !w.outdated || now < w.nextFallback || r.unchecked {
+			continue
+		}
+		gap := w.replyBy.Sub(now) / 2
+		if w.detailed() {
+			replier.readCopy()
+			gap = max(gap, workWeight*listingWork*r.lane.openingTime)
+		}
+		w.outdated, w.nextFallback = false, now.Add(gap)
+		p.fallBack(w, replier.asItStands(w), r.instant.At)
+	}
+}
+
+// readCopy gives the replier a round that its lists add up to. The real one has been acted on, and must not change unseen.
+func (p *replier) readCopy() {
+	if p.whole {
+		return
+	}
+	r := new(*p.round)
+	r.groups = slices.Clone(r.groups)
+	for i := range r.groups {
+		r.groups[i].partLists = partLists{}
+		p.reader.readAll(p.now, r, &r.groups[i])
+	}
+	p.round, p.whole = r, true
+}
+
+func (p *Planner) fallBack(w *waiter, refusal *api.Reply, instant clock.Time) {
+	refusal.Probed, refusal.Cost = w.probed, w.cost
+	w.replies.Fallback(w.ticket, refusal, instant)
+}
+
+// asItStands is w's refusal with nothing read again. It is one even if w has just been met, which is for the next look to find.
+func (p *replier) asItStands(w *waiter) *api.Reply {
+	reply := p.bounds(w, false)
+	tally.CutShort(reply)
+	p.finish(w, reply)
+	return reply
+}
+
+func (p *Planner) refuseOverdue(now clock.Time, r *round) {
+	if r.unchecked {
+		p.refuseUnchecked(now, r)
+		return
+	}
+	replier := replier{Planner: p, now: now, round: r}
+	r.dropWaiters(func(w *waiter) {
+		switch {
+		case now < w.replyBy, w.dealt != nil && !w.outOfTime(now):
+		case w.dealt != nil:
+			p.void(w)
+		case w.detailed():
+			p.leaveToFallback(w) // That has its lists, for which there is no time now.
+		default:
+			p.send(w, replier.asItStands(w), r.instant.At)
+		}
+	})
+}
+
+// leaveToFallback lets go of a waiter that has had a round. The server's own timer replies with its fallback.
+func (p *Planner) leaveToFallback(w *waiter) {
+	w.done = true
+	p.pending--
+}

@@ -1,0 +1,201 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+)
+
+// partSpacing sets the gap between a lane's rounds, so that one large question takes a bounded share of the time.
+const partSpacing = 2500 * time.Nanosecond
+
+// Beyond fewRounds under way, each adds roundSpacing to that gap. So more queries make larger rounds, and not more of them.
+const fewRounds, roundSpacing = 100, 100 * time.Microsecond
+
+// A query that waits for its lane's turn is looked at screenShare times in its deadline.
+const screenShare = 16
+
+// Among manyParts some slow sensor is always missing, so few are waited for.
+const manyParts = 256
+
+type laneKey struct {
+	question string
+	class    int
+	// caller is set for queries that list their sensors. That is dear, so they share a round with nobody else.
+	caller caller
+	// floored is set for those with sampled_after, whose rounds ignore evidence that others may use.
+	floored bool
+}
+
+// lane is the queries that ask one question with about one deadline. Those that wait together share a round.
+type lane struct {
+	tally.Arithmetic
+	floored, detailed bool
+	// deadline is the longest that the lane's queries have had.
+	deadline, openingTime time.Duration
+	// slowest is the longest round trip that the inventory gives for a member.
+	slowest time.Duration
+	// layouts has one for each set, from the first round on.
+	layouts       []*layout
+	parts         int
+	streamingCost float64
+	hearing       hearing
+	// Decisions need more sensors read than other queries, and those that limits alone would settle more still. So each has its own survey.
+	survey, decidingSurvey, settledSurvey survey
+	// badSince is when a survey first saw each on-demand sensor that still reads badly.
+	badSince map[int32]clock.Time
+	// blocked says that blockers have kept some query from its answer since the last survey.
+	blocked bool
+	// refuted is the latest refutation at its stations, of the first refutations.
+	refuted, refutations uint64
+
+	// queued says that the lane is in the planner's list of those with waiters.
+	queued          bool
+	waiters         []*waiter
+	screened        screened
+	rounds          int
+	nextRound, used clock.Time
+	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
+	nextRenewal clock.Time
+	// squeezedUntil is a little after the latest round in which blockers took much of the accuracy.
+	squeezedUntil clock.Time
+	// foci is where each set of a quantile was last in question.
+	foci []interval.Interval
+}
+
+// screened is the front of a lane's waiters, which a round could take. They wait only for its turn, so they are seldom looked at.
+// Otherwise each tick of a planner that is behind would take the longer, the further behind it was.
+type screened struct {
+	count int
+	// first is the one whose turn is first.
+	first *waiter
+	// That stands until a time, unless the confirmed instant falls below notBefore.
+	until, notBefore clock.Time
+}
+
+func (p *Planner) enqueue(now clock.Time, w *waiter) {
+	if w.dealt != nil && w.rounds > 0 {
+		p.void(w) // Only its coordinator can start it again.
+		return
+	}
+	if !p.findOrSetAside(w) {
+		return
+	}
+	p.followEdit(w)
+	q := w.question
+	w.earlier = earlier{} // It may be of another inventory or generation.
+	key := laneKey{question: q.Key, class: prospect.DeadlineClass(w.deadline()), floored: w.floor != clock.Never}
+	if key.floored {
+		w.startAt(max(w.arrived, clock.NoLater(w.floor, q.TimeToSample())))
+	}
+	if w.detailed() {
+		key.caller = caller{w.Client, w.Request.Client, true}
+	}
+	l := p.lanes[key]
+	if l == nil {
+		l = &lane{Arithmetic: tally.ArithmeticOf(q), floored: key.floored, detailed: w.detailed(), openingTime: openingTime(q), nextRound: now, nextRenewal: now}
+		p.lanes[key] = l
+	}
+	if !l.queued {
+		p.queued, l.queued = append(p.queued, l), true
+	}
+	l.deadline, l.used, l.waiters = max(l.deadline, w.deadline()), now, append(l.waiters, w)
+}
+
+// screen refuses a lane's waiters that are out of time. Of those that a round could take now, it returns the one whose turn is first.
+func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *waiter) {
+	s := &l.screened
+	if s.count == 0 || now >= s.until || p.confirmed.At < s.notBefore {
+		*s = screened{until: clock.Never, notBefore: -clock.Never}
+	}
+	from, unbroken := s.count, true
+	kept := slices.DeleteFunc(l.waiters[from:], func(w *waiter) bool {
+		unconfirmed := w.arrived > p.confirmed.At
+		// A first round that began in the last third would be wasted, and thousands of refusals must not all leave at the last moment.
+		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.rounds == 0 && w.replyBy.Sub(now) < w.Left/3; {
+		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/3)):
+			p.send(w, w.question.AtLimits(api.NoQuorum, p.Stretched()), clock.Never)
+		case expired && w.rounds > 0:
+			p.leaveToFallback(w) // It has lost its round, and that is better than the limits.
+		case !unconfirmed && w.notBefore >= w.replyBy:
+			p.refuseUnsampled(now, w)
+		case expired && !unconfirmed && w.notBefore > w.arrived:
+			p.refuseUnsampled(now, w)
+		case expired:
+			p.send(w, w.question.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
+		case w.notBefore <= p.confirmed.At:
+			if s.first == nil || w.turn(now, 0) < s.first.turn(now, 0) {
+				s.first = w
+			}
+			if unbroken {
+				s.count, s.until, s.notBefore = s.count+1, min(s.until, w.replyBy, now.Add(w.Left/screenShare)), max(s.notBefore, w.notBefore)
+			} else {
+				s.until = now
+			}
+			return false
+		case unconfirmed || w.notBefore <= now:
+			p.Out.Confirm()
+		}
+		unbroken = unbroken && w.done
+		return w.done
+	})
+	l.waiters = l.waiters[:from+len(kept)]
+	return s.first
+}
+
+// open starts a round for the lane's waiters that the confirmed instant suits.
+func (p *Planner) open(now clock.Time, l *lane) {
+	if !p.layOutLane(now, l) {
+		return
+	}
+	l.screened = screened{}
+	var waiters []*waiter
+	begun := false
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+		if w.dealt != nil && begun && p.shares.spent() {
+			return false
+		}
+		joins := w.notBefore <= p.confirmed.At && p.Prober.readEnough(now, l, w) && p.Prober.heardEnough(now, l, w)
+		if joins && w.dealt != nil {
+			p.beginDealt(now, l, w)
+			begun = true
+		} else if joins {
+			waiters = append(waiters, w)
+		}
+		return joins
+	})
+	if !begun || waiters != nil { // Coordinators space their own rounds.
+		l.nextRound = now.Add(min(max(time.Duration(l.parts)*partSpacing, time.Duration(len(p.rounds)-fewRounds)*roundSpacing), l.deadline/12))
+	}
+	// A round's instant suits its newest query. Second tries would lose by that the evidence that has come since their first.
+	slices.SortStableFunc(waiters, func(a, b *waiter) int { return b.ageClass() - a.ageClass() })
+	for len(waiters) > 0 {
+		n := 1
+		for n < len(waiters) && waiters[n].ageClass() == waiters[0].ageClass() {
+			n++
+		}
+		p.begin(now, l, waiters[:n:n], p.inStep(l, waiters[:n], p.instantFor(waiters[:n])), 0)
+		waiters = waiters[n:]
+	}
+}
+
+// ageClass is how many eighths of its deadline a query can make up for by an earlier instant.
+func (w *waiter) ageClass() int {
+	return int(8 * time.Duration(w.Request.AgeMs) * time.Millisecond / w.deadline())
+}
+
+func (p *Planner) forgetIdle(now clock.Time) {
+	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
+	maps.DeleteFunc(p.opened, func(_ deal.Round, w *waiter) bool { return now.Sub(w.replyBy) > w.Overtime+endedLife })
+	maps.DeleteFunc(p.wholes, func(_ deal.Round, until clock.Time) bool { return now > until })
+	p.reader.forgetIdle(now)
+	p.Ahead.ForgetIdle(now)
+	p.shares.fade(now)
+}

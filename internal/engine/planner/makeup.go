@@ -1,0 +1,204 @@
+package planner
+
+import (
+	"math"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+)
+
+// The other sensors of a count or a sum can make up for its blockers. But as late signals trickle in, every round passes
+// through a state in which a probe of all the others would just do. So a round buys room only for the blockers that are likely to be
+// missing in the end, and each probe for that waits as long as is safe. Whether a refusal would be excused plays no part.
+
+const (
+	// Probes are sent whatever they cost if they add likely to the chance of an answer. For less than that, an answer is
+	// worth leastWorth probes, or memberWorth for each member if that is more. journal/making-up-for-late-sensors.md has the curve.
+	likely, leastWorth, memberWorth = 0.5, 3000, 2
+	// No plan is drawn up for an outcome whose chance is negligible.
+	negligible = 1e-4
+	// The chances are weighed again each time one part in weighShare of the time left has gone.
+	weighShare = 3
+	// Widths that differ by less than sameWidth of the accuracy differ by rounding.
+	sameWidth = 1e-6
+)
+
+// lateBlocker takes width more unless it is heard in time. All the sensors of a silent station are one.
+type lateBlocker struct {
+	width, chance float64
+	silent        bool
+	station       int32
+}
+
+// makeUp is one weighing of a group's blockers.
+type makeUp struct {
+	*chooser
+	now clock.Time
+	r   *round
+	g   *group
+	// least is the width that they take if all the late ones are heard.
+	least float64
+	// lasting says that a sensor which went silent lately has been given up, so the cause of that did not end in time.
+	lasting bool
+	// spreading says that a sensor has only just missed a signal. Others may have failed too, which shows only once their probes are overdue.
+	spreading bool
+}
+
+// errand is a width to bring the sensors that do not block to, and the waiter that needs it.
+type errand struct {
+	payer  *waiter
+	target float64
+	// mayWait says that the late blockers may yet make it needless, or futile.
+	mayWait bool
+	// mayBeLost says that some of its probes may well get no reply.
+	mayBeLost bool
+}
+
+func (e *errand) lower(w *waiter, target float64) {
+	if target < e.target && !w.overdrawn {
+		e.payer, e.target = w, target
+	}
+}
+
+// weigh is aim, but it leaves the others more width where making up for a late blocker is not worth its cost.
+// What is needed however the late blockers turn out comes first, as an errand of its own.
+func (ch *chooser) weigh(now clock.Time, r *round, g *group, batches int) errand {
+	payer, target := r.aim(g, batches)
+	a, t := r.lane.Arithmetic, &g.total
+	// A coordinator has set a dealt round's target. Reads on demand take turns, so no wait is known to be safe for them.
+	if t.Expected.Width() <= target || t.Blockers == t.Spent || a.Extreme || r.dealt != nil || g.onDemand {
+		return errand{payer: payer, target: target}
+	}
+	m := makeUp{chooser: ch, now: now, r: r, g: g}
+	if m.findLate(); len(ch.late) == 0 || !m.findProbes(t.Expected.Width()-target) {
+		return errand{payer: payer, target: target}
+	}
+	g.weighAgainAt = now.Add(r.replyBy.Sub(now) / weighShare)
+	sure, hedge := errand{target: math.Inf(1)}, errand{target: math.Inf(1), mayWait: !r.hurried(), mayBeLost: m.spreading}
+	for _, w := range r.waiters {
+		width := t.Unstraddled(a, w.target(a, g, batches))
+		if w.question.Decision != nil {
+			sure.lower(w, width)
+		} else if width < min(sure.target, t.Expected.Width()) {
+			allowed := t.Unstraddled(a, w.goal().Allowed(a, t, batches))
+			width = m.bestWidth(width, allowed)
+			hedge.lower(w, width)
+			sure.lower(w, max(width, m.sureWidth(allowed)))
+		}
+	}
+	if t.Expected.Width() > sure.target {
+		return sure
+	}
+	return hedge
+}
+
+// sureWidth is what even a refusal needs. If the blockers fit as they are, it also leaves room for the least that they will take.
+func (m *makeUp) sureWidth(allowed float64) float64 {
+	if t := &m.g.total; t.Blocked.Width()-t.Straddled.Width() > allowed*(1+sameWidth) {
+		return allowed
+	}
+	return allowed - m.least
+}
+
+// findLate lists the blockers that are still waited for.
+func (m *makeUp) findLate() {
+	r, g := m.r, m.g
+	m.late, m.least = m.late[:0], g.total.Blocked.Width()-g.total.Straddled.Width()
+	m.reader.eachHeldUp(m.now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
+		if !o.Blocks() {
+			return true
+		}
+		chance, awaited := s.ChanceOfHearing(sensor, o)
+		b := lateBlocker{term.Width() - r.lane.Term(sensor, o.Expect).Width(), chance, o.Why == api.WhySilent, s.SampleGroup.Station}
+		m.lasting = m.lasting || b.silent && o.Prospect == prospect.Hopeless && !o.Unreachable(m.now)
+		if b.width <= 0 || !awaited {
+			return true
+		}
+		m.spreading = m.spreading || b.silent && m.store.Sensors[sensor].SilentSince == clock.Never && s.HasVouched()
+		m.least = max(0, m.least-b.width)
+		if n := len(m.late) - 1; n >= 0 && b.silent && m.late[n].silent && m.late[n].station == b.station && !s.HasVouched() {
+			m.late[n].width += b.width
+		} else {
+			m.late = append(m.late, b)
+		}
+		return true
+	})
+}
+
+// findProbes lists the candidates for the greatest need, and reports false if they are too many to weigh.
+func (m *makeUp) findProbes(need float64) bool {
+	if g := m.g; g.answerWorth == 0 {
+		for _, sensor := range g.members {
+			m.spend(1)
+			g.answerWorth += m.store.CostOf(sensor)
+		}
+		g.answerWorth *= max(memberWorth, leastWorth/float64(len(g.members)))
+	}
+	m.reset()
+	return !m.findCandidates(m.now, m.r, m.g, need)
+}
+
+// forecast takes sensors that are known to be slow to have their own luck. Silent ones may well share a cause.
+func (m *makeUp) forecast(allowed float64) prospect.Forecast {
+	f, together := prospect.NewForecast(m.least, allowed), 0.0
+	for _, b := range m.late {
+		if m.spend(1); b.silent {
+			f.Add(b.width, b.chance)
+			together = max(together, b.chance)
+		}
+	}
+	if !m.lasting {
+		f.OrAllHeard(together)
+	}
+	for _, b := range m.late {
+		if m.spend(1); !b.silent {
+			f.Add(b.width, b.chance)
+		}
+	}
+	return f
+}
+
+// bestWidth is what to bring the others to: from allowed, which even a refusal needs, down to narrowest.
+func (m *makeUp) bestWidth(narrowest, allowed float64) float64 {
+	expected, rounding := m.g.total.Expected.Width(), sameWidth*allowed
+	if m.least > allowed+rounding {
+		return narrowest // No arrival would help, but a percentage may grow to fit.
+	}
+	best, bestChance, bestCost, fits := max(allowed, narrowest), 0.0, 0.0, 0.0
+	if allowed < expected {
+		bestCost, _ = m.appraise(allowed)
+	}
+	for i, o := range m.forecast(allowed + rounding).Outcomes {
+		fits += o.Chance
+		width, allHeard := allowed-o.Width(), i == 0
+		if width >= expected {
+			bestChance = fits
+		} else if o.Chance >= negligible && width >= narrowest-rounding {
+			cost, inTime := m.appraise(max(width, narrowest))
+			if allHeard {
+				inTime = 1 // That much room will be needed by the next rounds too, which even late probes serve.
+			}
+			if gain := (fits - bestChance) * inTime; gain >= likely || gain*m.g.answerWorth >= cost-bestCost {
+				best, bestChance, bestCost = width, bestChance+gain, cost
+			}
+		}
+	}
+	return max(best-rounding, narrowest)
+}
+
+// appraise is what it would cost to bring the others to a width, and the chance that enough replies would be in time.
+func (m *makeUp) appraise(width float64) (cost, inTime float64) {
+	left := m.r.replyBy.Sub(m.now)
+	probes := m.cover(m.r, m.g, width, left)
+	spare, copied := (width-m.g.total.Expected.Width())*(1-sameWidth), m.r.sendsCopies(probes)
+	var short prospect.Shortfall
+	for _, c := range probes {
+		m.spend(1)
+		tries := m.tries(c.Sensor, left, copied)
+		short.Add(c.Gain, prospect.ChanceAllLate(m.prober.roundTrip(c.Sensor), left, tries))
+		cost, spare = cost+float64(tries)*m.store.CostOf(c.Sensor), spare+c.Gain
+	}
+	return cost, short.ChanceWithin(spare)
+}

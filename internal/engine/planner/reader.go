@@ -1,0 +1,43 @@
+package planner
+
+import (
+	"maps"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+)
+
+// reader turns the evidence about a round's instant into its groups' tallies. It sends no probe and no reply.
+type reader struct {
+	*shared
+	layouts map[string]*layout
+	// needs is the last that was noted of each sample group.
+	needs        []evidence.Need
+	sampleGroups []sampleGroupSummary
+	// indexes counts from zero, as far as any layout has parts.
+	indexes []int32
+	terms   [maxPart]interval.Interval
+	readerRoom
+}
+
+// readerRoom is lists that each read uses again.
+type readerRoom struct {
+	unread, unrecalledParts []int32
+	visited                 []partMembers
+	ranking                 ranking
+	sorter                  *tally.Sorter
+}
+
+// startAfresh is for a new store.
+func (rd *reader) startAfresh(sampleGroups int) {
+	rd.needs, rd.sampleGroups = make([]evidence.Need, sampleGroups), make([]sampleGroupSummary, sampleGroups)
+}
+
+func (rd *reader) forgetIdle(now clock.Time) {
+	maps.DeleteFunc(rd.layouts, func(_ string, l *layout) bool {
+		maps.DeleteFunc(l.memories, func(_ string, m *memory) bool { return now.Sub(m.used) > memoryLife })
+		return now.Sub(l.used) > idleLife
+	})
+}

@@ -1,0 +1,101 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
+)
+
+// A question that is asked several times in a sample finds most parts as they were. Its last reads lie side by side,
+// where the evidence is scattered.
+
+// memoryLife is short, since what is kept holds only for one sample.
+const memoryLife = 500 * time.Millisecond
+
+// memory is what the rounds of one question share about one set, whatever their deadlines. All counts share one.
+type memory struct {
+	index *index
+	// cuts is nil unless each member has its own threshold.
+	cuts *ownCuts
+	sums []summedPart
+	// ranked goes with the sums of a question that ranks.
+	ranked *ranked
+	used   clock.Time
+}
+
+// sampleSpan is when a part's sample is surely current.
+type sampleSpan struct{ from, until clock.Time }
+
+func (s sampleSpan) holds(r *round) bool {
+	return s.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < s.until
+}
+
+// summedPart is a part of any aggregate but a count, which stands until something happens to its members.
+type summedPart struct {
+	sampleSpan
+	idlePart
+	urgency, leastDeadlineMs uint16
+}
+
+// urgency is higher for a round that needs its vouches sooner.
+func (r *round) urgency() uint16 {
+	return math.MaxUint16 - uint16(r.lane.deadline.Milliseconds())
+}
+
+// memoryOf returns a question's memory. It has room for the parts from the second round within memoryLife on.
+func (l *layout) memoryOf(now clock.Time, q *query.Question) memory {
+	key := q.Key
+	if q.Aggregate == query.Count {
+		key = ""
+	}
+	m := l.memories[key]
+	switch {
+	case m == nil:
+		m = new(memory)
+		l.memories[key] = m
+	case now.Sub(m.used) >= memoryLife || m.index != nil || m.sums != nil:
+	case q.Aggregate == query.Count:
+		m.index = newIndex(l)
+	default:
+		if m.sums = make([]summedPart, len(l.parts)); q.Aggregate.Ranks() {
+			m.ranked = new(ranked)
+			m.ranked.fit(l)
+		}
+	}
+	if m.used = now; m.index != nil && q.Thresholds != nil {
+		return memory{index: m.index, cuts: l.cutsOf(now, q)}
+	}
+	return *m
+}
+
+// recall adds a part as an earlier round read it, if that still holds.
+func (rd *reader) recall(now clock.Time, r *round, g *group, index int32, urgency uint16) bool {
+	s := &g.memory.sums[index]
+	holds := s.holds(r) && s.urgency >= urgency && r.lane.deadline >= time.Duration(s.leastDeadlineMs)*time.Millisecond &&
+		rd.stillHolds(now, g.layout, &s.partRead)
+	if holds {
+		if g.addIdle(r.lane.Arithmetic, &s.idlePart); r.lane.Ranked {
+			g.ranked.copyPart(g.memory.ranked, index, &g.parts[index])
+		}
+	}
+	return holds
+}
+
+// unrecalled returns those of the parts that must be read. The list is good until the next call.
+func (rd *reader) unrecalled(now clock.Time, r *round, g *group, indexes []int32) []int32 {
+	if g.memory.sums == nil {
+		return indexes
+	}
+	left, urgency := rd.unrecalledParts[:0], r.urgency()
+	for _, i := range indexes {
+		if rd.spend(1); !rd.recall(now, r, g, i, urgency) {
+			left = append(left, i)
+		} else if r.witness != nil {
+			rd.showShortCut(r, g, i, g.memory.sums[i].proven)
+		}
+	}
+	rd.unrecalledParts = left
+	return left
+}

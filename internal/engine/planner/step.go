@@ -1,0 +1,179 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/model/clock"
+)
+
+// The opening of a large round, or a look at it, can take hundreds of milliseconds. So such a step runs as a coroutine,
+// which pauses between pieces of work. Frames, beats and other rounds then have their turn. Only one of the two ever
+// runs, so the planner stays deterministic, and needs no lock.
+//
+// A pause is sound for the same reason as a later look: what was read of a fixed instant stays true, whatever frames
+// come. A step is abandoned for whatever would end its round at a look. Code that spends work must keep no view
+// or summary across that, and its now may then be in the past.
+
+// usualPiece is the work between two chances to pause. Reading one sensor is a unit of work, and takes 20 to 200 ns.
+const usualPiece = 2048
+
+// largeShare is the most of a slice that goes on such steps, after their first piece.
+const largeShare = 0.75
+
+// Sending a probe takes as long as reading probeWork sensors.
+const probeWork = 4
+
+// step is the opening of a large round, or a look at it.
+type step struct {
+	*coroutine
+	began clock.Time
+	// took is its time so far, which is charged when it ends.
+	took time.Duration
+	room room
+}
+
+// room is the lists that the reader and the chooser work in. A step that pauses needs its own.
+type room struct {
+	reader  readerRoom
+	chooser chooser
+}
+
+// pieces counts the work of the step that is running, if one is.
+type pieces struct {
+	workLeft, pieceSize int
+	endPiece            func()
+	running             *step
+	// Steps pause from pauseAt on, on the stopwatch. paused says that one has in this tick.
+	pauseAt clock.Time
+	paused  bool
+	// spareStep is the last that ended. Growing a new stack for each would add a tenth to a large count.
+	spareStep *step
+}
+
+// spend counts work, and may pause.
+func (p *pieces) spend(work int) {
+	if p.workLeft -= work; p.workLeft < 0 {
+		p.endPiece()
+	}
+}
+
+func (p *Planner) piece() int { return cmp.Or(p.Piece, usualPiece) }
+
+func (p *Planner) isLarge(l *lane) bool {
+	return l.openingTime*time.Duration(l.Question.DecimalWork()) > time.Duration(p.piece())*sensorTime
+}
+
+// mustPause reports whether large work has had its share of this tick. The time since the last charge is then nobody else's.
+func (p *Planner) mustPause() bool {
+	stopwatch := p.Stopwatch()
+	if p.pauseAt = min(p.pauseAt, stopwatch.Add(prospect.Scaled(p.shares.slice, largeShare))); stopwatch < p.pauseAt {
+		return false
+	}
+	p.shares.charged, p.paused = stopwatch, true
+	return true
+}
+
+func (p *Planner) pauseIfDue() {
+	s, charged := p.running, p.shares.charged
+	if p.workLeft = p.piece(); s != nil && p.mustPause() {
+		s.took = p.shares.charged.Sub(charged)
+		s.pause()
+	}
+}
+
+// start does some work on a round, until that ends or pauses.
+func (p *Planner) start(now clock.Time, r *round, work func(*Planner, clock.Time, *round)) {
+	if !p.isLarge(r.lane) {
+		if work(p, now, r); len(r.waiters) == 0 {
+			p.spares.keep(r)
+		}
+		return
+	}
+	s := p.spareStep
+	if p.spareStep = nil; s == nil {
+		s = &step{coroutine: newCoroutine(), room: room{chooser: chooser{shared: p.shared, reader: p.reader, prober: p.Prober}}}
+	}
+	s.began, s.took, s.job = now, 0, func() { work(p, now, r) }
+	r.step = s
+	p.run(r)
+}
+
+func (p *Planner) run(r *round) {
+	s := r.step
+	swap := func() {
+		p.reader.readerRoom, s.room.reader = s.room.reader, p.reader.readerRoom
+		*p.tightener.chooser, s.room.chooser = s.room.chooser, *p.tightener.chooser
+	}
+	p.running, p.workLeft, p.shares.charged = s, p.piece(), p.shares.charged.Add(-s.took)
+	swap()
+	paused := s.resume()
+	swap()
+	if p.running = nil; paused {
+		return
+	}
+	p.dropSpareStep()
+	if r.step, p.spareStep = nil, s; len(r.waiters) == 0 {
+		p.spares.keep(r)
+	} else if r.dealt != nil && r.dealt.nextAim != nil && s.took > 0 {
+		r.nextLook = s.began
+	}
+}
+
+// resume goes on with a round's step, unless the round has lost its instant or all its queries are out of time.
+func (p *Planner) resume(now clock.Time, r *round) {
+	switch {
+	case r.clockLosses != p.store.ClockLosses || now.Sub(r.instant.At) > evidence.Memory:
+		p.abandon(r)
+		p.look(now, r)
+	case slices.ContainsFunc(r.waiters, func(w *waiter) bool { return now < w.replyBy.Add(w.Overtime+evidence.Slack) }):
+		p.run(r)
+	default:
+		p.abandon(r)
+		r.dropWaiters(func(w *waiter) {
+			if w.dealt == nil {
+				p.leaveToFallback(w)
+			} else {
+				w.dealt.shed = true
+				p.void(w)
+			}
+		})
+	}
+}
+
+// abandon ends a round's step, if it has one. Its tallies are then half made, so the round must end too.
+func (p *Planner) abandon(r *round) {
+	s := r.step
+	if s == nil {
+		return
+	}
+	r.step = nil
+	s.stop()
+	p.shares.bill(s.took, r.payers)
+	if r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool { return w.done }); r.dealt != nil && len(r.waiters) > 0 {
+		r.waiters[0].rounds++ // Only its coordinator can start it again.
+	}
+}
+
+func (p *Planner) dropSpareStep() {
+	if p.spareStep != nil {
+		p.spareStep.stop()
+		p.spareStep = nil
+	}
+}
+
+// Close ends the planner's coroutines. It must not be used afterwards.
+func (p *Planner) Close() {
+	p.dropSpareStep()
+	for _, r := range p.rounds {
+		p.abandon(r)
+	}
+}
+
+// turn is that of a new round of the same lane, less the time that the step has taken. So steps end in about the order that they began.
+func (s *step) turn(now clock.Time, r *round) time.Duration {
+	return max(0, slack(s.began, r.lastReplyBy)-now.Sub(s.began)) - haste(now, r.lastReplyBy) + weighed(r.lane.openingTime, len(r.waiters)) - now.Sub(s.began)
+}

@@ -1,0 +1,126 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/model/clock"
+)
+
+// A lone server's barrier does not check its clock. The field does that while the round is at work,
+// and until then no reply may rest on the evidence.
+
+// SetClockChecked says by when any loss of time has been allowed for. Among other servers, that is never before the last barrier.
+func (p *Planner) SetClockChecked(checked evidence.Instant) {
+	if checked.At != p.checked.At {
+		p.steadyHidden = p.checked.Hidden
+	}
+	p.checked, p.steadyHidden = checked, min(checked.Hidden, p.steadyHidden)
+}
+
+// WantedCheck is the time that a check must reach for the queries in hand.
+func (p *Planner) WantedCheck() clock.Time {
+	if p.pending == 0 {
+		return -clock.Never
+	}
+	return p.wantedCheck
+}
+
+// likelyHidden is what a round allows for before its check, so that it seldom has to read everything again.
+func (p *Planner) likelyHidden() time.Duration {
+	if p.checked.At >= p.confirmed.At {
+		return p.confirmed.Hidden
+	}
+	return max(p.steadyHidden, min(2*p.checked.Hidden-p.steadyHidden+time.Millisecond, evidence.Slack))
+}
+
+// awaitCheck holds back a round's replies until the clock has been checked after a time, and after its queries came.
+func (p *Planner) awaitCheck(r *round, from clock.Time) {
+	r.checkFrom, r.unchecked, r.widenedAt = from, p.checked.At < p.confirmed.At, p.store.WidenedAt
+	r.askCheckAt = clock.Never
+	for _, w := range r.waiters {
+		r.checkFrom, r.askCheckAt = max(r.checkFrom, w.arrived), min(r.askCheckAt, w.arrived.Add(p.checkWait(w)))
+	}
+	if slices.ContainsFunc(r.lane.layouts, func(set *layout) bool { return set.onDemand }) {
+		r.askCheckAt = r.checkFrom // Its reads would age meanwhile.
+	}
+	if p.sparedCheck = r.unchecked && !p.needsCheck(r); p.sparedCheck {
+		r.unchecked = false
+	}
+	p.askCheck(r.checkFrom, r)
+}
+
+func (p *Planner) askCheck(now clock.Time, r *round) {
+	if r.unchecked && now >= r.askCheckAt {
+		p.wantedCheck = max(p.wantedCheck, r.checkFrom)
+	}
+}
+
+// needsCheck is false if all the round's samples are taken by this server's own clock, and nothing else ages.
+// A live value does, and so does a query that its client is sending again.
+func (p *Planner) needsCheck(r *round) bool {
+	if p.NeedsNoCheck == nil || slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Request.AgeMs > 0 }) {
+		return true
+	}
+	return slices.ContainsFunc(r.lane.layouts, func(set *layout) bool {
+		return set.onDemand || slices.ContainsFunc(set.parts, func(part part) bool { return !p.NeedsNoCheck(part.station) })
+	})
+}
+
+// checkAfterMove spares most rounds a second check. If the clock has stood still since the first, the new instant stands for
+// an earlier true one, which is still after the queries came. That fails for a station's clock that was related anew since,
+// and if only some of the stations stood still with this server.
+func (p *Planner) checkAfterMove(r *round) {
+	from := min(r.instant.At, p.store.RelatedAt)
+	if p.mixesClocks(r) {
+		from = r.instant.At
+	}
+	if from > r.checkFrom {
+		p.awaitCheck(r, from)
+	}
+}
+
+// mixesClocks reports whether a round has both stations that share this server's clock, and others.
+func (p *Planner) mixesClocks(r *round) bool {
+	has := func(shared bool) bool {
+		return slices.ContainsFunc(r.lane.layouts, func(set *layout) bool {
+			return slices.ContainsFunc(set.parts, func(part part) bool { return p.NeedsNoCheck(part.station) == shared })
+		})
+	}
+	return p.NeedsNoCheck != nil && has(true) && has(false)
+}
+
+func (p *Planner) checkHasCome(r *round) bool { return r.unchecked && p.checked.At >= r.checkFrom }
+
+// takeCheck reports whether a round's check has just come.
+func (p *Planner) takeCheck(now clock.Time, r *round) bool {
+	if !p.checkHasCome(r) {
+		p.askCheck(now, r)
+		return false
+	}
+	if r.unchecked = false; p.checked.Hidden+r.doubt > r.instant.Hidden || p.store.WidenedAt != r.widenedAt {
+		r.instant.Hidden = max(r.instant.Hidden, p.checked.Hidden+r.doubt)
+		for i := range r.groups {
+			r.groups[i].planned = 0
+			p.reader.readAll(now, r, &r.groups[i])
+		}
+	}
+	return true
+}
+
+// refuseUnchecked gives the limits to the waiters that are out of time.
+func (p *Planner) refuseUnchecked(now clock.Time, r *round) {
+	r.dropWaiters(func(w *waiter) {
+		switch {
+		case now < w.replyBy, w.dealt != nil && !w.outOfTime(now):
+		case w.dealt != nil:
+			p.void(w)
+		case now < w.replyBy.Add(w.Overtime):
+			p.fallBack(w, p.atLimits(now, w), now)
+			w.replyBy, w.Overtime, w.nextFallback = w.replyBy.Add(w.Overtime), 0, now
+		default:
+			p.refuseUnsampled(now, w)
+		}
+	})
+}

@@ -1,0 +1,303 @@
+package span
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/model/clock"
+)
+
+// Coordinator answers queries by joining the reports of partitions. It is not safe for concurrent use.
+type Coordinator struct {
+	// Witness, unless it is nil, is told of the reports that each reply or fallback joins. A partition that stands at its limits has nil.
+	// A reply that only repeats an earlier one is given with that, and no reports.
+	Witness func(reply, repeats *api.Reply, reports []*deal.Report)
+
+	server Server
+	pacer  *Pacer
+	*roster
+	// recent is the states of the site that it has seen lately, oldest first.
+	recent []*deal.Vantage
+	// last is the latest round that was opened.
+	last   deal.Round
+	lanes  map[laneKey]*lane
+	queued []*lane
+	// arrivals have yet to join a lane. Some wait for their sensors to be found.
+	arrivals []*Query
+	rounds   []*round
+	byName   map[deal.Round]*round
+	cleanup  clock.Time
+	// warm has the partitions whose latest report on a wide question was not Cold.
+	warm map[uint64]bool
+}
+
+// New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
+func New(id uint64, self int, server Server, pacer *Pacer) *Coordinator {
+	return &Coordinator{
+		server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
+		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never, warm: map[uint64]bool{},
+	}
+}
+
+// Busy reports whether there are queries in hand.
+func (c *Coordinator) Busy() bool { return len(c.arrivals)+len(c.queued)+len(c.rounds) > 0 }
+
+// Ask takes a query.
+func (c *Coordinator) Ask(q *Query) { c.arrivals = append(c.arrivals, q) }
+
+// admit reports whether a query has joined its lane, or has run out of time.
+func (c *Coordinator) admit(now clock.Time, q *Query) bool {
+	if at := q.failedAt; at != (address{}) {
+		c.of(at.partition, at.server).shun(now)
+		q.failedAt = address{}
+	}
+	if !c.server.Find(q) {
+		return now >= q.ReplyBy
+	}
+	key := keyOf(q)
+	l := c.lanes[key]
+	if l == nil {
+		l = newLane(now, q)
+		c.lanes[key] = l
+	}
+	if len(l.waiters) == 0 {
+		c.queued = append(c.queued, l)
+	}
+	l.waiters, l.used, q.nextFallback = append(l.waiters, q), now, now
+	return true
+}
+
+// Take takes a replica's message.
+func (c *Coordinator) Take(now clock.Time, from int, m *deal.Message) {
+	c.hear(now, from, m)
+	if r := c.byName[m.Round]; r != nil && r.shares != nil {
+		if i, found := r.lane.placeOf[m.Partition]; found && r.shares[i].take(now, from, m) {
+			if r.changed = true; r.lane.sensors > fewSensors {
+				c.warm[m.Partition] = !m.Report.Cold
+			}
+		}
+	}
+}
+
+// Tick does what is due. Call it after each batch of inputs, and every millisecond or two while the coordinator is Busy.
+func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
+	if site != c.site {
+		c.site, c.recent = site, append(c.recent, site)
+		c.recent = c.recent[slices.IndexFunc(c.recent, func(v *deal.Vantage) bool { return site.At.Sub(v.At) < datingLife && v.Catalog == site.Catalog }):]
+	}
+	c.arrivals = slices.DeleteFunc(c.arrivals, func(q *Query) bool { return c.admit(now, q) })
+	c.queued = slices.DeleteFunc(c.queued, func(l *lane) bool {
+		if now >= l.nextRound {
+			c.openLane(now, l)
+		}
+		return len(l.waiters) == 0
+	})
+	for i, r := range c.rounds {
+		for r != nil {
+			moved := c.advance(now, r)
+			if c.rounds[i] = r; len(r.waiters) == 0 {
+				c.pacer.settle(now, r, c.warm)
+				if c.close(r.narrowest); moved == nil || moved.narrowest != r {
+					c.close(r)
+				}
+				r.narrowest = nil
+			}
+			r = moved
+		}
+	}
+	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return len(r.waiters) == 0 })
+	if now >= c.cleanup {
+		c.cleanup = now.Add(time.Second)
+		maps.DeleteFunc(c.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
+	}
+}
+
+// openLane starts a round for the waiters whose instant can be chosen.
+func (c *Coordinator) openLane(now clock.Time, l *lane) {
+	var waiters []*Query
+	instant, dating := -clock.Never, c.site
+	admitted := c.pacer.admits(now, l)
+	l.waiters = slices.DeleteFunc(l.waiters, func(q *Query) bool {
+		switch confirmed := passed(now, c.site, c.server, q.Arrived); {
+		case q.Catalog != c.site.Catalog:
+			c.Ask(q)
+		case !c.site.InTouch || now >= q.ReplyBy.Add(q.Overtime) || !admitted && q.ReplyBy.Sub(now) < q.deadline()/2:
+			c.giveUp(now, q)
+		// Only a barrier shows how much of a query's age this clock may have missed.
+		case !admitted || c.site.Confirmed.At == -clock.Never || q.age() > 0 && !confirmed:
+			return false
+		default:
+			if waiters = append(waiters, q); c.instantFor(now, l, q) > instant {
+				instant, dating = c.instantFor(now, l, q), q.Met
+			}
+		}
+		return true
+	})
+	if waiters != nil {
+		r := c.open(now, l, waiters, instant, dating)
+		c.pacer.charge(now, r)
+		c.rounds, l.nextRound = append(c.rounds, r), now.Add(l.spacing)
+	}
+}
+
+// instantFor is the earliest that suits a query, since slow sensors have had the longest to tell of that.
+func (c *Coordinator) instantFor(now clock.Time, l *lane, q *Query) clock.Time {
+	at := min(q.Arrived, clock.NoLater(q.Arrived, c.site.Confirmed.Hidden-q.age()))
+	if q.Floor != clock.Never {
+		if at = q.Arrived; l.sampledAt(q) < q.ReplyBy {
+			at = max(at, l.sampledAt(q))
+		}
+	}
+	return max(at, q.editedAt, c.site.Since, now.Add(-oldestInstant))
+}
+
+// nearestBefore is the best state of the site to date an instant from. A replica must allow for its clock having stood still at any time since that.
+func (c *Coordinator) nearestBefore(instant clock.Time, otherwise *deal.Vantage) *deal.Vantage {
+	for _, v := range slices.Backward(c.recent) {
+		if otherwise.At < v.At && v.At <= instant {
+			return v
+		} else if v.At <= otherwise.At {
+			break
+		}
+	}
+	return otherwise
+}
+
+func (c *Coordinator) open(now clock.Time, l *lane, waiters []*Query, instant clock.Time, dating *deal.Vantage) *round {
+	c.last.Number++
+	r := &round{Arithmetic: l.Arithmetic, name: c.last, lane: l, waiters: waiters, instant: instant, opensAt: max(now, instant), dating: dating, hidden: c.site.Confirmed.Hidden}
+	c.byName[r.name] = r
+	return r
+}
+
+// close ends a round, which may be nil.
+func (c *Coordinator) close(r *round) {
+	if r != nil {
+		delete(c.byName, r.name)
+		r.close(c.server)
+	}
+}
+
+// giveUp is for a query that can have no further round.
+func (c *Coordinator) giveUp(now clock.Time, q *Query) {
+	if q.earlier == nil {
+		c.server.Reply(q, nil, clock.Never)
+	} else {
+		q.send(c.site, c.server, c.repeat(now, q), q.earlierAt)
+	}
+}
+
+// advance replies to the waiters whose outcome is known, and has the partitions work for the rest.
+// It returns nil unless they have all moved to another round.
+func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
+	if r.waiters[0].Catalog != c.site.Catalog || r.instant < c.site.Since {
+		r.dropWaiters(func(q *Query) bool {
+			q.probed, q.cost = r.spent(q)
+			c.Ask(q)
+			return true
+		})
+		return nil
+	}
+	if r.narrowest != nil && !c.gatherNarrowest(now, r.narrowest, r.waiters) {
+		c.close(r.narrowest)
+		r.narrowest, r.nextDeal = nil, now
+	}
+	if r.shares == nil {
+		r.dating = c.nearestBefore(r.instant, r.dating)
+		if now < r.opensAt {
+			return nil // Only a reading of this clock that has passed can be found on another.
+		}
+		r.begin(now, c.roster, c.server)
+	}
+	if !r.passed && passed(now, c.site, c.server, r.barrierFrom) {
+		r.passed, r.changed = true, true
+	}
+	wasJoined := r.joined
+	changed := r.join(now, c.roster, c.server)
+	if r.joined && !wasJoined {
+		c.pacer.settle(now, r, c.warm)
+	}
+	if r.joined && r.passed && changed || now >= r.replyBy || !c.site.InTouch {
+		c.settle(now, r, !c.site.InTouch)
+	}
+	if len(r.waiters) > 0 && r.joined && (changed || now >= r.nextDeal) {
+		moved = c.proceed(now, r)
+	}
+	c.leaveFallbacks(now, r, changed)
+	for i := 0; i < len(r.shares) && len(r.waiters) > 0 && !r.overdrawn; i++ {
+		r.shares[i].speak(now, r, c)
+	}
+	return moved
+}
+
+// proceed moves a round, or deals again, or else refuses if nothing more can come.
+func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
+	next, moves := r.nextInstant(now, false)
+	if !moves && !r.deal(now, c.server) {
+		next, moves = r.nextInstant(now, r.gathered())
+	}
+	if !moves {
+		if r.askForBlockers(now); r.overdrawn || r.exhausted() && r.narrowest == nil {
+			c.settle(now, r, true)
+		}
+		return nil
+	}
+	r.bill()
+	for i := 0; i < len(r.waiters) && r.passed; i++ {
+		c.keepTightest(now, r, r.waiters[i])
+	}
+	moved = c.open(now, r.lane, r.waiters, next, r.dating)
+	r.passNarrowest(moved)
+	if moved.disownings, r.waiters, r.moved = r.disownings, nil, true; r.disowned() {
+		moved.disownings++
+	}
+	return moved
+}
+
+// settle replies to every waiter that is met or out of time, and with final to all the others too.
+func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
+	r.dropWaiters(func(q *Query) bool {
+		over, spare := now >= q.ReplyBy, now < q.ReplyBy.Add(q.Overtime) && c.site.InTouch
+		switch {
+		case !r.passed && spare:
+		case !r.passed || !r.joined:
+			c.giveUp(now, q)
+			return true
+		case over || final || r.meets(q):
+			reply, instant := c.tightest(now, r, q)
+			if reply.Status == api.Answer || final || !spare || r.gathered() && r.narrowest == nil {
+				q.send(c.site, c.server, reply, instant)
+				return true
+			}
+			c.server.Fallback(q, reply, instant)
+			q.nextFallback = clock.Never
+		}
+		if over {
+			q.ReplyBy, q.Overtime = q.ReplyBy.Add(q.Overtime), 0
+		}
+		return false
+	})
+}
+
+// leaveFallbacks lets the server refuse from the evidence if this loop is held up past a deadline.
+// Each is made when half the time after the last has gone, so a query has few and the last is recent.
+func (c *Coordinator) leaveFallbacks(now clock.Time, r *round, changed bool) {
+	for _, q := range r.waiters {
+		if changed && q.earlier != nil {
+			r.dropRefuted(now, q)
+		}
+		if q.outdated = q.outdated || changed; !q.outdated || now < q.nextFallback || !r.passed || !r.joined {
+			continue
+		}
+		q.outdated, q.nextFallback = false, now.Add(max(q.ReplyBy.Sub(now)/2, r.lane.listing))
+		refusal := r.bounds(now, q, false)
+		if tally.CutShort(refusal); !tally.Prefer(q.earlier, refusal) {
+			c.finish(r, q, refusal)
+			c.server.Fallback(q, refusal, r.instant)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/inventory"
+)
+
+// Proposal is a change of the inventory that has not been made yet. It tells which stored questions and scopes that would spoil.
+type Proposal struct {
+	before, after *inventory.Site
+	// catalogs are made when they are first needed. inUse saves work on the slices that it shares.
+	catalogs map[*inventory.Site]*Catalog
+	inUse    *Catalog
+}
+
+// Propose does no work yet.
+func Propose(before, after *inventory.Site, inUse *Catalog) *Proposal {
+	return &Proposal{before, after, map[*inventory.Site]*Catalog{}, inUse}
+}
+
+// CheckQuestion returns the mistake that the change would make of a sound query, or says how it would change its meaning.
+// A query may lose all its sensors, since retiring or moving those is an ordinary change.
+func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
+	st, _ := parse(text)
+	if st == nil || !skipOutOfService && !slices.ContainsFunc(st.columns(), p.touches) {
+		return nil
+	}
+	for _, o := range st.operands {
+		if err := p.CheckScope(Scope{o.matchers}); err != nil {
+			return err
+		}
+	}
+	if err := p.mistakeIn(p.after, text, skipOutOfService); spoils(err) && !spoils(p.mistakeIn(p.before, text, skipOutOfService)) {
+		return err
+	}
+	return nil
+}
+
+// spoils reports whether a mistake silences a query whose sensors are still there.
+func spoils(err error) bool {
+	_, isMisspelt := errors.AsType[misspelling](err)
+	mistake, ok := errors.AsType[*api.Error](err)
+	return isMisspelt || ok && !slices.Contains([]string{CodeNoMatch, CodeUnknownQuantity, CodeUnknownLabel}, mistake.Code)
+}
+
+func (p *Proposal) mistakeIn(site *inventory.Site, text string, skipOutOfService bool) error {
+	if p.catalogs[site] == nil {
+		p.catalogs[site] = p.inUse.For(site)
+	}
+	_, err := p.catalogs[site].Within(text, skipOutOfService, new(p.catalogs[site].StoredWork()))
+	return err
+}
+
+// columns names all that a statement's sensors and mistakes rest on. The ids stand for every cell that is not a label, a number or a mark.
+func (st *statement) columns() []string {
+	names := slices.Concat([]string{inventory.FieldID}, st.by, st.numbersAsWritten)
+	for _, o := range st.operands {
+		for _, m := range o.matchers {
+			names = append(names, m.label)
+		}
+	}
+	return names
+}
+
+// touches is false only if the two sites share the very columns of that name, as they do after a patch of other labels.
+func (p *Proposal) touches(name string) bool {
+	return !slices.Equal(p.before.NumberNames(), p.after.NumberNames()) || slices.ContainsFunc([]string{name, inventory.NumberMark + name}, func(name string) bool {
+		was, is := p.before.Column(name), p.after.Column(name)
+		return was != is && (was == nil || is == nil || !slices.Equal(was.Slices(), is.Slices()))
+	})
+}
+
+// CheckScope refuses to turn a label into a number, or back, if a matcher would then take other sensors. A label 11.0 becomes the number 11.
+func (p *Proposal) CheckScope(s Scope) error {
+	for _, m := range s.matchers {
+		was, _ := findLabel(p.before, m.label)
+		is, _ := findLabel(p.after, m.label)
+		if was != nil && is != nil && was.Name() != is.Name() && !slices.Equal(m.idsInBoth(p.before, p.after), m.idsInBoth(p.after, p.before)) {
+			return fmt.Errorf("%.200s would take other sensors once the column %s is %s", condition(m.label, m.symbol, m.value), was.Name(), is.Name())
+		}
+	}
+	return nil
+}
+
+// idsInBoth lists the sensors that a matcher takes in one site, and that another has too.
+func (m *matcher) idsInBoth(site, other *inventory.Site) []string {
+	ids, _ := Scope{[]matcher{*m}}.IDs(site) // A mistaken one takes none.
+	slices.Sort(ids)
+	return slices.DeleteFunc(ids, func(id string) bool { return other.Sensor(id) == nil })
+}

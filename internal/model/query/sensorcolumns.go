@@ -1,0 +1,93 @@
+package query
+
+import (
+	"slices"
+	"sync"
+
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+)
+
+// sensorColumns holds, compactly, what a new selection needs to know of each sensor. The inventory's own rows are too far
+// apart in memory, and a pass over them takes ten times as long.
+type sensorColumns struct {
+	lows, highs ranking
+	// outOfService is nil if no sensor is.
+	outOfService bitSet
+	bitmaps      bitmaps
+	// numbers has, by name, a func() *number for each that has been asked about.
+	numbers sync.Map
+}
+
+// ranking gives each sensor the index of its limit among the distinct ones, which are ascending.
+type ranking struct {
+	values []float64
+	ranks  []int32
+}
+
+func newSensorColumns(v *inventory.Inventory) *sensorColumns {
+	f := new(sensorColumns)
+	lows, highs := make([]float64, v.Len()), make([]float64, v.Len())
+	for i := range int32(v.Len()) {
+		lows[i], highs[i] = v.Numbers(i).Limits.Lo, v.Numbers(i).Limits.Hi
+		if v.IsOutOfService(i) {
+			if f.outOfService == nil {
+				f.outOfService = newBitSet(v.Len())
+			}
+			f.outOfService.add(uint32(i))
+		}
+	}
+	f.lows, f.highs = newRanking(lows), newRanking(highs)
+	return f
+}
+
+func (f *sensorColumns) limits(sensor int32) interval.Interval {
+	return interval.Interval{Lo: f.lows.values[f.lows.ranks[sensor]], Hi: f.highs.values[f.highs.ranks[sensor]]}
+}
+
+func newRanking(limits []float64) ranking {
+	values := slices.Compact(slices.Clone(limits))
+	slices.Sort(values)
+	r := ranking{values: slices.Clone(slices.Compact(values)), ranks: make([]int32, len(limits))}
+	for i, limit := range limits {
+		rank, _ := slices.BinarySearch(r.values, limit)
+		r.ranks[i] = int32(rank)
+	}
+	return r
+}
+
+func (r *ranking) tally(members []int32) tally {
+	if len(r.values) == 1 {
+		return tally{{r.values[0], len(members)}}
+	}
+	const sortingIsDearer = 16
+	if len(members)*sortingIsDearer < len(r.values) {
+		return r.tallyFew(members)
+	}
+	counts := make([]int32, len(r.values))
+	for _, i := range members {
+		counts[r.ranks[i]]++
+	}
+	t, upTo := make(tally, 0, min(len(counts), len(members))), 0
+	for rank, count := range counts {
+		if upTo += int(count); count > 0 {
+			t = append(t, tallyEntry{r.values[rank], upTo})
+		}
+	}
+	return t
+}
+
+// tallyFew takes no time for the limits that the members lack.
+func (r *ranking) tallyFew(members []int32) (t tally) {
+	ranks := make([]int32, len(members))
+	for at, i := range members {
+		ranks[at] = r.ranks[i]
+	}
+	slices.Sort(ranks)
+	for at, rank := range ranks {
+		if at+1 == len(ranks) || ranks[at+1] != rank {
+			t = append(t, tallyEntry{r.values[rank], at + 1})
+		}
+	}
+	return t
+}

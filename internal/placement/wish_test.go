@@ -1,9 +1,0 @@
-package placement
-
-import (
-	"testing"
-
-	"halden.example/bracket/internal/lab/linktest"
-)
-
-func TestMessagesPassBetweenReleases(t *testing.T) { linktest.Check(t, new(Wish)) }

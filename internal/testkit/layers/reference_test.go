@@ -1,0 +1,37 @@
+package layers
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/model/inventory"
+)
+
+func TestEachRefusalReasonHasItsSection(t *testing.T) {
+	sections := anchors(read("docs/refusals.md"))
+	eachMention(t, []string{"api/*.go"}, `\sReason = "(\w+)"`, func(_, reason string) {
+		if !slices.Contains(sections, reason) {
+			t.Errorf("docs/refusals.md has no section for %s", reason)
+		}
+	})
+}
+
+func TestTableOfColumnsMatchesTheInventory(t *testing.T) {
+	_, table, _ := strings.Cut(read("docs/inventory.md"), "## Columns\n\n")
+	table, _, _ = strings.Cut(table, "\n\n")
+	listed, quoted := 0, regexp.MustCompile("`(\\w+)`")
+	for row := range strings.SplitSeq(table, "\n") {
+		required := strings.HasSuffix(row, "| required |")
+		for _, name := range quoted.FindAllStringSubmatch(strings.Split(row, "|")[1], -1) {
+			listed++
+			if field := inventory.FieldNamed(name[1]); field == nil || field.Required != required {
+				t.Errorf("docs/inventory.md lists %s with required=%t, and the inventory has no such column", name[1], required)
+			}
+		}
+	}
+	if listed != len(inventory.Fields) {
+		t.Errorf("docs/inventory.md lists %d of the %d columns", listed, len(inventory.Fields))
+	}
+}
