@@ -37,8 +37,9 @@ contents:
     dst: /usr/share/doc/bracket/docs/tasks/
   - src: audit/*.md
     dst: /usr/share/doc/bracket/audit/
-  - src: journal/*
-    dst: /usr/share/doc/bracket/journal/
+  - src: journal
+    dst: /usr/share/doc/bracket/journal
+    type: tree
   - src: known/*.case
     dst: /usr/share/doc/bracket/known/
   - src: api/openapi.json

@@ -37,7 +37,7 @@ type Config struct {
 	// Credentials is the device's folder from `bracket credentials`. Only a station on loopback may do without.
 	Credentials string
 	// FixedCredentials reads that folder only once, and not every second. That halves the CPU time of a process with thousands of devices.
-	// The device then misses a new key and a station's revocation, so set it only in a simulation. See journal/a-whole-site-of-devices.md.
+	// The device then misses a new key and a station's revocation, so set it only in a simulation. See journal/field/a-whole-site-of-devices.md.
 	FixedCredentials bool
 	// Prepare, unless it is nil, is called before each time that the device may read its points. It may wait briefly.
 	// If it returns false, it is called again with a new time.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// Probes are sent whatever they cost if they add likely to the chance of an answer. For less than that, an answer is
-	// worth leastWorth probes, or memberWorth for each member if that is more. journal/making-up-for-late-sensors.md has the curve.
+	// worth leastWorth probes, or memberWorth for each member if that is more. journal/servers/making-up-for-late-sensors.md has the curve.
 	likely, leastWorth, memberWorth = 0.5, 3000, 2
 	// No plan is drawn up for an outcome whose chance is negligible.
 	negligible = 1e-4

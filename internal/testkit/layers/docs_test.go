@@ -82,7 +82,7 @@ func TestDocsNameOnlyTestsThatExist(t *testing.T) {
 
 func TestLinksLeadToTheirPageAndHeading(t *testing.T) {
 	const relativeLink = `[^\w\]]\[[^\]]*\]\(([^):]+)\)` // and not a call of a generic function
-	eachMention(t, append([]string{"journal/*.md"}, manual...), relativeLink, func(page, link string) {
+	eachMention(t, append([]string{"journal/*.md", "journal/*/*.md"}, manual...), relativeLink, func(page, link string) {
 		file, heading, _ := strings.Cut(link, "#")
 		target := page
 		if file != "" {

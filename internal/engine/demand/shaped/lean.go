@@ -3,7 +3,7 @@ package shaped
 import "math"
 
 // The tables say only roughly what a sum's members will hold. So a sum aims beside its budget, going by what they
-// have held and by what its probes have cost. journal/prices-that-hear-of-probes.md has the other rules that were tried.
+// have held and by what its probes have cost. journal/planning/prices-that-hear-of-probes.md has the other rules that were tried.
 
 const (
 	// The aim leans against the excess that is really held, averaged over leanMemory samples, each taken as at most mostExcess.

@@ -18,7 +18,7 @@ import (
 //
 // A quantile is answered by two counts: enough sensors have floors above a lower bar, and enough have ceilings below an upper one.
 // So both bars are told as thresholds. A band as wide as the accuracy is of no use to it, unless it lies between the two.
-// journal/ranks.md has the figures behind these constants.
+// journal/planning/ranks.md has the figures behind these constants.
 const (
 	// The cut of a topk is leaderShare of the accuracy past its level.
 	leaderShare = 0.5
