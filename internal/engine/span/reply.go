@@ -157,13 +157,19 @@ func (p *lanePart) outOfServiceIn(own int) map[string]bool {
 
 // blame says what was in the way. Nothing was, in the groups that are answered.
 func (c *Coordinator) blame(now clock.Time, r *round, q *Query, groups []api.Group) *tally.Blame {
-	// Unheard sensors block only some verdicts.
-	allHeard := !slices.ContainsFunc(r.groups, func(g group) bool { return g.unheard.Sensors > 0 })
-	if r.blame != nil && allHeard && tally.AnsweredAlike(groups, r.blamed) {
+	// Unheard sensors block only some verdicts. All other waiters must share one blame, or a coordinator that is behind falls further behind by refusing.
+	own := false
+	for i := range r.groups {
+		own = own || r.groups[i].unheard.Sensors > 0 && r.withholds(q, i)
+	}
+	if r.blame != nil && !own && tally.AnsweredAlike(groups, r.blamed) {
 		return r.blame
 	}
 	blame := new(tally.Blame)
-	if r.blame, r.blamed = blame, groups; r.unsampled {
+	if !own {
+		r.blame, r.blamed = blame, groups
+	}
+	if r.unsampled {
 		blame.AddUnsampled(q.Question, r.replyBy.Sub(q.Floor))
 	}
 	for i := 0; i < len(r.groups) && !r.unsampled; i++ {
