@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 40, "how many seeds TestChaos runs")
+	seeds     = flag.Uint64("seeds", testtool.Sample(40), "how many seeds TestChaos runs")
 	firstSeed = flag.Uint64("seed", 0, "the first of them")
 )
 

@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed")
-	seeds     = flag.Uint64("seeds", 20, "how many seeds each search runs")
+	seeds     = flag.Uint64("seeds", testtool.Sample(20), "how many seeds each search runs")
 )
 
 // exam sends random queries to all the servers for a while, and judges every reply against the truth.

@@ -12,11 +12,12 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 50, "how many seeds to run")
+	seeds     = flag.Uint64("seeds", testtool.Sample(50), "how many seeds to run")
 )
 
 const (

@@ -12,11 +12,12 @@ import (
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the random gateways")
-	seeds     = flag.Uint64("seeds", 60, "how many random gateways of each kind are tried")
+	seeds     = flag.Uint64("seeds", testtool.Sample(60), "how many random gateways of each kind are tried")
 )
 
 // eachSeed also tries the seeds that are given, which once failed.

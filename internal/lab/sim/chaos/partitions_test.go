@@ -15,8 +15,8 @@ import (
 
 func TestPromisesHoldAcrossPartitions(t *testing.T) {
 	for _, family := range []uint64{0, OnDemandSeeds, SecondTrySeeds, LateReadSeeds, StandstillSeeds, LoneSeeds, AnyStopSeeds} {
-		t.Run(fmt.Sprint(family), func(t *testing.T) { runTrials(t, PartitionSeeds+family+*firstSeed, *seeds/75) })
-		t.Run(fmt.Sprint(family+EditSeeds), func(t *testing.T) { runTrials(t, PartitionSeeds+family+EditSeeds+*firstSeed, *seeds/150) })
+		t.Run(fmt.Sprint(family), func(t *testing.T) { runTrials(t, PartitionSeeds+family+*firstSeed, (*seeds+74)/75) })
+		t.Run(fmt.Sprint(family+EditSeeds), func(t *testing.T) { runTrials(t, PartitionSeeds+family+EditSeeds+*firstSeed, (*seeds+149)/150) })
 	}
 }
 

@@ -59,6 +59,7 @@ func (h numberBlind) Signal(now clock.Time, station int, sensor uint16, s wire.S
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	most := max(300, *seeds)
 	wrong := func(r *check.Result) int { return r.Wrong }
 	for _, bug := range []struct {
 		name  string
@@ -72,13 +73,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			for seed := *firstSeed; seed < *firstSeed+most; seed++ {
 				if result, err := Trial(seed, bug.seams, nil); err != nil && bug.shows(result) > 0 {
 					t.Logf("caught by seed %d", seed)
 					return
 				}
 			}
-			t.Errorf("%d seeds did not catch it", *seeds)
+			t.Errorf("%d seeds did not catch it", most)
 		})
 	}
 }

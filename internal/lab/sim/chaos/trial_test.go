@@ -13,11 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/internal/lab/check"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 300, "how many seeds to run; with 1, the run is traced")
+	seeds     = flag.Uint64("seeds", testtool.Sample(300), "how many seeds to run; with 1, the run is traced")
 )
 
 // survive turns a panic into an error, so that its seed is reported.
