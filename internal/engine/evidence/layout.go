@@ -49,7 +49,11 @@ func appendDigested(to []byte, s wire.Spec) []byte {
 	to = msgp.AppendString(msgp.AppendString(to, s.ID), s.Unit)
 	to = msgp.AppendFloat64(msgp.AppendFloat64(to, s.Min), s.Max)
 	to = msgp.AppendFloat64(msgp.AppendDuration(to, s.Period), s.MaxRate)
-	return msgp.AppendUint8(msgp.AppendString(to, s.Source), uint8(s.Kind))
+	to = msgp.AppendUint8(msgp.AppendString(to, s.Source), uint8(s.Kind))
+	if s.Assume != "" {
+		to = msgp.AppendString(append(to, 0), s.Assume) // No id begins so.
+	}
+	return to
 }
 
 // SensorList is a station's sensors, as it is told them.

@@ -73,7 +73,7 @@ func newExchange() exchange {
 
 // newPoint is nil unless the sensor is linked.
 func newPoint(station int, spec wire.Spec) *point {
-	from, linked := source.FedOf(spec.Source).(source.Linked)
+	from, linked := source.FedFor(spec).(source.Linked)
 	if !linked || spec.Kind != wire.Periodic {
 		return nil
 	}

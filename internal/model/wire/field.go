@@ -242,6 +242,8 @@ type Spec struct {
 	MaxRate float64
 	Source  string
 	Kind    Kind
+	// Assume is the words for what is stated of the source. A reader that skips them keeps its guards.
+	Assume string
 }
 
 // Kind is how a sensor comes to be read.

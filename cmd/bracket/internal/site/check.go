@@ -114,7 +114,7 @@ func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {
 	for i, r := range results {
 		spec := specs[i]
 		text := fmt.Sprint(r.Value, " ", spec.Unit)
-		fed := source.FedOf(spec.Source)
+		fed := source.FedFor(spec)
 		switch _, published := fed.(source.Published); {
 		case fed != nil && !published:
 			text = "not read: its values are fed to its station"

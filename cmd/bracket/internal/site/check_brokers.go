@@ -43,7 +43,7 @@ func (f *deviceFlags) listenToBrokers(ctx context.Context, specs []wire.Spec, re
 		Out: sockets, Memory: sockets, Put: c.put, Wait: f.Wait, Seed: rand.Uint64(), Changed: func(source.Broker, error) {}, Unused: func(string, error) {},
 	})
 	for i, spec := range specs {
-		if from, ok := source.FedOf(spec.Source).(source.Published); ok {
+		if from, ok := source.FedFor(spec).(source.Published); ok {
 			c.waiting[from.Address()] = append(c.waiting[from.Address()], awaited{i, from, source.FeedingOf(spec).Heartbeat})
 		}
 	}

@@ -34,6 +34,7 @@ type Feeding struct {
 	Heartbeat time.Duration
 	// OwnClock says that a device takes the samples, and not the station.
 	OwnClock bool
+	Facts    Facts
 }
 
 // Terms is for the sources that embed f.
@@ -56,7 +57,7 @@ func FedOf(text string) Fed {
 
 // FeedingOf is zero unless the sensor is fed, and has a Heartbeat if it is.
 func FeedingOf(spec wire.Spec) Feeding {
-	from := FedOf(spec.Source)
+	from := FedFor(spec)
 	if from == nil {
 		return Feeding{}
 	}

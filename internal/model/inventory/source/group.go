@@ -48,7 +48,7 @@ func Group(specs []wire.Spec) []Request {
 	var keys []key
 	batches := map[key][]point{}
 	for i, spec := range specs {
-		parsed, err := Parse(spec.Source)
+		parsed, err := Of(spec)
 		if spec.Source == "" {
 			err = errors.New("the inventory gives no source")
 		}

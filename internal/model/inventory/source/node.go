@@ -27,6 +27,7 @@ type Node struct {
 	ID       string
 	Scaling
 	Stamps Stamps
+	Facts  Facts
 }
 
 // Stamps says which of a value's two timestamps shows its age.

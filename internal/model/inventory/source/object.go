@@ -22,6 +22,7 @@ type Object struct {
 	Bit int
 	Scaling
 	Habits Habits
+	Facts  Facts
 }
 
 // Habits is what a source declares of its RTU, since no reply can show it.

@@ -84,6 +84,7 @@ type Register struct {
 	Bit       int
 	Heartbeat Heartbeat
 	Path      Path
+	Facts     Facts
 
 	scaling              Scaling
 	kind                 numberType

@@ -12,12 +12,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Source is a Register, a Node, an Object, a Key, a Linked, a Topic or a Metric.
 type Source interface {
 	// batch is equal for sources that one request may read together.
 	batch() batch
+	// with returns a copy that holds these facts.
+	with(Facts) Source
+	// needs lists what its options leave unproved. NeedsOf drops those whose fact is stated.
+	needs(wire.Spec) []Need
 }
 
 var parsers = map[string]func(*url.URL, options) (Source, error){"modbus": parseRegister, "opc.tcp": parseNode, "iec104": parseObject}
