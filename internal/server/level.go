@@ -16,6 +16,14 @@ func (s *server) enforceLevel(level uint32) {
 	s.hub.Level.Store(level)
 }
 
+// firstLevel spares a new site the raise, unless that would shut out a program that is already part of it.
+func (s *server) firstLevel() uint32 {
+	if s.mesh.Level.MetOlder() || s.hub.Level.MetOlder() {
+		return wire.Supported().Lowest
+	}
+	return wire.Supported().Highest
+}
+
 func (s *server) ownLevels(ctx context.Context) (*admin.ServerLevels, error) {
 	field, err := s.engine.Field(ctx)
 	if err != nil || field == nil {

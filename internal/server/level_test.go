@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
+// A new site starts at the highest level.
 func TestSiteTellsItsLevelsAndIsNotRaisedPastThem(t *testing.T) {
 	s, highest := newSite(t, 3, false), wire.Supported().Highest
 	await := func(what string, links, absent int) {
@@ -22,7 +23,7 @@ func TestSiteTellsItsLevelsAndIsNotRaisedPastThem(t *testing.T) {
 					agree++
 				}
 			}
-			return agree == 3
+			return agree == 3 && site.Level == highest
 		})
 	}
 	await("both stations are absent", 0, 2)

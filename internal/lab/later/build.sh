@@ -36,6 +36,6 @@ edit transport/fieldlink/stream.go 's/^func \(s \*stream\) run\(.*/&\n\tgo s.sen
 edit transport/fieldlink/hub.go 's/notices\{/&laterNotice: readLater("notice-up"), /'
 edit transport/fieldlink/links.go 's/notices\{/&laterNotice: readLater("notice-down"), /'
 
-edit model/wire/levels.go 's/Highest: [0-9]+/& + 1/'
+edit model/wire/levels.go 's/Highest: Level[0-9]+/& + 1/'
 go generate ./... >/dev/null
 go build -o "$program" ../cmd/bracket

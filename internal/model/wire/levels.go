@@ -12,8 +12,11 @@ import (
 // Fields and messages that can be skipped need none. docs/changing-links.md has the rules.
 type Levels struct{ Lowest, Highest uint32 }
 
+// Level2 turns on what a program of level 1 can neither skip nor store. docs/upgrading.md lists it.
+const Level2 = 2
+
 // Supported is the levels at which this build can work. Each end of either link tells its own first.
-func Supported() Levels { return Levels{Lowest: 1, Highest: 1} }
+func Supported() Levels { return Levels{Lowest: 1, Highest: Level2} }
 
 // Overlaps reports whether two programs can work together.
 func (l Levels) Overlaps(other Levels) bool {
@@ -31,7 +34,21 @@ func (l Levels) String() string {
 const SitePartition = 0
 
 // InForce is a site's level, as one end of a link knows it. The zero value is the lowest that this build supports.
-type InForce struct{ atomic.Uint32 }
+type InForce struct {
+	atomic.Uint32
+	// metOlder says that a program which lacks this build's highest level has connected.
+	metOlder atomic.Bool
+}
+
+// Meet notes the levels of a program that has connected.
+func (f *InForce) Meet(theirs Levels) {
+	if theirs.Highest < Supported().Highest {
+		f.metOlder.Store(true)
+	}
+}
+
+// MetOlder reports whether raising the level as far as it goes would have shut out any such program.
+func (f *InForce) MetOlder() bool { return f.metOlder.Load() }
 
 // Levels is those that this end may tell: it can no longer work below the one in force.
 func (f *InForce) Levels() Levels { return Supported().From(f.Load()) }

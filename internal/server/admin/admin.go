@@ -37,6 +37,8 @@ type Parts struct {
 	CallPeer func(ctx context.Context, server int, call *rpc.Call) (*rpc.Outcome, error)
 	// OwnLevels tells of this server and its field links.
 	OwnLevels func(context.Context) (*ServerLevels, error)
+	// FirstLevel, unless it is nil, gives the level at which a new site starts.
+	FirstLevel func() uint32
 	// BeforeRemoval, unless it is nil, is called before this server removes one.
 	BeforeRemoval func(ctx context.Context, server int)
 	// PartitionSize, unless zero, is the number of sensors in a partition that this server was told. It goes into the log when the server leads.

@@ -99,6 +99,10 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 			return before, 0, err
 		}
 	}
+	// A restored site may have older programs that are yet to connect, so it keeps to its backup's level.
+	if before.Revision == 0 && change.Restore == nil && c.FirstLevel != nil {
+		change.Level = max(change.Level, c.FirstLevel())
+	}
 	change.ID, change.Base = rand.Uint64(), before.Revision
 	if isRevocation(call) {
 		c.overtakers = append(c.overtakers[max(0, len(c.overtakers)+1-maxOvertakers):], change.ID)

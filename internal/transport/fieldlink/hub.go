@@ -158,6 +158,7 @@ func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 	if err := cmp.Or(l.allow(nil), giveUpWhenUnheard(socket.Conn)); err != nil {
 		return nil, err
 	}
+	h.Level.Meet(l.theirs.Levels)
 	l.stream = newStream(ctx, conn, &h.writers)
 	l.raw = rawOf(socket.Conn)
 	return l, nil

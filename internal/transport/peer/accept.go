@@ -123,6 +123,7 @@ func (m *Mesh) admit(r io.Reader) (greeting, error) {
 	case g.To != m.config.Self:
 		return g, fmt.Errorf("this address belongs to server %d, not server %d", m.config.Self, g.To)
 	}
+	m.Level.Meet(g.Levels)
 	return g, nil
 }
 
