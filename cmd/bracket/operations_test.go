@@ -64,7 +64,7 @@ func TestAnOperatorsDay(t *testing.T) {
 		{"question list", 0, "1s 10s sum(load)>5"},
 		{"restore site.json --dry-run", 0, "revoked after the backup: scada"},
 		{"restore site.json --dry-run", 0, "Dry run against version 5"},
-		{"restore site.json --trust-tokens scada", 1, "give each client the new secret"},
+		{"restore site.json --trust-tokens scada", 2, "unknown flag"},
 		{"inventory apply second.csv", 1, "would undo what local changed in version 5"},
 		{"token revoke scada", 1, "no token named"},
 		{"status", 0, "2 sensors, 1 out of service"},

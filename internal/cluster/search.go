@@ -127,8 +127,6 @@ func (m *Member) runSearch() {
 
 func (m *Member) sendSeek(to int) {
 	seek := m.ownSeek()
-	seek.Witnesses = slices.Concat(seek.Witnesses, m.heard.Warning(m.now, to, &seek.Disk))
-	seek.Disk = m.heard.Telling(m.now, to, seek.Disk, false)
 	m.config.Network.Send(to, encode(kindSeek, &seek), false)
 }
 
@@ -165,7 +163,7 @@ func (m *Member) ownSeek() lineage.Seek {
 func (m *Member) welcome(server int) {
 	s := m.seat
 	_, listed := s.memberList[server]
-	disk := m.heard.Telling(m.now, server, *m.ownSummary(), true)
+	disk := *m.ownSummary()
 	disk.History.Supersedes = s.history.Supersedes // A leader's word stops disks for good, so it must be committed.
 	call := welcome{Disk: disk, Address: s.memberList[m.config.Self].Address, Listed: listed}
 	m.config.Network.Send(server, encode(kindWelcome, &call), false)

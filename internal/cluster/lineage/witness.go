@@ -35,7 +35,7 @@ func (w *Witness) Serial() uint64 {
 	return serial
 }
 
-// IsWarning reports whether it comes straight from Heard.Warning. Only earlier releases need those.
+// IsWarning reports whether a server of level 1 made it up, for releases that are older still. No station saw what it says.
 func (w *Witness) IsWarning() bool { return w.Full && w.Group == 0 }
 
 // Contradicts reports whether a log has lost what the witness saw, and no rollback has given that up.

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -12,10 +11,6 @@ import (
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
-
-// NoTrustInTokens follows the name of the option that brought a backup's secrets back.
-const NoTrustInTokens = "is gone, because it could revive a revoked token; nothing was changed. " +
-	"Restore without it, and give each client the new secret that the restore returns"
 
 // LeftAlone names the standing questions, or the tokens, that a restore did not turn back.
 type LeftAlone struct {
@@ -71,9 +66,6 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		return nil, rpc.Mistake("bad_backup", "%v", err)
 	}
 	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: a.room(ctx, call, a.Registry.State().Site).ReadSaved}
-	if given, _ := url.ParseQuery(call.Parameters); given.Has("trust_tokens") { // read reports a query that cannot be parsed.
-		return nil, rpc.Mistake("unknown_parameter", "trust_tokens %s", NoTrustInTokens)
-	}
 	parameters, rehearsal := r.parameters(), false
 	parameters["rehearsal"] = &rehearsal
 	if err := parameters.Read(call.Parameters); err != nil {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -32,7 +33,11 @@ func Recordings(name string) []string {
 func Record(t *testing.T, name string, lines []string) {
 	t.Helper()
 	testtool.Must(t, os.MkdirAll(folder, 0o755))
-	file := fmt.Sprintf("%s/%s-%d.txt", folder, name, len(Recordings(name))+1)
+	last := 0 // Those from before the oldest release that can still connect are deleted.
+	for _, file := range Recordings(name) {
+		last = max(last, testtool.MustGet(strconv.Atoi(strings.TrimSuffix(file[strings.LastIndex(file, "-")+1:], ".txt"))))
+	}
+	file := fmt.Sprintf("%s/%s-%d.txt", folder, name, last+1)
 	testtool.Must(t, os.WriteFile(file, []byte(strings.Join(lines, "\n")+"\n"), 0o644))
 }
 

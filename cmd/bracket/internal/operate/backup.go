@@ -2,7 +2,6 @@ package operate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -41,14 +40,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 type restoreCommand struct {
 	replaceFlags
 	Rehearsal bool `help:"Try the backup out on spare servers, which do not take the place of the cluster that made it."`
-	// TrustTokens is taken only to say what to do in its place.
-	TrustTokens *string `hidden:""`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	if c.TrustTokens != nil {
-		return errors.New("--trust-tokens " + admin.NoTrustInTokens)
-	}
 	parameters := url.Values{}
 	if c.Rehearsal {
 		parameters.Set("rehearsal", "true")
