@@ -45,10 +45,12 @@ type Gateway struct {
 
 	links     map[uint64]*link
 	byProcess map[uint64]*link
-	arrivals  []arrival
-	bare      uint32
-	hellos    []hello
-	ahead     claim
+	// local has the processes on this server's machine. It outlasts their links, as their samples do.
+	local    map[uint64]bool
+	arrivals []arrival
+	bare     uint32
+	hellos   []hello
+	ahead    claim
 	// unlisted is the stations that have asked for sensors, but that the inventory does not name.
 	unlisted map[string]*link
 	// moved says that some process has come to this server since the last flush.
@@ -76,7 +78,7 @@ type Gateway struct {
 // New returns a gateway that turns the field away. It adds what other servers should know of its orders to requests.
 func New(self int, machine uint64, requests *evidence.Requests, witnesses *clock.Witnesses, out Outputs) *Gateway {
 	return &Gateway{
-		self: self, machine: machine, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{},
+		self: self, machine: machine, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{}, local: map[uint64]bool{},
 		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, cleanups: -clock.Never, askedAt: -clock.Never,
 		missedAt: -clock.Never, crowd: crowd{clearAt: -clock.Never, since: -clock.Never}, tellAt: -clock.Never,
 		time: newTimekeepers(witnesses, true), manyLinks: manyLinks,

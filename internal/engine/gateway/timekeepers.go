@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,6 +79,9 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, l *link, up *wire.Up) {
 		g.readings.keep(l, reading)
 		g.neighbour.hear(l, reading)
 	}
+	if l.local {
+		g.local[up.Process] = true
+	}
 	t := &g.time
 	if t.alone && g.follower {
 		t.Occupy()
@@ -107,8 +111,8 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, l *link, up *wire.Up) {
 
 // NeedsNoCheck reports whether a station's clock is this server's own, while the witnesses are elsewhere.
 func (g *Gateway) NeedsNoCheck(station int32) bool {
-	l := g.linkOf(g.store.Stations[station].Process)
-	return g.RemoteWitness() && l != nil && l.local
+	p := g.store.Stations[station].Process
+	return g.RemoteWitness() && p != nil && g.local[p.Key]
 }
 
 // ClockLost takes a stop that a witness has proved.
@@ -180,4 +184,7 @@ func (g *Gateway) forgetKeepers(now clock.Time) {
 		return gone
 	})
 	g.time.remote = g.time.remote && len(g.time.keepers) > 0
+	maps.DeleteFunc(g.local, func(process uint64, _ bool) bool {
+		return g.byProcess[process] == nil && g.store.StationsOf(process) == 0
+	})
 }

@@ -323,3 +323,29 @@ func TestKnownBugSecondCheckOfALoneServersClockMissesTheDeadline(t *testing.T) {
 		t.Errorf("only %d of 500 were refused, so update docs/known-issues.md", refused)
 	}
 }
+
+// The scene is that of TestRoundThatMovesJoinsNoSamplesFromBothSidesOfALoneServersStop, but the near station's link drops as the round moves.
+func TestRoundThatMovesAsItsNearLinkDropsChecksTheClockAgain(t *testing.T) {
+	const ms = time.Millisecond
+	for sent := 15772 * ms; sent <= 15788*ms; sent += 8 * ms {
+		for drop := -8 * ms; drop <= 8*ms; drop += 4 * ms {
+			s := loneScene(t, 2, meter{id: "a", station: "a-near", phase: 800 * ms, reads: turns(0, 15, 10)}, meter{id: "b", station: "b-far", reads: turns(0, 16, 50)})
+			s.shareMachine(10 * ms)
+			request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 900}
+			s.RunUntil(15300 * ms)
+			s.request(request)
+			s.at(sent+drop, func() {
+				for _, p := range s.processes {
+					if !p.ended && p.machine == s.machines[0] {
+						p.hangUp(0, 0)
+					}
+				}
+			})
+			s.RunUntil(sent)
+			s.Inject(workload.Fault{At: sent + 10*ms, For: 300 * ms, Kind: Suspend, Server: 1})
+			if reply := s.request(request); reply.Low > 0 && reply.High < 50 {
+				t.Errorf("sent at %v, with a drop %v later: %s from %g to %g", sent, drop, reply.Status, reply.Low, reply.High)
+			}
+		}
+	}
+}
