@@ -52,6 +52,12 @@ func TestJumpThatWasShownIsNeverForgotten(t *testing.T) {
 	}
 }
 
+func TestRestartOfAServerExcusesNoJump(t *testing.T) {
+	if j := newJumpTrial(44011373, io.Discard); j.stopAtTheJump() {
+		testtool.Must(t, j.jumpUnheard())
+	}
+}
+
 // A round waits for the log, so a jump costs no answer unless the deadline is short.
 func TestJumpOnAHealthySiteIsAnswered(t *testing.T) {
 	for _, deadline := range []int{50, 200, 1000} {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ type server struct {
 	number int
 	disk   *disk.Memory
 	clock  *sim.DriftingClock
+	// origin is what the clock read at the last start.
+	origin clock.Time
 	// Its wall clock is wrong by wallError, and by bootError at each start.
 	wallError, bootError time.Duration
 	// member says that callers know of it.
@@ -41,8 +44,9 @@ type server struct {
 
 func (s *server) start() {
 	w := s.world
-	// Its reading says nothing of true time, or of any other clock.
-	s.clock = sim.NewDriftingClock(w.now, clock.Time(1+w.upTo(24*time.Hour)))
+	// Its reading says nothing of true time, or of any other clock. But a real one begins again from zero, so a restart never moves it on.
+	s.origin = 1 + clock.Time(w.upTo(24*time.Hour))%cmp.Or(s.origin, clock.Never)
+	s.clock = sim.NewDriftingClock(w.now, s.origin)
 	if w.Drifting {
 		s.clock.SetDrift(w.now, driftPPM(w.random))
 	}
