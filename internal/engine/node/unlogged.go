@@ -127,9 +127,7 @@ func (n *Node) dropLogged() {
 		if b.Rate != nil || u.ledger == nil || n.ledger.Find(b.Key).Stretch != nil {
 			return false
 		}
-		// The value that ended it may have been judged by older limits than this one.
-		ended := u.ledger.Find(b.Key).Stretch
-		return ended.Outlasts(b.Stretch) && ended.At.Inventory >= b.Stretch.At.Inventory
+		return u.ledger.Find(b.Key).Stretch.Outlasts(b.Stretch)
 	})
 	if !slices.Equal(left, u.breaches.Breaches) {
 		u.breaches, u.next = &breach.Ledger{Breaches: left}, 0

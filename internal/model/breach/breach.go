@@ -75,7 +75,7 @@ func (s *Stretch) Over(limits interval.Interval) interval.Interval {
 	return limits.Stretch(s.Low).Stretch(s.High)
 }
 
-// Join holds the readings of both, and lasts as long as the later. Either may be nil.
+// Join holds the readings of both, and lasts until both have ended. Either may be nil.
 func (s *Stretch) Join(other *Stretch) *Stretch {
 	if s == nil || other == nil {
 		return cmp.Or(s, other)
@@ -84,13 +84,14 @@ func (s *Stretch) Join(other *Stretch) *Stretch {
 	if s.At.Before(other.At) {
 		joined.At = other.At
 	}
+	joined.At.Inventory = max(s.At.Inventory, other.At.Inventory)
 	return &joined
 }
 
 // Outlasts reports whether whatever ends s has ended the other too. Only then does storing s keep the other safe:
 // the end of an earlier excursion may be on its way to the log.
 func (s *Stretch) Outlasts(other *Stretch) bool {
-	return s != nil && other != nil && !s.At.Before(other.At)
+	return s != nil && other != nil && !s.At.Before(other.At) && s.At.Inventory >= other.At.Inventory
 }
 
 // Rate is a declaration that the sensor has been seen to break.
