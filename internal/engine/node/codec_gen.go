@@ -14,8 +14,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -39,6 +39,14 @@ func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Shortfalls[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Shortfalls", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unlogged)))
+	for za0003 := range z.Unlogged {
+		o, err = z.Unlogged[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlogged", za0003)
 			return
 		}
 	}
@@ -148,6 +156,27 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlogged")
+			return
+		}
+		if cap(z.Unlogged) >= int(zb0005) {
+			z.Unlogged = (z.Unlogged)[:zb0005]
+		} else {
+			z.Unlogged = make([]breach.Breach, zb0005)
+		}
+		for za0003 := range z.Unlogged {
+			bts, err = z.Unlogged[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unlogged", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -169,6 +198,10 @@ func (z *Copy) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Shortfalls {
 		s += z.Shortfalls[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Unlogged {
+		s += z.Unlogged[za0003].Msgsize()
 	}
 	return
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -112,7 +113,7 @@ func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) (more bool) {
 		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
 	}
 	if c.Last, c.Ledger = next >= len(n.store.Cursors), n.stableRevision; c.Last {
-		c.Shortfalls = n.Budgets().Shortfalls(n.now)
+		c.Shortfalls, c.Unlogged = n.Budgets().Shortfalls(n.now), n.Unlogged()
 	}
 	if n.answered == nil {
 		n.answered = map[int]CopyRequest{}
@@ -158,6 +159,9 @@ func (n *Node) takeCopy(from int, c *Copy) {
 	if c.Last {
 		n.stableRevision, n.copiedAt = max(n.stableRevision, c.Ledger), n.now
 		n.Budgets().Adopt(n.now, c.Shortfalls)
+		if n.store.Recall(c.Unlogged); n.isSite() {
+			n.learn(&breach.Amendment{Breaches: c.Unlogged})
+		}
 		n.replica.Copied()
 	}
 }

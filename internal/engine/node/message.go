@@ -63,6 +63,8 @@ type Copy struct {
 	More   bool
 	// Shortfalls, in the last part, is what clients lack of their full savings.
 	Shortfalls []evidence.Spent
+	// Unlogged, in the last part, is the breaches that the sender knows of and the ledger lacks.
+	Unlogged []breach.Breach
 }
 
 // Recollect asks a server for its traces, from one of its stations on.
