@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -41,6 +42,8 @@ func TestSeedsThatOnceDeniedAReading(t *testing.T) {
 		"a move to a lost partition": 2783, "a stale trace": 1003, "three quick edits": 2463, "two excursions in one report": 2261,
 		"a move back to a station": 5101007, "a value that no station heard": 5100398, "a silent sensor beside a fed one": 5101178,
 		"an old last reading on a server that was away": 9401119, "a band that ends at the next value": 9410633,
+		"a move back just after an excursion": 44010294, "a copy while no disk takes a breach": 44013516,
+		"a band that ends at another sensor's value": 44013180, "an open bound beside another sensor's value": 44013954,
 	} {
 		if err := newFalseTrial(seed, nil).run(); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -65,8 +68,8 @@ type falseTrial struct {
 	// reached is when each query came to its server, and alarms when each rate was first said to be broken.
 	reached []time.Duration
 	alarms  *breachTrial
-	// told has each value that some station has sent.
-	told map[float64]bool
+	// told is when a station first sent each value of each sensor.
+	told map[shownValue]time.Duration
 	// unexplained has the queries ask for no explanation, which leaves little to judge.
 	unexplained bool
 }
@@ -113,7 +116,7 @@ func newFalseTrial(seed uint64, trace io.Writer) *falseTrial {
 		site.Split = d.regrouped(inventory.SiteOf(v))
 	}
 	f.World = NewWorld(site)
-	f.alarms.World, f.told, f.Seams.Up = f.World, map[float64]bool{}, f.noteTold
+	f.alarms.World, f.told, f.Seams.Up = f.World, map[shownValue]time.Duration{}, f.noteTold
 	f.scheduleFaults()
 	for at := falseBegins; at < falseEnds; at += d.between(300*ms, 6*time.Second) {
 		f.at(at, func() { f.edit(!linked) })
@@ -126,21 +129,33 @@ func (f *falseTrial) noteTold(up *wire.Up, _ func(*wire.Down)) (delay time.Durat
 	for _, frame := range up.Frames {
 		for _, report := range frame.Reports {
 			for _, v := range report.Values {
-				f.told[v] = true
+				f.tell(frame.Station, report.Sensor, v)
 			}
 		}
 		for _, row := range frame.Rows {
 			for _, reading := range row.Readings {
-				f.told[reading.Value] = true
+				f.tell(frame.Station, reading.Sensor, reading.Value)
 			}
 		}
 		for _, health := range frame.Health {
 			if health.OutOfRange != nil {
-				f.told[*health.OutOfRange] = true
+				f.tell(frame.Station, health.Sensor, *health.OutOfRange)
 			}
 		}
 	}
 	return 0
+}
+
+// tell credits a value to each sensor that has had that place in the station, since a frame does not name its inventory.
+func (f *falseTrial) tell(station string, place uint16, v float64) {
+	for _, catalog := range append(slices.Clip(f.superseded), f.catalog) {
+		for _, slice := range catalog.Site().Slices() {
+			if n, found := slice.Station(station); found && slice.Stations[n].First+int32(place) < slice.Stations[n].End {
+				value := shownValue{slice.ID(slice.Stations[n].First + int32(place)), v}
+				f.told[value] = cmp.Or(f.told[value], f.Now())
+			}
+		}
+	}
 }
 
 func (f *falseTrial) series(row inventory.Sensor) (readings workload.Series) {
@@ -268,11 +283,11 @@ func (f *falseTrial) judge() error {
 		for i := 0; r.Reply != nil && i < len(r.Reply.Explain); i++ {
 			x := &r.Reply.Explain[i]
 			// An open bound shows that the limit is false, and every server soon knows that.
-			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 && !f.mayBeOpenForAnEarlier(truth[:r.Received/time.Second+1]) {
+			if truth := f.truths[x.Sensor]; x.High > 1e30 && r.Sent > 6*time.Second && truth[r.Sent/time.Second-6] == truth[r.Received/time.Second] && x.Seq > 0 && !f.mayBeOpenForAnEarlier(x.Sensor, truth[:r.Received/time.Second+1]) {
 				show(shownValue{x.Sensor, truth[r.Received/time.Second]}, r.Received+100*time.Millisecond)
 			}
-			// A bound may happen to equal a value that is yet to come. That of the next second is shown only if a station told of it.
-			if truth, next := f.truths[x.Sensor], r.Received/time.Second+1; slices.Contains(truth[:next], x.High) || truth[next] == x.High && f.told[x.High] {
+			// A bound may happen to equal a value that no station has yet told of.
+			if at, told := f.told[shownValue{x.Sensor, x.High}]; told && at <= r.Received {
 				show(shownValue{x.Sensor, x.High}, r.Received)
 			}
 		}
@@ -296,8 +311,9 @@ func (f *falseTrial) judge() error {
 }
 
 // mayBeOpenForAnEarlier reports whether no station has told of the last of a sensor's values, but one has told of an earlier one that may be outside the limits.
-func (f *falseTrial) mayBeOpenForAnEarlier(values []float64) bool {
-	return !f.told[values[len(values)-1]] && slices.ContainsFunc(values, func(v float64) bool { return v > lowestMax && f.told[v] })
+func (f *falseTrial) mayBeOpenForAnEarlier(sensor string, values []float64) bool {
+	told := func(v float64) bool { return f.told[shownValue{sensor, v}] != 0 }
+	return !told(values[len(values)-1]) && slices.ContainsFunc(values, func(v float64) bool { return v > lowestMax && told(v) })
 }
 
 // holdsAt reports whether a reply holds all that was true at an instant, and known by the time that its query reached a server.
