@@ -9,8 +9,9 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-// revokeAcrossACut revokes a token while one server is cut off. honoured reports whether that server still names a question to it.
-func revokeAcrossACut(t *testing.T, path string) (honoured func() bool, cutAfter time.Time) {
+// revokeAcrossACut revokes a token while one server is cut off, and returns once the leader refuses it.
+// honoured reports whether the other server still names a question to it, and returned gives the revocation's outcome.
+func revokeAcrossACut(t *testing.T, path string) (honoured func() bool, returned <-chan error) {
 	s, cut := relayedSite(t)
 	var issued admin.IssuedToken
 	s.do(1, "POST /v1/tokens", `{"name":"contractor"}`, &issued)
@@ -22,28 +23,28 @@ func revokeAcrossACut(t *testing.T, path string) (honoured func() bool, cutAfter
 		return s.callServer(contractor, parted, "GET "+path, "", &page) == nil && strings.Contains(page, "harbour")
 	}
 	testtool.Eventually(t, "the token works", honoured)
-	cutAfter = time.Now()
 	s.awaitReady(parted)
 	cut(parted, leader)
 	cut(parted, parted%3+1)
-	s.do(leader, "DELETE /v1/tokens/contractor", "", nil)
-	return honoured, cutAfter
+	outcome := make(chan error, 1)
+	go func() { outcome <- s.callServer(s.admin, leader, "DELETE /v1/tokens/contractor", "", nil) }()
+	testtool.Eventually(t, "the leader refuses the token", func() bool { return s.callServer(contractor, leader, "GET /v1/status", "", nil) != nil })
+	return honoured, outcome
 }
 
 func TestServerThatIsCutOffRefusesARevokedTokenWithinASecond(t *testing.T) {
 	t.Parallel()
-	honoured, _ := revokeAcrossACut(t, "/v1/questions?allow_stale=true")
+	honoured, returned := revokeAcrossACut(t, "/v1/questions?allow_stale=true")
 	if time.Sleep(time.Second); honoured() {
 		t.Error("the token still works")
 	}
+	testtool.Must(t, <-returned)
 }
 
-// Only its metrics are given out for that long.
-func TestKnownBugServerThatIsCutOffHonoursARevokedToken(t *testing.T) {
+func TestRevocationReturnsOnceNoServerHonoursTheToken(t *testing.T) {
 	t.Parallel()
-	honoured, cutAfter := revokeAcrossACut(t, "/metrics")
-	// A slow machine may take longer than the bug lasts.
-	if time.Sleep(time.Second); !honoured() && time.Since(cutAfter) < 4*time.Second {
-		t.Error("the token is refused within a second, so update docs/known-issues.md")
+	honoured, returned := revokeAcrossACut(t, "/metrics")
+	if testtool.Must(t, <-returned); honoured() {
+		t.Error("the token still works")
 	}
 }

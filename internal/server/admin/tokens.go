@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -68,6 +69,19 @@ func (a *Admin) addToken(ctx context.Context, call *rpc.Call) (any, error) {
 	return IssuedToken{changed, secret}, err
 }
 
+// TokensLapse is how long a server that is cut off goes on showing its metrics to the tokens that it knows.
+const TokensLapse = 5 * time.Second
+
+// outlastTokens waits until the servers that lack a revocation honour no token.
+func outlastTokens(ctx context.Context, revoked Changed) error {
+	const toMissAMajority = time.Second
+	if revoked.Unconfirmed != nil && !clock.Sleep(ctx, TokensLapse+toMissAMajority) {
+		return errUnknownOutcome
+	}
+	return nil
+}
+
+// revokeToken succeeds only once no server honours the token.
 func (a *Admin) revokeToken(ctx context.Context, call *rpc.Call) (any, error) {
 	if call.Name == registry.SiteAdmin {
 		return nil, rpc.Mistake("bad_token", "the token %q belongs to the site's credentials: use `bracket credentials revoke`", call.Name)
@@ -81,8 +95,11 @@ func (a *Admin) revokeToken(ctx context.Context, call *rpc.Call) (any, error) {
 		// A fingerprint, unlike a shorter list, can be merged from a log that has diverged.
 		return &registry.Change{Revoked: state.Revoking(state.Tokens[i])}, nil
 	})
-	if err != nil || found {
-		return changed, err
+	if err != nil {
+		return nil, err
+	}
+	if found {
+		return changed, outlastTokens(ctx, changed)
 	}
 	return nil, changed.nothingToRemove(rpc.Fail(http.StatusNotFound, "not_found", "there is no token named %.70q", call.Name))
 }

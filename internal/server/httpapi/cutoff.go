@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -15,7 +16,7 @@ const (
 	// The engine takes 0.4 s more to miss that majority, and a revocation must work within a second.
 	tokensLast = 300 * time.Millisecond
 	// cutOffAfter outlasts an election or a new generation, so that neither costs a scrape its standing questions.
-	cutOffAfter = 5 * time.Second
+	cutOffAfter = admin.TokensLapse
 )
 
 var errCutOff = rpc.Unavailable("this server has no majority, so it cannot tell which tokens have been revoked, and gives only /v1/status and /metrics. " +
