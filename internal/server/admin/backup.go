@@ -67,12 +67,18 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	}
 	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: a.room(ctx, call, a.Registry.State().Site).ReadSaved}
 	parameters, rehearsal := r.parameters(), false
-	parameters["rehearsal"] = &rehearsal
+	var revive []string
+	parameters["rehearsal"], parameters["revive"] = &rehearsal, &revive
 	if err := parameters.Read(call.Parameters); err != nil {
 		return nil, err
 	}
+	for _, name := range revive {
+		if !slices.ContainsFunc(saved.Tokens, func(t registry.Token) bool { return t.Name == name }) {
+			return nil, rpc.Mistake("bad_parameter", "the backup has no token named %.70q to revive; nothing was changed", name)
+		}
+	}
 	_, now := a.Peers.siteClocks(ctx)
-	return a.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+	applied, err := a.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		r.Applied = Applied{DryRun: r.DryRun} // It is planned again if a revocation overtakes it.
 		change, err := r.toInventory(state, file, a.PartitionSize, call.Caller)
 		if err != nil {
@@ -85,7 +91,8 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		if err := r.restoreQuestions(state, saved.Questions, change); err != nil {
 			return nil, err
 		}
-		if !slices.Contains(saved.Clusters, a.Cluster.Status().Cluster) {
+		foreign := !slices.Contains(saved.Clusters, a.Cluster.Status().Cluster)
+		if foreign {
 			change.Edit, change.Restore.Edits = state.NewForeignRestore(call.Caller, r.Changes.Cells()), saved.Edits
 		} else if r.Changes.Empty() {
 			change.Edit = nil
@@ -95,13 +102,20 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		ended := func(t registry.Token) bool {
 			return dropped || state.RevokedSince(saved, t) || t.Expired(now())
 		}
+		// Before its first restore, a new cluster has revoked none of the backup's tokens.
+		inDoubt := (!foreign || len(a.Cluster.Status().Supersedes) > 0) && state.RevokedUnnamedSince(saved)
+		doubted := func(t registry.Token) bool { return inDoubt && !slices.Contains(revive, t.Name) }
 		r.revokeRestored(state, saved, change)
-		if err := r.restoreTokens(state, saved.Tokens, ended, change); err != nil {
+		if err := r.restoreTokens(state, saved.Tokens, ended, doubted, change); err != nil {
 			return nil, err
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
 		return change, r.refuseLoss(state, state.CheckRestorable(r.Changes), "Keep the inventory and add any missing tokens and questions anew")
 	})
+	if err == nil && r.TokensRevoked != nil {
+		err = outlastTokens(ctx, r.Changed)
+	}
+	return applied, err
 }
 
 // revokeRestored ends the tokens that an earlier restore gave new secrets, and that this backup has revoked and not added again.
@@ -114,8 +128,8 @@ func (r *replacement) revokeRestored(state *registry.State, saved *registry.Back
 }
 
 // restoreTokens gives each a new secret, since a backup cannot say which have been revoked after it.
-// It leaves alone a name that the cluster has, and leaves out a token that has expired or is known to be revoked.
-func (r *replacement) restoreTokens(state *registry.State, saved []registry.Token, ended func(registry.Token) bool, change *registry.Change) error {
+// It leaves alone a name that the cluster has, and leaves out a token that has expired or may have been revoked.
+func (r *replacement) restoreTokens(state *registry.State, saved []registry.Token, ended, doubted func(registry.Token) bool, change *registry.Change) error {
 	tokens, present := slices.Clone(state.Tokens), map[string]bool{}
 	for _, token := range tokens {
 		present[token.Name] = true
@@ -128,6 +142,8 @@ func (r *replacement) restoreTokens(state *registry.State, saved []registry.Toke
 		case present[token.Name]:
 		case ended(token):
 			r.TokensLeftOut = append(r.TokensLeftOut, token.Name)
+		case doubted(token):
+			r.TokensInDoubt = append(r.TokensInDoubt, token.Name)
 		default:
 			token.RestoredFrom = token.Fingerprint()
 			r.NewSecrets[token.Name], token.Hash = registry.NewSecret()

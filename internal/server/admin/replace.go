@@ -27,6 +27,8 @@ type Applied struct {
 	// TokensRestored and TokensLeftOut name the backup's tokens that the cluster did not have.
 	TokensRestored []string `json:"tokens_restored,omitempty"`
 	TokensLeftOut  []string `json:"tokens_left_out,omitempty"`
+	// TokensInDoubt names those that were left out only because they may have been revoked.
+	TokensInDoubt []string `json:"tokens_in_doubt,omitempty"`
 	// TokensRevoked names those from an earlier restore that this backup has revoked.
 	TokensRevoked []string `json:"tokens_revoked,omitempty"`
 	// NewSecrets has the only copy of each restored token's secret, by its name.

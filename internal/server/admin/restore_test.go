@@ -153,7 +153,7 @@ func TestNewerBackupEndsARestoredTokenAfterTwoRebuilds(t *testing.T) {
 }
 
 // An earlier release revoked only a fingerprint, and a backup does not say which one a restored token once had.
-func TestKnownBugEarlierReleasesRevocationMissesATokenAfterTwoRebuilds(t *testing.T) {
+func TestEarlierReleasesRevocationEndsATokenAfterTwoRebuilds(t *testing.T) {
 	first, _ := newAdmin(t)
 	perform(t, first, &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"desk"}`)})
 	last := first
@@ -164,8 +164,59 @@ func TestKnownBugEarlierReleasesRevocationMissesATokenAfterTwoRebuilds(t *testin
 	}
 	newer := *first.Registry.State()
 	newer.Tokens, newer.Revoked = nil, []string{newer.Tokens[0].Fingerprint()}
-	if perform(t, last, &rpc.Call{Operation: Restore, Body: testtool.MustGet(newer.Backup([]string{"lost"}))}); len(last.Registry.State().Tokens) == 0 {
-		t.Error("the token is revoked, so update docs/known-issues.md")
+	if perform(t, last, &rpc.Call{Operation: Restore, Body: testtool.MustGet(newer.Backup([]string{"lost"}))}); len(last.Registry.State().Tokens) > 0 {
+		t.Error("the token stays")
+	}
+}
+
+// rebuiltCluster has taken the place of the one that backupOf names.
+type rebuiltCluster struct{ soloCluster }
+
+func (rebuiltCluster) Status() cluster.Status { return cluster.Status{Supersedes: []string{"lost"}} }
+
+func TestRestoreAfterARevocationThatNamesNobodyRevivesOnlyTheNamedTokens(t *testing.T) {
+	for _, earlierRelease := range []bool{false, true} {
+		lost, _ := newAdmin(t)
+		add := func(name string) {
+			perform(t, lost, &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"` + name + `"}`)})
+		}
+		a, _ := newAdmin(t)
+		a.Cluster = rebuiltCluster{soloCluster{state: a.Registry}}
+		restore := func(parameters string) (got Applied, err error) {
+			err = a.Peers.Perform(t.Context(), &rpc.Call{Operation: Restore, Parameters: parameters, Body: backupOf(lost)}).Into(&got)
+			return got, err
+		}
+		add("desk")
+		testtool.MustGet(restore(""))
+		if state := a.Registry.State(); earlierRelease {
+			revocation := registry.Change{Base: state.Revision, Revoked: []string{state.Tokens[0].Fingerprint()}}
+			a.Registry.Apply(testtool.MustGet(revocation.Encode()))
+		} else {
+			perform(t, a, &rpc.Call{Operation: RevokeToken, Name: "desk"})
+		}
+		add("wall")
+		got := testtool.MustGet(restore(""))
+		if earlierRelease {
+			if _, err := restore("revive=wal"); got.TokensRestored != nil || len(got.TokensInDoubt) != 2 || err == nil {
+				t.Errorf("got %+v, and for a misspelt name %v", got, err)
+			}
+			got = testtool.MustGet(restore("revive=wall"))
+		}
+		if tokens := a.Registry.State().Tokens; len(tokens) != 1 || got.NewSecrets["wall"] == "" {
+			t.Errorf("revoked by an earlier release: %v, and the tokens are %v", earlierRelease, tokens)
+		}
+	}
+}
+
+func TestBackupThatRevokesOnlyACertificateEndsNoToken(t *testing.T) {
+	lost, _ := newAdmin(t)
+	a, _ := newAdmin(t)
+	perform(t, lost, &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"desk"}`)})
+	perform(t, a, &rpc.Call{Operation: Restore, Body: backupOf(lost)})
+	other := *lost.Registry.State()
+	other.Tokens, other.Revoked = nil, []string{strings.Repeat("c", 32)}
+	if perform(t, a, &rpc.Call{Operation: Restore, Body: testtool.MustGet(other.Backup([]string{"lost"}))}); len(a.Registry.State().Tokens) != 1 {
+		t.Error("the token is gone")
 	}
 }
 

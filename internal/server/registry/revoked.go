@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+
+	"halden.example/bracket/internal/transport/creds"
 )
 
 // Revokes reports whether the credential with this fingerprint is revoked.
@@ -36,10 +38,44 @@ func (s *State) RevokedSince(b *Backup, t Token) bool {
 	return s.RevokesToken(t) || s.revokesBeyond(&State{Revoked: b.Revoked}, t.Name)
 }
 
-// RevokedBy reports whether a backup has revoked a token that an earlier restore brought to s. Each rebuild in between has changed its secret.
+// RevokedBy reports whether a backup may have revoked a token that an earlier restore brought to s. Each rebuild in between has changed
+// its secret, and an earlier release's revocation names nobody. So any revocation of a token that is news may be this one's.
 func (s *State) RevokedBy(b *Backup, t Token) bool {
-	saved := &State{Revoked: b.Revoked}
-	return t.RestoredFrom != "" && (saved.Revokes(t.RestoredFrom) || saved.revokesBeyond(s, t.Name))
+	return t.RestoredFrom != "" && (slices.Contains(b.Revoked, t.RestoredFrom) || s.lacksATokenOf(b.Revoked))
+}
+
+func (s *State) lacksATokenOf(revoked []string) bool {
+	return slices.ContainsFunc(revoked, func(fingerprint string) bool { return creds.IsOfToken(fingerprint) && !s.Revokes(fingerprint) })
+}
+
+// RevokedUnnamedSince reports whether s has a revocation that the backup lacks, and that cannot be traced to one of its tokens.
+// If an earlier release made it, it may be that of any of them, under the secret that a restore gave.
+func (s *State) RevokedUnnamedSince(b *Backup) bool {
+	news := map[string]bool{}
+	for _, fingerprint := range (&State{Revoked: b.Revoked}).NotYetRevoked(s.Revoked) {
+		if creds.IsOfToken(fingerprint) {
+			news[fingerprint] = true
+		}
+	}
+	secrets := 0 // those that named revocations have ended, and that the backup does not show
+	for _, t := range b.Tokens {
+		shown := news[t.Fingerprint()]
+		delete(news, t.Fingerprint())
+		for n := range s.revocationsOf(t.Name) {
+			before := len(news)
+			delete(news, markOf(t.Name, n))
+			for digit := range tagDigits * tagBase {
+				delete(news, digitMark(t.Name, n, digit))
+			}
+			if len(news) < before {
+				if !shown {
+					secrets++
+				}
+				shown = false
+			}
+		}
+	}
+	return len(news) > secrets
 }
 
 // revokesBeyond reports whether s has a revocation of the name that the other lacks.

@@ -39,13 +39,17 @@ func (c *backupCommand) Run(ctx context.Context) error {
 
 type restoreCommand struct {
 	replaceFlags
-	Rehearsal bool `help:"Try the backup out on spare servers, which do not take the place of the cluster that made it."`
+	Rehearsal bool     `help:"Try the backup out on spare servers, which do not take the place of the cluster that made it."`
+	Revive    []string `placeholder:"NAME" help:"Bring back these tokens, which a restore has left out since they may have been revoked."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
 	parameters := url.Values{}
 	if c.Rehearsal {
 		parameters.Set("rehearsal", "true")
+	}
+	if len(c.Revive) > 0 {
+		parameters.Set("revive", strings.Join(c.Revive, ","))
 	}
 	return c.send(ctx, http.MethodPut, "/v1/backup", parameters)
 }
@@ -70,6 +74,8 @@ func printRestored(a *admin.Applied) error {
 		"\nTo change one, revoke it and add it again.")
 	printNames("Tokens that stay, although the backup lacks them", a.TokensLeftAlone.NotInBackup, "")
 	printNames("Tokens left out, since they expired or were revoked after the backup", a.TokensLeftOut, "")
+	printNames("NOT RESTORED: these tokens may have been revoked after the backup", a.TokensInDoubt,
+		"\nTo get one back, restore again with --revive NAME.")
 	printNames("Tokens that this backup revokes", a.TokensRevoked, "")
 	if len(a.TokensRestored) == 0 {
 		return nil
