@@ -3,6 +3,7 @@ package modbus
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
@@ -81,7 +82,8 @@ func (b *ballot) jumpsAmong(seen [][]uint16, latest []line.Reading) bool {
 func (b *ballot) decode(words []uint16) []line.Reading {
 	readings := make([]line.Reading, len(b.registers))
 	for i, r := range b.registers {
-		readings[i], _ = choose(r, b.want.span, [][]uint16{words}, false)
+		readings[i] = line.ReadingOf(r.Decode(b.want.span.First, words))
+		readings[i].Step = r.Step(b.want.span.First, words)
 	}
 	return readings
 }
@@ -171,11 +173,21 @@ func (b *ballot) canWait(readings []line.Reading) bool {
 	return !b.q.onDemand
 }
 
-// count returns each register's reading, and the reply that it is from.
+// count returns each register's reading, and the reply that it is from. All the known ones are from the same reply.
+// A register that any reply gives as unknown is unknown, since its other values may be strays that nothing has outvoted.
 func (b *ballot) count(replies [][]uint16) ([]line.Reading, [][]uint16, error) {
+	decoded := make([][]line.Reading, len(replies))
+	for n, reply := range replies {
+		decoded[n] = b.decode(reply)
+	}
+	chosen := choose(decoded, b.moves, b.strict)
 	readings, words := make([]line.Reading, len(b.registers)), make([][]uint16, len(b.registers))
-	for i, r := range b.registers {
-		if readings[i], words[i] = choose(r, b.want.span, replies, b.strict); b.apart != nil {
+	for i := range readings {
+		n := slices.IndexFunc(decoded, func(reply []line.Reading) bool { return reply[i].Err != nil })
+		if n < 0 {
+			n = chosen
+		}
+		if readings[i], words[i] = decoded[n][i], replies[n]; b.apart != nil {
 			readings[i].Margin = b.apart[i]
 		}
 	}
@@ -188,9 +200,9 @@ func (b *ballot) count(replies [][]uint16) ([]line.Reading, [][]uint16, error) {
 		return nil, nil, errUnconfirmed
 	}
 	delete(b.q.candidates, b.want.span)
-	for _, reply := range replies { // A restless value's next read already needs some moves to go by.
+	for _, reply := range decoded { // A restless value's next read already needs some moves to go by.
 		if len(replies) > 1 && !b.moves[0].isKnown() {
-			for i, other := range b.decode(reply) {
+			for i, other := range reply {
 				b.moves[i].note(other, readings[i])
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // A stray is a reply that the unit's ledger cannot list: another master's, or another unit's under this one's number.
@@ -35,22 +34,48 @@ func (m *modbus) othersOwe(id uint8, want block) (owed int, lately bool) {
 	return owed, lately
 }
 
-// choose returns a register's latest reading, and the reply that it is from. It returns the middle one instead
-// if the latest stands out, or if it is strict.
-func choose(r source.Register, span source.Span, replies [][]uint16, strict bool) (line.Reading, []uint16) {
-	decode := func(words []uint16) line.Reading { return line.ReadingOf(r.Decode(span.First, words)) }
-	words := replies[len(replies)-1]
-	if half := len(replies) / 2; half > 0 {
-		sorted := slices.SortedFunc(slices.Values(replies), func(a, b []uint16) int { return cmp.Compare(decode(a).Value, decode(b).Value) })
-		off := func(words []uint16) float64 { return math.Abs(decode(words).Value - decode(sorted[half]).Value) }
-		switch {
-		case decode(sorted[0]).Err != nil: // It sorts first, and the middle one may then be a stray.
-			words = sorted[0]
-		case strict || off(words) > jumpFactor*min(off(sorted[0]), off(sorted[2*half])):
-			words = sorted[half]
+// choose returns the index of the reply that becomes the sample. replies has the readings of each, and moves those of each register.
+//
+// It is one whole reply, since values from several could add up to what the meter never showed. That is the latest,
+// unless it is strict or one of that reply's values stands out. Then it is the nearest to the middle value of each register.
+func choose(replies [][]line.Reading, moves []moves, strict bool) int {
+	latest := len(replies) - 1
+	distances := make([]distance, len(replies))
+	for i := range moves {
+		sorted := make([]line.Reading, len(replies))
+		for n, reply := range replies {
+			sorted[n] = reply[i]
+		}
+		slices.SortFunc(sorted, func(a, b line.Reading) int { return cmp.Compare(a.Value, b.Value) })
+		middle := sorted[len(sorted)/2]
+		off := func(r line.Reading) float64 { return math.Abs(r.Value - middle.Value) }
+		below, above := off(sorted[0]), off(sorted[latest])
+		if sorted[0].Err != nil || below+above == 0 { // An unknown value sorts first.
+			continue
+		}
+		strict = strict || off(replies[latest][i]) > jumpFactor*min(below, above)
+		for n, reply := range replies {
+			if distances[n].spreads += off(reply[i]) / (below + above); moves[i].isJump(middle, reply[i]) {
+				distances[n].jumps++
+			}
 		}
 	}
-	reading := decode(words)
-	reading.Step = r.Step(span.First, words)
-	return reading, words
+	best := latest
+	for n := latest - 1; n >= 0 && strict; n-- {
+		if distances[n].isBelow(distances[best]) {
+			best = n
+		}
+	}
+	return best
+}
+
+// distance is how far a reply's values are from the middle ones. One jump outweighs the noise of any number of registers.
+type distance struct {
+	jumps int
+	// spreads adds up each value's distance, as a share of its register's range in this read.
+	spreads float64
+}
+
+func (d distance) isBelow(other distance) bool {
+	return cmp.Or(cmp.Compare(d.jumps, other.jumps), cmp.Compare(d.spreads, other.spreads)) < 0
 }
