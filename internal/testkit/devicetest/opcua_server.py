@@ -5,6 +5,7 @@ It prints its address and its certificate's SHA-256, then takes one order a line
 
     set NAME VARIANT_TYPE JSON_VALUE STATUS_CODE [SECONDS_OLD]
     rename-namespace URI
+    standing STATE|null SERVICE_LEVEL|null
     max-nodes COUNT published|hidden
     refuse-every-other-read
     spoil PREFIX undecodable|faulty|silent|slow|undecodable-then-slow
@@ -22,7 +23,7 @@ import logging
 import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 from asyncua import Server, ua
 from asyncua.common.utils import ServiceError
@@ -54,6 +55,7 @@ class Session(InternalSession):
     refusing = False
     reads = 0
     spoilt = ("none", "")
+    standing: ClassVar[dict[ua.NodeId, ua.DataValue]] = {}
 
     async def create_session(self, *args: Any, **kwargs: Any) -> Any:
         Session.created += 1
@@ -83,7 +85,16 @@ class Session(InternalSession):
                 raise ServiceError(ua.StatusCodes.BadNoCommunication)
             if how != "slow":
                 raise ServiceError(ua.StatusCodes.BadEncodingLimitsExceeded)
-        return await super().read(params)
+        values = await super().read(params)
+        return [
+            Session.standing.get(n.NodeId, value)
+            for n, value in zip(params.NodesToRead, values, strict=True)
+        ]
+
+
+def declare(number: int, value: str, kind: ua.VariantType) -> None:
+    variant = ua.Variant() if value == "null" else ua.Variant(int(value), kind)
+    Session.standing[ua.NodeId(number)] = ua.DataValue(variant)
 
 
 def undate_replies() -> None:
@@ -145,6 +156,10 @@ async def main():
                     uris = await server.get_namespace_array()
                     uris[namespace] = uri
                     await server.nodes.namespace_array.write_value(uris)
+                case ["standing", state, level]:
+                    ids, types = ua.ObjectIds, ua.VariantType
+                    declare(ids.Server_ServerStatus_State, state, types.Int32)
+                    declare(ids.Server_ServiceLevel, level, types.Byte)
                 case ["max-nodes", count, how]:
                     Session.max_nodes = int(count)
                     published = int(count) if how == "published" else 0

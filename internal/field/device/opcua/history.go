@@ -20,7 +20,7 @@ type history struct {
 // judge compares only times from the server's own clock, so it does not matter how wrong that is.
 func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, period time.Duration) line.Reading {
 	r, stamp := measurementOf(data, node), stampOf(data, node)
-	coarse := c.repliedAt.Nanosecond() == 0
+	coarse := c.isCoarse()
 	if coarse && data.ServerTimestamp.Truncate(time.Second).Equal(c.repliedAt) {
 		c.repliedAt = data.ServerTimestamp
 	}
@@ -44,12 +44,11 @@ func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, per
 	if node.Stamps != source.StampsReads {
 		sincePoll, cached = 0, 0
 	}
-	if age = kept.of(stamp, age, c); kept.isOfThisTick(c) && node.Stamps != source.StampsSource {
-		age, cached = 0, max(cached, age)
-	}
-	switch {
+	switch age = kept.of(stamp, age, c); {
 	case max(age, sincePoll) >= forever:
 		return line.Unknown(ErrStale)
+	case age > period+c.roundTrip && kept.isOfThisTick(c):
+		return line.Unknown(fmt.Errorf("%w: its clock counts whole seconds, so period_ms must be at least 1000", ErrStale))
 	case age > period+c.roundTrip:
 		return line.Unknown(fmt.Errorf("%w (%v)", ErrStale, age.Round(time.Millisecond)))
 	case sincePoll > period+c.roundTrip:

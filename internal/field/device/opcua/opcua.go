@@ -1,6 +1,7 @@
 // Package opcua reads the nodes of OPC UA servers.
 //
 // Each read includes the server's list of namespaces, since an index may change its meaning at any time.
+// It also includes the server's state and service level, since a standby may give old values with new stamps.
 //
 // One dead node can hold up or spoil a whole read, so such nodes are read apart from the others, and take turns to be tried.
 // A controller's nodes die together and have like names, so most turns go to a name unlike those that failed last.
@@ -49,6 +50,8 @@ type opcuaServer struct {
 	uris    []string
 	first   *namespaces
 	lessons func() *lessons
+	// wasDisowned says that the server disowned the data of the last read.
+	wasDisowned bool
 	// perRead is the most nodes that the server gives at once. It is below published while tooMany stands.
 	perRead, published int
 	tooMany            line.Refusal
@@ -161,6 +164,25 @@ func (s *opcuaServer) nameOf(node *ua.NodeID) string {
 	}
 	_, name, _ = strings.Cut(name, ";")
 	return s.uris[1] + " " + s.uris[index] + " " + name
+}
+
+// readAll returns each node's value, and the time of the reply that brought it.
+func (s *opcuaServer) readAll(ctx context.Context, ids []*ua.NodeID) (values []*ua.DataValue, clocks []serverClock, err error) {
+	for len(values) < len(ids) {
+		began := clock.Now()
+		response, err := s.readSome(ctx, ids[len(values):])
+		if err != nil {
+			return nil, nil, err
+		}
+		replied, err := s.clockOf(ctx, response, began)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, data := range response.Results {
+			values, clocks = append(values, data), append(clocks, replied)
+		}
+	}
+	return values, clocks, nil
 }
 
 // readSome reads as many of the first nodes as the server gives at once.

@@ -9,15 +9,16 @@ import (
 	"github.com/gopcua/opcua/ua"
 
 	"halden.example/bracket/internal/field/device/line"
-	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // opcuaRequest reads some nodes of one server. It reads apart those that hold up or spoil a read, such as a dead controller's.
 type opcuaRequest struct {
 	*opcuaServer
-	nodes  []source.Node
-	period time.Duration
+	nodes    []source.Node
+	period   time.Duration
+	onDemand bool
 
 	// unknownFor counts, for each node, the replies in a row that gave it no value.
 	unknownFor []int
@@ -53,7 +54,7 @@ type suspects struct {
 func (s *opcuaServer) Prepare(request *source.Request) line.Asker { return newRequest(s, request).ask }
 
 func newRequest(s *opcuaServer, request *source.Request) *opcuaRequest {
-	q := &opcuaRequest{opcuaServer: s, nodes: line.SourcesOf[source.Node](request), period: request.Period, failedAt: map[int]int{}}
+	q := &opcuaRequest{opcuaServer: s, nodes: line.SourcesOf[source.Node](request), period: request.Period, onDemand: request.Kind == wire.Live, failedAt: map[int]int{}}
 	q.unknownFor = make([]int, len(q.nodes))
 	for point := range q.nodes {
 		q.together = append(q.together, point)
@@ -211,7 +212,7 @@ func (q *opcuaRequest) isSpoilt(ctx context.Context, err error) bool {
 // isUndecodable is also what gopcua makes of some values that it cannot read.
 func isUndecodable(err error) bool { return errors.Is(err, ua.StatusBadEncodingLimitsExceeded) }
 
-// readNodes fills in readings only if the namespaces that it went by still hold after the last value.
+// readNodes fills in readings only if the namespaces that it went by still hold after the last value, and the server stands by its data.
 func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []line.Reading) error {
 	got := map[int]line.Reading{}
 	var asked []int
@@ -223,29 +224,22 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 			asked, ids = append(asked, point), append(ids, resolved)
 		}
 	}
-	var uris []string
-	for ids = append(ids, namespaceArray); len(ids) > 0; {
-		began := clock.Now()
-		response, err := q.readSome(ctx, ids)
-		if err != nil {
-			return err
-		}
-		replied, err := q.clockOf(ctx, response, began)
-		if err != nil {
-			return err
-		}
-		for _, data := range response.Results {
-			node := ids[0]
-			if ids = ids[1:]; len(ids) == 0 {
-				uris, _ = valueOf(data).([]string)
-				break
-			}
-			got[asked[0]], asked = q.readingOf(asked[0], q.nameOf(node), data, replied), asked[1:]
-		}
+	values, clocks, err := q.readAll(ctx, slices.Concat(ids, ownNodes))
+	if err != nil {
+		return err
 	}
-	if !slices.Equal(uris, q.uris) {
-		q.uris = uris
+	own := ownValues{values[len(ids)], values[len(ids)+1], values[len(ids)+2]}
+	uris, _ := valueOf(own.namespaces).([]string)
+	disowned := own.disowned()
+	// A server that has just taken over may have done so after it gave the values.
+	changed := !slices.Equal(uris, q.uris) || q.wasDisowned && disowned == nil
+	if q.uris, q.wasDisowned = uris, disowned != nil; changed {
 		return line.ErrMayBeOld
+	}
+	for i, point := range asked {
+		if got[point] = line.Unknown(disowned); disowned == nil {
+			got[point] = q.readingOf(point, q.nameOf(ids[i]), values[i], clocks[i])
+		}
 	}
 	for point, r := range got {
 		readings[point] = r
@@ -255,6 +249,8 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 
 func (q *opcuaRequest) readingOf(point int, name string, data *ua.DataValue, c serverClock) line.Reading {
 	r := q.lessons().judge(name, data, q.nodes[point], c, q.period)
-	r.Node = name
+	if r.Node = name; q.onDemand && c.isCoarse() { // Its period allows for a cache, but not for the second that the clock hides.
+		r.Age = max(r.Age, r.Cached)
+	}
 	return r
 }

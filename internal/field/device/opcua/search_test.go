@@ -10,6 +10,7 @@ import (
 
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
@@ -179,9 +180,14 @@ func TestHiccupsOfAnUnevenPollerDoNotHideItsDeath(t *testing.T) {
 	}
 }
 
-func TestClockOfWholeSecondsMayStandForASecond(t *testing.T) {
+func TestClockOfWholeSecondsNeedsAPeriodOfASecond(t *testing.T) {
+	for _, options := range []string{"", "&stamps=server", "&stamps=source"} {
+		readCoarse(options, time.Second, [3]time.Duration{time.Second, time.Second, time.Second}, func(r line.Reading, _ time.Duration) {
+			testtool.Must(t, r.Err)
+		})
+	}
 	// A letter is a read, four to a second. The server's clock stops at the ninth.
-	for options, want := range map[string]string{"": "............SSSS", "&stamps=server": "............SSSS", "&stamps=source": "..SS..SS..SSSSSS"} {
+	for options, want := range map[string]string{"": "..SS..SS..SSSSSS", "&stamps=server": "..SS..SS..SSSSSS", "&stamps=source": "..SS..SS..SSSSSS"} {
 		q, got := requestOn(newNetwork(line.Options{}), "plc?node=i=1"+options), ""
 		q.period = 250 * time.Millisecond
 		for i := -80; i < len(want); i++ {
@@ -317,13 +323,25 @@ func TestKnownBugFastFlickerThatSettlesIsTakenForFrozen(t *testing.T) {
 	}
 }
 
-func TestKnownBugClockOfWholeSecondsShowsAFreezeLate(t *testing.T) {
-	q, stamp := requestOn(newNetwork(line.Options{}), "plc?node=i=1"), time.Unix(1e9, 0)
-	q.period = 250 * time.Millisecond
-	data := &ua.DataValue{Value: ua.MustVariant(1.0), SourceTimestamp: stamp, ServerTimestamp: stamp}
-	for frozen := time.Duration(0); frozen < time.Second; frozen += q.period {
-		if q.readingOf(0, "i=1", data, serverClock{repliedAt: stamp, asked: clock.Time(0).Add(frozen)}).Err != nil {
-			t.Errorf("a freeze of %v was noticed, so the known issue can go", frozen)
+func TestClockOfWholeSecondsHidesNoFreeze(t *testing.T) {
+	for _, options := range []string{"", "&stamps=server", "&stamps=source"} {
+		q, stamp := requestOn(newNetwork(line.Options{}), "plc?node=i=1"+options), time.Unix(1e9, 0)
+		q.period = 250 * time.Millisecond
+		data := &ua.DataValue{Value: ua.MustVariant(1.0), SourceTimestamp: stamp, ServerTimestamp: stamp}
+		for frozen := time.Duration(0); frozen < time.Second; frozen += q.period {
+			r := q.readingOf(0, "i=1", data, serverClock{repliedAt: stamp, asked: clock.Time(0).Add(frozen)})
+			if (r.Err != nil) != (frozen > q.period) {
+				t.Errorf("with %q, a freeze of %v gave %+v", options, frozen, r)
+			}
 		}
+	}
+}
+
+func TestValueOnDemandIsDatedFromTheStartOfItsWholeSecond(t *testing.T) {
+	q, stamp := requestOn(newNetwork(line.Options{}), "plc?node=i=1&stamps=source"), time.Unix(1e9, 0)
+	q.onDemand = true
+	data := &ua.DataValue{Value: ua.MustVariant(1.0), SourceTimestamp: stamp, ServerTimestamp: stamp}
+	if r := q.readingOf(0, "i=1", data, serverClock{repliedAt: stamp}); r.Err != nil || r.Age != time.Second {
+		t.Errorf("it was read as %+v", r)
 	}
 }

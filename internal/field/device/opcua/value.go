@@ -35,6 +35,9 @@ type serverClock struct {
 	asked clock.Time
 }
 
+// isCoarse reports whether the clock may count only whole seconds.
+func (c serverClock) isCoarse() bool { return c.repliedAt.Nanosecond() == 0 }
+
 // measurementOf goes by the status alone.
 func measurementOf(data *ua.DataValue, node source.Node) line.Reading {
 	switch code := data.Status & codeBits; {
