@@ -155,9 +155,7 @@ class Server:
         self._check_began = began = time.monotonic()
         try:
             timeout = self._check_timeout + 2 * self._patience()
-            status, _, trip, connection = self._exchange("GET", "/readyz", None, timeout)
-            if status == 200:
-                self._doubted.pop(connection, None)
+            status, _, trip, _ = self._exchange("GET", "/readyz", None, timeout)
             self._checked(status, time.monotonic() - began, trip)
         except AskAgainError:
             pass  # the next check opens a new one

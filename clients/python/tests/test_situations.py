@@ -27,7 +27,9 @@ class SituationTest(unittest.TestCase):
                     stack.enter_context(never_silent)
                 client = stack.enter_context(Client([fake.address for fake in fakes]))
                 if servers[0].get("fault") == "old connections refuse":
+                    fakes[0].delay = 0.1  # A health check then opens a second connection.
                     client.query("sum(load)", accuracy=0, deadline_ms=3000)
+                    fakes[0].delay = 0
                     fakes[0].cut_off, fakes[0].cut_off_methods = set(fakes[0].ports), {"POST"}
                 reply = client.query("sum(load)", accuracy=0, deadline_ms=3000)
                 self.assertEqual(reply.id, situation["returns"])
