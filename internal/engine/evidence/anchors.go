@@ -65,7 +65,8 @@ func (s *Store) importAnchor(exported clock.Time, index int32, x *AnchorExtract)
 	if x == nil || x.MaxRate != s.Inventory.Numbers(index).MaxRate {
 		return
 	}
-	if at := clock.After(exported, -x.Age); !s.Sensors[index].anchored || s.anchors[index].at < at {
+	at := clock.After(exported, -x.Age)
+	if own, found := s.anchorOf(index); !found || own.at < at {
 		s.setAnchor(index, anchor{interval.Interval{Lo: x.Low, Hi: x.High}, at, x.Process, x.StopSince})
 	}
 }

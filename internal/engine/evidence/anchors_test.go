@@ -37,7 +37,7 @@ func TestJumpBetweenTwoProcessesBreaksTheRate(t *testing.T) {
 		"an excursion and a copy":      func(b *bench) { excursion(b); copied(b) },
 		"a new generation":             func(b *bench) { last := afresh(b); b.Inherit(last) },
 		"a move": func(b *bench) {
-			_, departing := afresh(b).Foresee(now, &Edition{Site: inventory.SiteOf(b.Inventory)})
+			departing := afresh(b).Departing(now, &Edition{Site: inventory.SiteOf(b.Inventory)})
 			b.Adopt(Moment{now, now}, wire.SitePartition, departing)
 		},
 	} {

@@ -65,7 +65,7 @@ func (s *Store) place(index int32) breach.Place {
 // takeValue takes a sensor's latest. Its age matters only if the sensor is live.
 func (s *Store) takeValue(index int32, v float64, age time.Duration) {
 	sensor := &s.Sensors[index]
-	if sensor.last, sensor.lastAdopted = interval.Point(v), false; !sensor.OutOfRange && sensor.Limits.Contains(v) {
+	if sensor.gaveValue = true; !sensor.OutOfRange && sensor.Limits.Contains(v) {
 		sensor.side = inside
 		return
 	}
@@ -92,7 +92,7 @@ func (s *Store) takeWord(index int32, v float64) {
 // excursionTo goes on with the sensor's excursion, or begins another if that may have ended.
 func (s *Store) excursionTo(index int32, v float64, age time.Duration) *breach.Stretch {
 	truth := carriedOutwards(new(s.Inventory.At(index)), s.Sensors[index].around(v), age)
-	if last := s.breaches[index].seen.Stretch; last != nil && s.Sensors[index].side >= outside {
+	if last := s.breaches[index].seen.Stretch; last != nil && !last.IsUnproven() && s.Sensors[index].side >= outside {
 		return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: last.At}
 	}
 	return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: s.place(index)}
@@ -225,10 +225,11 @@ func (s *Store) judge(index int32) (changed bool) {
 		b.insideAt = s.place(index)
 	}
 	seen, kept, recalled := b.seen.Stretch.Over(declared), b.kept().Over(declared), declared
+	read := seen != declared && !b.seen.Stretch.IsUnproven()
 	for _, logged := range [...]*breach.Stretch{b.logged.Stretch, b.ended} {
 		// A value that is at least as recent says more than the log, which may hold room to spare.
 		if logged != nil && !b.insideAt.Ends(logged) && (sensor.side != outside || s.place(index).Before(logged.At)) {
-			recalled = logged.Over(recalled)
+			recalled, read = logged.Over(recalled), read || !logged.IsUnproven()
 		}
 	}
 	limits, unlogged := seen.Hull(recalled), kept.Hull(seen) != kept
@@ -240,7 +241,7 @@ func (s *Store) judge(index int32) (changed bool) {
 		b.withheld = b.withheld.Join(&breach.Stretch{Low: withheld.Lo, High: withheld.Hi})
 	}
 	limits = Opened(limits, kept, seen)
-	named := limits != declared && (!unlogged || sensor.Named || recalled != declared)
+	named := read && limits != declared && (!unlogged || sensor.Named || recalled != declared)
 	if unlogged || b.rateIsUnlogged() {
 		s.MayOweTheLog, s.Owings = true, s.Owings+1
 	}
@@ -249,7 +250,7 @@ func (s *Store) judge(index int32) (changed bool) {
 		s.changed(s.StationOf(index))
 	}
 	s.setLimits(index, limits)
-	sensor.OutOfRange, sensor.Unlogged, sensor.Named = limits != declared, unlogged, named
+	sensor.OutOfRange, sensor.Unproven, sensor.Unlogged, sensor.Named = limits != declared, limits != declared && !read, unlogged, named
 	return changed
 }
 

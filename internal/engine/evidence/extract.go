@@ -28,7 +28,7 @@ type Extract struct {
 	Timed            bool
 	Earliest, Latest clock.Time
 	Leads            []Lead
-	// Traces is for the sensors whose evidence does not show where they last were.
+	// Traces is for the sensors whose evidence does not show their anchors.
 	Traces []Trace
 	// The sampling clock last stood still before it read StoppedBy.
 	StoppedBy *clock.Time
@@ -37,16 +37,14 @@ type Extract struct {
 // Trace is what outlives a sensor's evidence.
 type Trace struct {
 	breach.Key
-	// It was last known to lie from Low to High.
+	// Low and High repeat the anchor's, without which programs of level 1 take none.
 	Low, High float64
 	SilentFor time.Duration
 	// Partition is the one that it has moved to, if it has.
 	Partition uint64
 	Anchor    *AnchorExtract
-	// Unless both are zero, a restart may have lost a reading between these.
+	// These are unused, and hold the places of two fields of level 1.
 	ForgottenLow, ForgottenHigh float64
-
-	index int32
 }
 
 // AnchorExtract is an anchor, which is at most Age old, and was dropped under that MaxRate.
@@ -114,9 +112,7 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 		x.Leads, x.StoppedBy = c.leads.export(), new(c.leads.stoppedBy)
 	}
 	if c.station >= 0 {
-		x.Traces = s.traces(at, c.station, clock.Never, func(sensor *Sensor) bool {
-			return sensor.onlyTraced() || len(x.Sensors) == 0 && (sensor.last != anywhere || sensor.SilentSince != clock.Never)
-		})
+		x.Traces = s.traces(at, c.station, clock.Never, func(sensor *Sensor) bool { return len(x.Sensors) == 0 || sensor.onlyTraced() })
 	}
 	return x
 }
@@ -153,8 +149,6 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 	c := s.cursor(x.Name)
 	if !c.Synced {
 		s.restoreTraces(at, x.Traces)
-	} else {
-		s.YieldLast(x.Traces)
 	}
 	if x.Process.Key == 0 {
 		if c.Process == nil && c.station >= 0 {
@@ -189,12 +183,8 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 
 func (s *Store) restoreTraces(at Moment, traces []Trace) {
 	for i := range traces {
-		index, found := traces[i].In(s.Inventory)
-		if !found {
-			continue
-		}
-		if s.adoptSilence(at, index, &traces[i]); traces[i].last() != anywhere {
-			s.Sensors[index].last = traces[i].last()
+		if index, found := traces[i].In(s.Inventory); found {
+			s.adoptSilence(at, index, &traces[i])
 			s.importAnchor(at.Earliest, index, traces[i].Anchor)
 		}
 	}
@@ -217,9 +207,7 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 		s.restoreBreaches(index, from)
 		s.doubtRate(index, from.RateDoubted, from.JumpExcused)
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
-		if from.Profile.Known() && isValue(sensor.Limits, from.Reading) {
-			sensor.last = interval.Point(from.Reading)
-		}
+		sensor.gaveValue = sensor.gaveValue || from.Profile.Known()
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
 		sensor.silenceInherited = from.SilenceInherited
 		s.setTiming(index, from.Lateness, s.timingOf(index).unreadUntil)

@@ -47,7 +47,7 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 	for i := range last.Stations {
 		if old := &last.Stations[i]; !old.Synced {
 			s.inheritSilence(last, old, silentSince[i])
-			s.inheritLast(last, i)
+			s.inheritTraces(last, i)
 		}
 	}
 	s.inheritBreaches(last)

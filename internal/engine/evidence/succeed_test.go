@@ -14,9 +14,7 @@ func (b *bench) edit(change func(*inventory.Sensor)) {
 	change(&sensors[rated])
 	inv := testtool.MustGet(inventory.New(sensors, nil))
 	next := NewStore(inv, LayoutOf(inv))
-	leftOut, _ := b.Foresee(midway(0), &Edition{Site: inventory.SiteOf(inv), Slice: inv, Layout: next.Layout})
 	next.Succeed(midway(0), b.Store)
-	next.Recall(leftOut)
 	b.Store = next
 }
 

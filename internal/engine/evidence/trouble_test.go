@@ -8,7 +8,6 @@ import (
 
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/testkit/testtool"
@@ -162,21 +161,19 @@ func TestDeviceThatWasLostWithItsStationIsUnreachableUntilItIsHeard(t *testing.T
 
 // A new partition's servers may copy each other before the station has come.
 func TestCopyOfAStationThatIsOutOfStepKeepsItsSensorsSilences(t *testing.T) {
-	for _, last := range []interval.Interval{interval.Point(50), anywhere} {
-		b, now := newBench(t), midway(20)
-		origin, copied := NewStore(b.Inventory, b.Layout), NewStore(b.Inventory, b.Layout)
-		origin.Open(0)
-		origin.Adopt(Moment{now, now}, 0, []Trace{
-			{Key: breach.KeyOf(new(b.Inventory.At(rated))), Low: last.Lo, High: last.Hi, SilentFor: Overdue},
-			{Key: breach.KeyOf(new(b.Inventory.At(unrated))), Low: 50, High: 50},
-		})
-		copied.Open(now)
-		copied.Import(now, now, Moment{now, now}, new(origin.Export(Instant{At: now}, origin.Cursors[0])), b)
-		b.Store = copied
-		b.hear(20, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated}}})
-		if sensors := b.Trouble(now).Sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable {
-			t.Errorf("last at %v: %+v", last, sensors)
-		}
+	b, now := newBench(t), midway(20)
+	origin, copied := NewStore(b.Inventory, b.Layout), NewStore(b.Inventory, b.Layout)
+	origin.Open(0)
+	origin.Adopt(Moment{now, now}, 0, []Trace{
+		{Key: breach.KeyOf(new(b.Inventory.At(rated))), SilentFor: Overdue},
+		{Key: breach.KeyOf(new(b.Inventory.At(unrated)))},
+	})
+	copied.Open(now)
+	copied.Import(now, now, Moment{now, now}, new(origin.Export(Instant{At: now}, origin.Cursors[0])), b)
+	b.Store = copied
+	b.hear(20, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated}}})
+	if sensors := b.Trouble(now).Sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable {
+		t.Errorf("got %+v", sensors)
 	}
 }
 
@@ -185,7 +182,7 @@ func TestFounderThatMissedAMoveIsToldOfASensorsSilence(t *testing.T) {
 	told, founder := NewStore(b.Inventory, b.Layout), NewStore(b.Inventory, b.Layout)
 	told.Open(now)
 	founder.Open(now)
-	told.Adopt(Moment{now, now}, 0, []Trace{{Key: breach.KeyOf(new(b.Inventory.At(rated))), Low: 50, High: 50, SilentFor: Overdue}})
+	told.Adopt(Moment{now, now}, 0, []Trace{{Key: breach.KeyOf(new(b.Inventory.At(rated))), SilentFor: Overdue}})
 	if founder.Adopt(Moment{now, now}, 0, told.Recollect(now, 0, 0)); !founder.Trouble(now).Sensors[rated].Unreachable {
 		t.Error("it does not count the sensor")
 	}

@@ -31,10 +31,13 @@ func (h *Host) Prepare(site *query.Catalog) *node.Grid {
 			next.grids[r.Partition] = node.PrepareSlice(site, r.Partition, site.Version, cmp.Or(last.grids[r.Partition], r.grid.Load()))
 		}
 	}
-	next.grids[wire.SitePartition].Ledger = h.coming.Swap(nil)
+	was, grid := last.grids[wire.SitePartition], next.grids[wire.SitePartition]
+	grid.Ledger = h.coming.Swap(nil)
+	ledger := cmp.Or(grid.Ledger, h.config.Ledger())
+	grid.Narrowed = ledger.Untouched(ledger.Narrowed(was.Site.Site(), site.Site(), site.Version), was.Version)
 	last.next.Store(next)
 	h.newest.Store(next)
-	return next.grids[wire.SitePartition]
+	return grid
 }
 
 // Newest is the site's last grid that was prepared. Its node may not be using it yet.
@@ -61,7 +64,7 @@ func (r *Runner) takeEditions() {
 		if site := next.grids[wire.SitePartition]; has(site.Site, r.Partition) {
 			r.Node.Built(r.host.config.Now(), r.gridOf(next))
 		} else {
-			r.Node.Foresee(r.host.config.Now(), site.Site, site.Version, nil)
+			r.Node.Foresee(r.host.config.Now(), site.Site, nil)
 		}
 	}
 }

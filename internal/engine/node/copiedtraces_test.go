@@ -7,8 +7,8 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-func TestLastReadingIsCopiedAlthoughASnapshotComesFirst(t *testing.T) {
-	g := newRig(t, 1)
+func TestAnchorIsCopiedAlthoughASnapshotComesFirst(t *testing.T) {
+	g := rigWithRate(t, 1, 40, "0.01")
 	g.mustAnswer(1)
 	g.tapUp = func(up *wire.Up) {
 		for i := range up.Frames {
@@ -30,6 +30,6 @@ func TestLastReadingIsCopiedAlthoughASnapshotComesFirst(t *testing.T) {
 	g.lose = nil
 	g.pass(2 * time.Second)
 	if g.servers[2].store.Recollect(g.now, wire.SitePartition, 0) == nil {
-		t.Error("the server that restarted has no last readings")
+		t.Error("the server that restarted has no anchors")
 	}
 }

@@ -1,14 +1,12 @@
 package node
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/query"
 )
 
@@ -51,6 +49,8 @@ type finding struct {
 	// The store has been given these.
 	heardUnlogged *breach.Ledger
 	adopted       *departure
+	// It has been given the site's ledger as of each version before nextVersion.
+	nextVersion uint64
 	// departures is the site's recent ones, oldest first. It is replaced and never changed.
 	departures *[]*departure
 	// lagging is as in SetLagging.
@@ -133,12 +133,9 @@ func (n *Node) expireTraces() {
 	n.departures, n.nextExpiry = &kept, n.now.Add(expireEvery)
 }
 
-// Foresee judges this node's sensors by a later inventory. The grid is nil if that lacks its partition.
-func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid *Grid) {
-	e := &evidence.Edition{Site: site.Site(), Version: version}
-	if n.isSite() {
-		n.findings.Breaches = append(n.findings.Breaches, n.departedLeftOut(site.Site(), version)...)
-	}
+// Foresee gives the site what must not be lost when a later inventory moves this node's sensors. The grid is nil if that lacks its partition.
+func (n *Node) Foresee(now clock.Time, site *query.Catalog, grid *Grid) {
+	e := &evidence.Edition{Site: site.Site()}
 	if n.store == nil || grid != nil && grid.layout.ID == n.store.Layout.ID {
 		return
 	} else if grid != nil {
@@ -147,34 +144,11 @@ func (n *Node) Foresee(now clock.Time, site *query.Catalog, version uint64, grid
 	if len(n.findings.Departing) == 0 {
 		n.findings.tracedAt = now
 	}
-	leftOut, departing := n.store.Foresee(now, e)
-	n.findings.Breaches, n.findings.Departing = append(n.findings.Breaches, leftOut...), append(n.findings.Departing, departing...)
+	n.findings.Departing = append(n.findings.Departing, n.store.Departing(now, e)...)
 	n.findings.stale, n.findings.servers = !n.Ready(now) || n.awayAt != clock.Never, n.replica.Servers()
 	if site.Site().IsSplit() || !n.isSite() {
 		n.findings.Breaches = append(n.findings.Breaches, n.store.Unlogged()...)
 	}
-}
-
-// departedLeftOut judges the sensors that have lately moved, since their new partitions may be lost, or have yet to start.
-func (n *Node) departedLeftOut(next *inventory.Site, version uint64) []breach.Breach {
-	present, found := n.Grid.Site.Site(), map[breach.Key]breach.Breach{}
-	for _, d := range n.recentDepartures() {
-		for i := range d.traces {
-			trace := &d.traces[i]
-			if len(d.traces) > mostToldTraces && next.Shares(present, trace.Partition) {
-				continue // That spares most edits a lookup of every sensor of a split.
-			}
-			delete(found, trace.Key)
-			if row := next.Sensor(trace.ID); row != nil && row.Source == trace.Source {
-				if was := present.Sensor(trace.ID); was != nil && was.Limits != row.Limits {
-					if stretch := trace.LeftOutBy(row, version, n.now.Sub(d.at.Latest)); stretch != nil {
-						found[trace.Key] = breach.Breach{Key: trace.Key, Stretch: stretch}
-					}
-				}
-			}
-		}
-	}
-	return slices.SortedFunc(maps.Values(found), func(a, b breach.Breach) int { return a.Compare(b.Key) })
 }
 
 // exchangeFindings must come between any change of the store, or of what the site knows, and the next reply.
@@ -198,6 +172,12 @@ func (n *Node) exchangeFindings() {
 	if known := n.knownUnlogged(); known != n.heardUnlogged {
 		n.heardUnlogged = known
 		n.store.Recall(known.Breaches)
+	}
+	// The limits that a version has narrowed may be in force at the site, and not yet here.
+	if site := &n.site; site.ledger != nil && site.era == n.era && site.version >= n.nextVersion {
+		if n.nextVersion = site.version + 1; site.ledger.Revision > n.ledger.Revision {
+			n.store.Recall(n.ledger.Lacking(site.ledger).Breaches)
+		}
 	}
 	all := n.recentDepartures()
 	for _, n.adopted = range all[slices.Index(all, n.adopted)+1:] {

@@ -21,16 +21,16 @@ const regainFor = 300 * time.Millisecond
 
 // lead is what the site's node tells the others.
 type lead struct {
-	era, version, stableRevision   uint64
-	ledger, unlogged               *breach.Ledger
-	departures                     *[]*departure
-	clock                          clock.Testimony
-	neighbour                      clock.Reading
-	remoteWitness, leaving, sawAll bool
+	era, version, stableRevision uint64
+	ledger, unlogged             *breach.Ledger
+	departures                   *[]*departure
+	clock                        clock.Testimony
+	neighbour                    clock.Reading
+	remoteWitness, leaving       bool
 }
 
 func (n *Node) lead() lead {
-	return lead{n.era, n.Grid.Version, n.stableRevision, n.ledger, n.unlogged.breaches, n.departures, n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving, n.sawAll}
+	return lead{n.era, n.Grid.Version, n.stableRevision, n.ledger, n.unlogged.breaches, n.departures, n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving}
 }
 
 type following struct {

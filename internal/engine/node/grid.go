@@ -22,7 +22,9 @@ type Grid struct {
 	Version       uint64
 	// Ledger, unless it is nil, is what the log held with this version. Only the site's node needs it.
 	Ledger *breach.Ledger
-	layout *evidence.Layout
+	// Narrowed is the former limits that the log lacks, because a leader of level 1 has made the edit.
+	Narrowed []breach.Breach
+	layout   *evidence.Layout
 	// marked says that it differs from the last only in which sensors are out of service.
 	marked bool
 	// spare is an empty store, since making one would hold up the node.
@@ -62,9 +64,15 @@ func (g *Grid) takeStore() *evidence.Store {
 // Built offers a later version of the inventory. It is used once the other servers have it too.
 func (n *Node) Built(now clock.Time, grid *Grid) {
 	if n.now = now; n.replica != nil {
+		if grid.Ledger != nil {
+			n.know(grid.Ledger)
+		}
+		if len(grid.Narrowed) > 0 {
+			n.Learn(now, &Findings{Amendment: breach.Amendment{Breaches: grid.Narrowed}})
+		}
 		// What one partition finds must be known to the others, and to its stand-in, by the time that the version is in force.
 		if grid.Site.Site().IsSplit() || !n.isSite() {
-			n.Foresee(now, grid.Site, grid.Version, grid)
+			n.Foresee(now, grid.Site, grid)
 			n.exchangeFindings()
 		}
 		if n.untold == nil {
@@ -82,10 +90,15 @@ func (n *Node) Built(now clock.Time, grid *Grid) {
 func (n *Node) SetUnjudged(unjudged bool) { n.unjudged = unjudged }
 
 func (n *Node) tellBuilt() {
-	if n.untold != nil && (!n.unjudged || n.now >= n.tellBy || n.replica.LacksInventory()) {
+	if n.untold != nil && (!n.unjudged && !n.awaitsLedgerOf(n.untold) || n.now >= n.tellBy || n.replica.LacksInventory()) {
 		n.replica.Built(n.now, n.untold.Version)
 		n.untold = nil
 	}
+}
+
+// awaitsLedgerOf reports whether a grid's breaches can still come into force first. That spares their sensors a moment of open limits.
+func (n *Node) awaitsLedgerOf(g *Grid) bool {
+	return g.Ledger != nil && g.Ledger.Revision > n.ledger.Revision && g.Ledger.Inventory <= n.Grid.Version
 }
 
 // takeGrid moves to the newest version that is agreed, and reports whether there was one.
@@ -103,9 +116,9 @@ func (n *Node) takeGrid() bool {
 	onlyMarked := !slices.ContainsFunc(n.built[:agreed], func(g *Grid) bool { return !g.marked })
 	n.Grid = n.built[agreed-1]
 	n.built = slices.Delete(n.built, 0, agreed)
-	n.Foresee(n.now, n.Grid.Site, n.Grid.Version, n.Grid)
+	n.Foresee(n.now, n.Grid.Site, n.Grid)
 	if l := n.Grid.Ledger; l != nil && l.Revision > n.ledger.Revision {
-		n.learn(n.ledger.Lacking(l)) // A restore brings breaches with its inventory, and the servers agree on the two apart.
+		n.learn(n.ledger.Lacking(l)) // An edit or a restore brings breaches with its inventory, and the servers agree on the two apart.
 	}
 	store, policy := n.store, n.policy
 	var sampleGroups []int32
@@ -118,8 +131,8 @@ func (n *Node) takeGrid() bool {
 		store.InventoryVersion = n.Grid.Version
 		sampleGroups = store.Succeed(n.now, n.store)
 		// A server that was away may have skipped this version's frames, and only some replicas may have the traces of a large move.
-		if wasAway := n.awayAt != clock.Never; wasAway || !n.isSite() && n.Grid.Site.Site().Size() > mostToldTraces {
-			n.recollectFrom(n.now.Add(recollectAgain), wasAway)
+		if n.awayAt != clock.Never || !n.isSite() && n.Grid.Site.Site().Size() > mostToldTraces {
+			n.recollectFrom(n.now.Add(recollectAgain))
 		}
 	}
 	if !onlyMarked {

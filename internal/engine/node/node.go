@@ -137,8 +137,6 @@ type Node struct {
 	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time
 	// awayAt is when this server was last paused or not ready, or Never once it has worked off what it missed.
 	awayAt clock.Time
-	// sawAll says that the site had lost no readings when this start joined it. Otherwise the store is told so once, and that is then admitted.
-	sawAll, admitted bool
 	// copiedAt is when it last finished copying a peer's evidence.
 	copiedAt clock.Time
 	// repriced is when the policy last worked.
@@ -190,13 +188,12 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	}
 	if len(n.built) > 0 {
 		n.Grid, n.built, n.untold = n.built[len(n.built)-1], nil, nil
-		n.Foresee(now, n.Grid.Site, n.Grid.Version, n.Grid)
+		n.Foresee(now, n.Grid.Site, n.Grid)
 		n.Out.Using(n.Grid)
 	}
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
 	n.era, n.leaving, n.fieldDue, n.tickedAt = n.eraOf(m), false, now.Add(fieldWait), now
 	n.Budgets().Retell()
-	n.sawAll = n.sawAll || n.isSite() && hasLostNothing(m)
 	n.gateway.SetOriginal(n.Partition == wire.SitePartition && m.Founders.Index == 1)
 	if !n.replica.Alone() {
 		n.witnesses.GiveUp() // Every peer is new, and there is no evidence to lose.
@@ -214,7 +211,7 @@ func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []i
 	if store != n.store {
 		n.requests = evidence.Requests{}
 		store.TakeLogged(n.now, n.ledger.Breaches) // It may have sensors that the last lacked.
-		n.listedOwings, n.heardUnlogged, n.adopted = 0, nil, nil
+		n.listedOwings, n.heardUnlogged, n.adopted, n.nextVersion = 0, nil, nil, 0
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
 	n.exchangeFindings()
@@ -325,7 +322,6 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	}
 	n.tellBuilt()
 	behind = r.Advance(now)
-	n.admitForgetting()
 	if n.takeGrid() {
 		r.Advance(now)
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -16,28 +15,12 @@ const recollectAgain, mostRecollectTries = time.Second, 10
 type recollecting struct {
 	from, tries int
 	askAt       clock.Time
-	// yields says that this server has missed frames, so that the other's traces may be newer than its own.
-	yields bool
 }
 
 // recollectFrom begins again at a time.
-func (n *Node) recollectFrom(at clock.Time, yields bool) {
+func (n *Node) recollectFrom(at clock.Time) {
 	for _, server := range n.replica.Servers() {
-		last := n.recollecting[server]
-		n.recollecting[server] = recollecting{askAt: at, yields: yields || last.yields && last.askAt != clock.Never}
-	}
-}
-
-// hasLostNothing is true in a site's first generation, unless that could outlast a restart of all one partition's servers.
-func hasLostNothing(site Members) bool {
-	return site.Founders.Index == 1 && (site.Founder || len(site.Voters.Servers) <= 2*placement.Copies)
-}
-
-// admitForgetting waits until this server has caught up, so that it does not judge old edits again.
-func (n *Node) admitForgetting() {
-	if !n.admitted && n.Ready(n.now) && !n.sawAll && !n.site.sawAll {
-		n.admitted = true
-		n.store.Forget()
+		n.recollecting[server] = recollecting{askAt: at}
 	}
 }
 
@@ -48,7 +31,7 @@ func (n *Node) recollect() {
 			continue
 		}
 		if r, begun := n.recollecting[server]; !begun && n.copiedAt == -clock.Never || begun && n.now >= r.askAt && r.tries < mostRecollectTries {
-			n.recollecting[server] = recollecting{r.from, r.tries + 1, n.now.Add(recollectAgain), r.yields}
+			n.recollecting[server] = recollecting{r.from, r.tries + 1, n.now.Add(recollectAgain)}
 			n.Out.ToPeer(server, &Message{Recollect: &Recollect{From: r.from}})
 		}
 	}
@@ -68,11 +51,8 @@ func (n *Node) takeRecollection(from int, m *Message) {
 	if part.From != r.from || r.askAt == clock.Never {
 		return
 	}
-	if r.yields {
-		n.store.YieldLast(part.Traces)
-	}
 	n.store.Adopt(n.dateTraces(from, m), n.Partition, part.Traces)
-	if r = (recollecting{from: part.Next, askAt: n.now.Add(partGap), yields: r.yields}); part.Last {
+	if r = (recollecting{from: part.Next, askAt: n.now.Add(partGap)}); part.Last {
 		r.askAt = clock.Never
 	}
 	n.recollecting[from] = r

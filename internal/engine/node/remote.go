@@ -127,7 +127,7 @@ func (r *remoteBreaches) show() {
 		}
 		logged := s.logged.Over(s.row.Limits)
 		if limits := s.ended.Over(evidence.Opened(logged, logged, s.unlogged.Over(logged))); limits != s.row.Limits {
-			bySlice[s.partition] = append(bySlice[s.partition], query.Stretch{Sensor: s.sensor, Limits: limits, Named: logged != s.row.Limits})
+			bySlice[s.partition] = append(bySlice[s.partition], query.Stretch{Sensor: s.sensor, Limits: limits, Named: logged != s.row.Limits && !s.logged.IsUnproven()})
 		}
 	}
 	r.shown = &Excursions{site: r.site}

@@ -56,7 +56,7 @@ func (n *Node) Report(now clock.Time) *Report {
 		}
 	}
 	for i, trouble := range s.Trouble(now).Sensors {
-		if s.Sensors[i].OutOfRange { // An operator must hear of one that cannot be stored too.
+		if s.Sensors[i].ReadOutside() { // An operator must hear of one that cannot be stored too.
 			if r.OutOfRange++; len(r.OutOfRangeSensors) < maxListed {
 				r.OutOfRangeSensors = append(r.OutOfRangeSensors, s.Inventory.ID(int32(i)))
 			}

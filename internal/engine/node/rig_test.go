@@ -62,10 +62,14 @@ type rigServer struct {
 func newRig(t testing.TB, stations int) *rig { return rigReading(t, stations, 40) }
 
 func rigReading(t testing.TB, stations int, value float64, adjust ...func(*rig)) *rig {
+	return rigWithRate(t, stations, value, "", adjust...)
+}
+
+func rigWithRate(t testing.TB, stations int, value float64, maxRate string, adjust ...func(*rig)) *rig {
 	var csv strings.Builder
-	csv.WriteString("id,station,quantity,min,max,period_ms,latency_ms\n")
+	csv.WriteString("id,station,quantity,min,max,period_ms,latency_ms,max_rate\n")
 	for i := range stations * perStation {
-		fmt.Fprintf(&csv, "m%05d,s%03d,load,0,100,60000,4\n", i, i/perStation)
+		fmt.Fprintf(&csv, "m%05d,s%03d,load,0,100,60000,4,%s\n", i, i/perStation, maxRate)
 	}
 	v, founders := testtool.MustGet(sheet.Read(strings.NewReader(csv.String()))), replica.List{Index: 1, Servers: []int{1, 2, 3}}
 	g := &rig{t: t, ledger: &breach.Ledger{}, now: clock.Time(time.Second), catalog: query.NewCatalog(v), servers: make([]*rigServer, 3)}

@@ -190,7 +190,7 @@ func pastLimits(have, limits interval.Interval) interval.Interval {
 func retryAfter(failing time.Duration) time.Duration { return min(failing/2, recheckEvery) }
 
 // gaveNoValue reports whether a sensor's latest reading was bad, and so tested no limit.
-func gaveNoValue(state *evidence.Sensor) bool { return state.Bad && !state.OutOfRange }
+func gaveNoValue(state *evidence.Sensor) bool { return state.Bad && !state.ReadOutside() }
 
 // measuredSince is true if the floor is Never.
 func measuredSince(view *evidence.View, sensor int32, floor clock.Time) bool {

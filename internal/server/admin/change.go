@@ -122,10 +122,10 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 	var failure error
 	go func() {
 		defer ended()
-		switch {
-		case change.Restore != nil:
+		switch call.Operation {
+		case Restore:
 			failure = c.Cluster.Restore(proposing, entry, cluster.Origin{Clusters: change.Restore.Clusters, Group: change.Restore.Group})
-		case call.Operation == revokeOperation || call.Operation == splitOperation:
+		case revokeOperation, splitOperation:
 			failure = c.Cluster.ProposeUnasked(proposing, entry)
 		default:
 			failure = c.Cluster.Propose(proposing, entry, false)

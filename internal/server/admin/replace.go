@@ -137,6 +137,7 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		if err := a.room(ctx, call, state.Site)(r.next.Extent()); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}
+		state.KeepFormerLimits(change, r.next)
 		return change, a.checkNumbersKept(ctx, state, r.next)
 	}
 	if r.DryRun {

@@ -134,7 +134,7 @@ func (h *history) lost(now clock.Time, v *inventory.Inventory, ledger *breach.Le
 		if !found {
 			continue
 		}
-		if limits := v.Numbers(sensor).Limits; b.Stretch != nil && b.Stretch.Over(limits) != limits {
+		if limits := v.Numbers(sensor).Limits; !b.Stretch.IsUnproven() && b.Stretch.Over(limits) != limits {
 			r.OutOfRange, r.OutOfRangeSensors = r.OutOfRange+1, append(r.OutOfRangeSensors, b.ID)
 		}
 		if b.Rate != nil {

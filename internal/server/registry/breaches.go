@@ -1,6 +1,12 @@
 package registry
 
-import "halden.example/bracket/internal/model/breach"
+import (
+	"cmp"
+	"slices"
+
+	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/inventory"
+)
 
 // amendmentFormat is the first byte of an entry that amends the breaches.
 // That is no new revision: it must not void an administrator's change that is under way.
@@ -28,6 +34,15 @@ func (s *State) breachesAfter(c *Change) *breach.Ledger {
 		return ledger
 	}
 	return ledger.Amended(breach.Amendment{Breaches: c.Restore.Breaches}.Under(s.Site))
+}
+
+// KeepFormerLimits adds the limits that a change narrows on its way to the next site.
+// They travel as a backup's breaches do, so that programs of level 1 apply them too.
+func (s *State) KeepFormerLimits(c *Change, next *inventory.Site) {
+	if narrowed := s.breachesAfter(c).Narrowed(s.Site, next, s.InventoryVersion+1); len(narrowed) > 0 {
+		c.Restore = cmp.Or(c.Restore, &Restore{})
+		c.Restore.Breaches = slices.Concat(c.Restore.Breaches, narrowed)
+	}
 }
 
 // OnInventory has expect given the breaches that come with each new inventory, before that is adopted. Call it before the registry is used.

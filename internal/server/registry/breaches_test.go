@@ -75,3 +75,19 @@ func TestRestoredBreachesAreToldBeforeTheirInventory(t *testing.T) {
 		t.Error("the inventory came first")
 	}
 }
+
+func TestEditLogsTheLimitsThatItNarrows(t *testing.T) {
+	r := testtool.MustGet(New(func(*inventory.Site, uint64) {}, func(err error) { t.Fatal(err) }))
+	row := inventory.Sensor{ID: "a", Station: "s", Quantity: "load", Period: time.Second, MaxRate: 1, Cost: 1}
+	for _, row.Limits.Hi = range []float64{100, 60} {
+		state, next := r.State(), inventory.SiteOf(testtool.MustGet(inventory.New([]inventory.Sensor{row}, nil)))
+		change := &Change{Base: state.Revision}
+		testtool.Must(t, change.SetSite(state.Site, next))
+		state.KeepFormerLimits(change, next)
+		r.Apply(testtool.MustGet(change.Encode()))
+	}
+	r.Restore(r.Snapshot())
+	if s := r.State().Breaches.Find(breach.KeyOf(&row)).Stretch; !s.IsUnproven() || s.High != 100 {
+		t.Errorf("the log has %+v", s)
+	}
+}

@@ -70,6 +70,8 @@ type breachTrial struct {
 	bound     int64
 	// oldDisks has a copy of each server's, all from one moment.
 	oldDisks []*disk.Memory
+	// widened says that the limits have been widened, and put back.
+	widened bool
 }
 
 var breachLimits = interval.Interval{Hi: 100}
@@ -251,11 +253,14 @@ func (b *breachTrial) run() error {
 	return err
 }
 
-// widenLimitsForAWhile has the limits hold every reading, and then puts them back.
+var widenedLimits = interval.Interval{Lo: -1e6, Hi: 1e6}
+
+// widenLimitsForAWhile has the limits hold every reading, and then puts them back. A silent sensor keeps the wider ones.
 func (b *breachTrial) widenLimitsForAWhile() {
+	b.widened = true
 	rows := slices.Clone(b.Inventory.List())
 	for i := range rows {
-		rows[i].Limits = interval.Interval{Lo: -1e6, Hi: 1e6}
+		rows[i].Limits = widenedLimits
 	}
 	for _, b.Inventory = range []*inventory.Inventory{testtool.MustGet(inventory.New(rows, nil)), b.Inventory} {
 		b.reload(nil, 0)
@@ -305,6 +310,8 @@ func (b *breachTrial) examine(withField bool) error {
 			switch reply := r.Reply; {
 			case reply == nil:
 				return false
+			case b.widened:
+				return reply.Low == widenedLimits.Lo && reply.High == widenedLimits.Hi && (reply.OutOfRange == nil) == breachLimits.Contains(readings[len(readings)-1])
 			case !breachLimits.Contains(readings[len(readings)-1]):
 				return reply.OutOfRange != nil && reply.High-reply.Low < 1e5
 			default:

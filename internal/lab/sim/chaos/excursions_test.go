@@ -171,7 +171,7 @@ func TestEditThatSplitsTheSiteAndNarrowsALimitDeniesNoReading(t *testing.T) {
 	rows[2].Limits.Hi = 60
 	narrowed := Site{Inventory: testtool.MustGet(inventory.New(rows, nil))}
 	stationsApart(&narrowed)
-	s.publish(narrowed.Split, nil, 0)
+	s.publish(narrowed.Split)
 	first := len(s.Records)
 	for i := range 2000 {
 		s.Send(1+i%5, api.Request{Query: `max(load{id="m2"}) > 70`, DeadlineMs: 200})
@@ -183,12 +183,12 @@ func TestEditThatSplitsTheSiteAndNarrowsALimitDeniesNoReading(t *testing.T) {
 			t.Fatalf("at %v: got %+v", r.Sent, r.Reply)
 		}
 	}
-	if last := s.Records[len(s.Records)-1].Reply; last.High != 80 || len(last.OutOfRange) != 1 {
+	if last := s.Records[len(s.Records)-1].Reply; last.High != 100 || last.OutOfRange != nil {
 		t.Errorf("in the end it gives %+v", last)
 	}
 }
 
-func TestSensorThatMovesToALostPartitionIsStillJudgedByItsLastReading(t *testing.T) {
+func TestSensorThatMovesToALostPartitionKeepsItsFormerLimits(t *testing.T) {
 	s := sceneWith(t, *firstSeed, 5, 1, loneMeters(2, time.Second, func(_, _ int) float64 { return 80 }), stationsApart)
 	s.keepAsking("sum(load)", 0, 3, api.Answer)
 	s.pauseSecondPartition(20)
@@ -199,7 +199,7 @@ func TestSensorThatMovesToALostPartitionIsStillJudgedByItsLastReading(t *testing
 	s.publishWhole(testtool.MustGet(inventory.New(rows, nil)), nil, 0)
 	s.wait(2)
 	ticket := s.Send(2, api.Request{Query: `max(load{id="m0"}) > 70`, DeadlineMs: 200})
-	if s.wait(1); s.Record(ticket).Reply.High != 80 {
+	if s.wait(1); s.Record(ticket).Reply.High != 100 {
 		t.Errorf("got %+v", s.Record(ticket).Reply)
 	}
 }

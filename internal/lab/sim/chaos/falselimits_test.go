@@ -44,6 +44,7 @@ func TestSeedsThatOnceDeniedAReading(t *testing.T) {
 		"an old last reading on a server that was away": 9401119, "a band that ends at the next value": 9410633,
 		"a move back just after an excursion": 44010294, "a copy while no disk takes a breach": 44013516,
 		"a band that ends at another sensor's value": 44013180, "an open bound beside another sensor's value": 44013954,
+		"a copy across an edit": 77000135,
 	} {
 		if err := newFalseTrial(seed, nil).run(); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -115,13 +116,20 @@ func newFalseTrial(seed uint64, trace io.Writer) *falseTrial {
 	if d.IntN(2) == 0 {
 		site.Split = d.regrouped(inventory.SiteOf(v))
 	}
+	site.LoggedEdits = seed%3 != 0
 	f.World = NewWorld(site)
 	f.alarms.World, f.told, f.Seams.Up = f.World, map[shownValue]time.Duration{}, f.noteTold
 	f.scheduleFaults()
 	for at := falseBegins; at < falseEnds; at += d.between(300*ms, 6*time.Second) {
 		f.at(at, func() { f.edit(!linked) })
 	}
-	f.at(falseEnds, func() { f.declare(v.List()) })
+	for at := falseEnds; at < falseEnds+recovery/2; at += time.Second { // The log may not take the first.
+		f.at(at, func() {
+			if at == falseEnds || !slices.Equal(f.whole.List(), v.List()) {
+				f.declare(v.List())
+			}
+		})
+	}
 	return f
 }
 

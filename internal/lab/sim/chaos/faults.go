@@ -191,14 +191,25 @@ func (w *World) publishWhole(edited *inventory.Inventory, slow *server, extra ti
 	if last := w.catalog.Site(); last.IsSplit() {
 		site = mustCode(last.Replaced(edited))
 	}
-	w.whole = edited
-	w.publish(site, slow, extra)
+	w.propose(proposal{site, edited}, slow, extra)
 }
 
 // publish makes a site the next version.
-func (w *World) publish(site *inventory.Site, slow *server, extra time.Duration) {
+func (w *World) publish(site *inventory.Site) {
+	w.propose(proposal{site, w.whole}, nil, 0)
+}
+
+func (w *World) succeed(p proposal) {
 	w.version, w.superseded = w.version+1, append(w.superseded, w.catalog)
-	w.catalog = query.NewSiteCatalog(site, w.version, w.catalog)
+	w.whole, w.catalog = p.whole, query.NewSiteCatalog(p.site, w.version, w.catalog)
+}
+
+func (w *World) propose(p proposal, slow *server, extra time.Duration) {
+	if w.LoggedEdits {
+		w.proposeEdit(p)
+		return
+	}
+	w.succeed(p)
 	catalog := w.catalog
 	for _, s := range w.servers {
 		building := w.upTo(time.Second / 2)

@@ -2,42 +2,38 @@ package chaos
 
 import (
 	"cmp"
-	"encoding/binary"
 
 	"halden.example/bracket/internal/base/gobs"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/engine/placement"
-	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/inventory"
 )
 
 // ledgerState is a server's state machine. The world holds the inventory, so the log has only breaches, what edits do to them, and the placement.
 type ledgerState struct {
 	ledger *breach.Ledger
 	table  *placement.Table
+	// edit is the last that took its version from the log.
+	edit editMark
 }
 
-func newLedgerState() *ledgerState { return &ledgerState{&breach.Ledger{}, &placement.Table{}} }
+func newLedgerState() *ledgerState {
+	return &ledgerState{ledger: &breach.Ledger{}, table: &placement.Table{}}
+}
 
 type ledgerSnapshot struct {
 	Ledger breach.Ledger
 	Table  placement.Table
+	Edit   editMark
 }
 
-// editEntry begins an entry that has a version and an inventory. No amendment begins with that byte.
+// editEntry begins an entry that has a loggedEdit. No amendment begins with that byte.
 const editEntry = 0xc1
 
 // tableEntry begins one that has a placement's table.
 const tableEntry = 0xc2
-
-// logEdit has the leader's log tell the ledger of the latest inventory.
-func (w *World) logEdit() {
-	entry := binary.BigEndian.AppendUint64([]byte{editEntry}, w.version)
-	w.server(workload.RaftLeader).life.member.ProposeAside(append(entry, mustCode(w.whole.MarshalBinary())...))
-}
 
 func (s *ledgerState) Apply(data []byte) {
 	if data[0] == tableEntry {
@@ -46,7 +42,7 @@ func (s *ledgerState) Apply(data []byte) {
 		return
 	}
 	if data[0] == editEntry {
-		s.ledger = s.ledger.Under(mustCode(inventory.Unmarshal(data[9:])), binary.BigEndian.Uint64(data[1:]))
+		s.applyEdit(data[1:])
 		return
 	}
 	var a breach.Amendment
@@ -55,7 +51,7 @@ func (s *ledgerState) Apply(data []byte) {
 }
 
 func (s *ledgerState) Snapshot() []byte {
-	return mustCode(gobs.Encode(0, ledgerSnapshot{*s.ledger, *s.table}, 0))
+	return mustCode(gobs.Encode(0, ledgerSnapshot{*s.ledger, *s.table, s.edit}, 0))
 }
 
 func (s *ledgerState) Restore(data []byte) {
@@ -63,6 +59,7 @@ func (s *ledgerState) Restore(data []byte) {
 	if s.ledger, s.table = &restored.Ledger, &restored.Table; len(data) > 0 {
 		mustCode(data, gobs.Decode(data[1:], &restored))
 	}
+	s.edit = restored.Edit
 }
 
 func (*ledgerState) Scratch() cluster.StateMachine { return newLedgerState() }

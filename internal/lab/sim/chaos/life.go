@@ -128,6 +128,7 @@ func (l *life) tickNode(now clock.Time) {
 func (l *life) tickMember(now clock.Time) {
 	drain(&l.mail, now)
 	l.member.Tick(now)
+	l.adoptEdit()
 }
 
 func drain(queue *[]func(clock.Time), now clock.Time) {

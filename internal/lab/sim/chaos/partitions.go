@@ -89,7 +89,7 @@ func (w *World) regroup() {
 	if w.editions != nil {
 		w.editions.add(w.whole)
 	}
-	w.publish(site, nil, 0)
+	w.publish(site)
 	w.traceHomes()
 }
 

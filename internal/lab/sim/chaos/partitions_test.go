@@ -37,11 +37,11 @@ func splitScene(t *testing.T, servers int, reads func(i, second int) float64, ch
 }
 
 func (s scene) move(station string, partition uint64) {
-	s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{station: partition})), nil, 0)
+	s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{station: partition})))
 }
 
 func (s scene) markSecond(reason string) {
-	s.publish(testtool.MustGet(s.catalog.Site().WithOutOfService("m1", reason)), nil, 0)
+	s.publish(testtool.MustGet(s.catalog.Site().WithOutOfService("m1", reason)))
 }
 
 // snapshotsByStation counts those of each station from now on.
@@ -201,7 +201,7 @@ func TestStationsReturnToASiteThatIsNoLongerSplit(t *testing.T) {
 	s.keepAsking("sum(load)", 0, 3, api.Answer)
 	s.strike(1, workload.Fault{Kind: workload.Blackout})
 	s.wait(0.5)
-	s.publish(inventory.SiteOf(s.Inventory), nil, 0)
+	s.publish(inventory.SiteOf(s.Inventory))
 	s.wait(4)
 	s.keepAsking("sum(load)", 0, 9, api.Answer)
 }
@@ -330,7 +330,7 @@ func TestBreachThatIsNotYetLoggedSurvivesAMove(t *testing.T) {
 		setFull(true)
 		s.wait(3)
 		s.strike(100, workload.Fault{Kind: KillField})
-		s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": 1, "s1": 1})), nil, 0)
+		s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": 1, "s1": 1})))
 		s.wait(10)
 		setFull(false)
 		s.wait(5)

@@ -28,7 +28,7 @@ func newTraceScene(t *testing.T, servers, perStation int, partitions map[string]
 	}
 	v, truth := testtool.MustGet(inventory.New(slices.Clone(rows), nil)), slices.Repeat([]workload.Series{{Values: []float64{70}}}, len(rows))
 	s := scene{NewWorld(Site{
-		Seed: *firstSeed, Servers: servers, Policy: demand.Names()[0], Inventory: v, Processes: len(partitions),
+		LoggedEdits: true, Seed: *firstSeed, Servers: servers, Policy: demand.Names()[0], Inventory: v, Processes: len(partitions),
 		Truth: truth, Readings: truth, Split: testtool.MustGet(inventory.SiteOf(v).Moved(partitions)),
 	}), t}
 	s.wait(2)
@@ -51,7 +51,7 @@ func TestLastReadingsOfALargeMoveReachEveryReplica(t *testing.T) {
 	t.Parallel()
 	s := newTraceScene(t, 5, 700, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 2})
 	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0", "s1", "s2"}})
-	s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": 2, "s1": 2, "s2": 2})), nil, 0)
+	s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": 2, "s1": 2, "s2": 2})))
 	s.wait(32)
 	for paused := 1; paused <= 5; paused++ {
 		s.strike(4, workload.Fault{Kind: workload.Pause, Server: paused})
@@ -69,7 +69,7 @@ func TestLastReadingsOfALargeMoveReachAPartitionOnOtherServers(t *testing.T) {
 			t.Parallel()
 			s := newTraceScene(t, 7, 900, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 1, "s5": 1, "s6": 2})
 			s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0", "s1", "s2", "s3", "s4"}})
-			s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": to, "s1": to, "s2": to, "s3": to, "s4": to})), nil, 0)
+			s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": to, "s1": to, "s2": to, "s3": to, "s4": to})))
 			s.wait(34)
 			for _, sensor := range []int{0, 4499} {
 				if reply := s.narrowAndAsk(sensor, 1); reply == nil || reply.High < 70 {

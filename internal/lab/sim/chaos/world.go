@@ -50,6 +50,9 @@ type Site struct {
 	Start time.Duration
 	// Drifting makes clocks run fast or slow. Samples, and so the truth, then follow their machine's clock.
 	Drifting bool
+	// LoggedEdits has new inventories go through the log, with the limits that they narrow.
+	// Otherwise they reach the servers directly, and those log the limits afterwards, as under a leader of level 1.
+	LoggedEdits bool
 	// Quick is for large sites. Messages are not encoded and take one step, work takes no time, and only replies are checked.
 	Quick bool
 	// These are as in node.Config.
@@ -94,6 +97,7 @@ type World struct {
 	// superseded has the earlier catalogs, by version.
 	superseded []*query.Catalog
 	version    uint64
+	proposals  []proposal
 	servers    []*server
 	machines   []*machine
 	processes  []*process

@@ -34,7 +34,7 @@ var hostBugs = []bug{
 	},
 	{
 		"a sensor that moves leaves its unlogged breach behind",
-		[]edit{{"engine/node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}, {"engine/evidence/last.go", "if _, denied := trace.deniedBy(sensor.Limits); denied {", "if false {"}},
+		[]edit{{"engine/node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}},
 		catcher{"lab/sim/chaos", "NotYetLogged", "after the first split"},
 	},
 	{
