@@ -141,3 +141,19 @@ func TestAnswerToResendEndsADoubtAboutPadding(t *testing.T) {
 		t.Errorf("the answer to resend gave %v", y.latest[0])
 	}
 }
+
+func TestRivalLeavesNoSampleUntilANewerValue(t *testing.T) {
+	y := newYard(specs(wire.Periodic, "a?heartbeat_ms=60000"))
+	y.pass(5 * time.Second)
+	y.sampler.Put(y.now, "feed://a", &Value{Number: 2, After: y.now, By: y.now, Newest: true})
+	y.pass(time.Second)
+	before := y.samples
+	y.sampler.Put(y.now, "feed://a", &Value{Number: 1500, After: y.now, By: y.now, Rival: true})
+	if y.pass(3 * time.Second); y.samples != before || len(y.outside) == 0 {
+		t.Errorf("it gave %d samples, and the excursions %v", y.samples-before, y.outside)
+	}
+	y.sampler.Put(y.now, "feed://a", &Value{Number: 3, After: y.now, By: y.now, Newest: true})
+	if y.pass(time.Second); y.latest[0] != 3 {
+		t.Errorf("a newer value gave %v", y.latest[0])
+	}
+}

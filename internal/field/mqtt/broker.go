@@ -44,7 +44,7 @@ var (
 
 // listener makes values of the messages that one filter matches.
 type listener interface {
-	// add may be given a source again, with another heartbeat.
+	// add may be given a source again, with another heartbeat or other facts.
 	add(from source.Published, address string, heartbeat time.Duration)
 	remove(from source.Published) (left int)
 	// granted says that the broker has taken the subscription, and settle that it has sent what it had retained.

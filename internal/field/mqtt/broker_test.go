@@ -38,11 +38,7 @@ type link struct {
 func newOddBroker(sources ...string) *oddBroker {
 	b := &oddBroker{yard: newYard(), retained: map[string]string{}, pace: 1}
 	b.Out = b
-	var specs []wire.Spec
-	for _, text := range sources {
-		specs = append(specs, wire.Spec{Source: text, Period: time.Second})
-	}
-	b.Enrol(b.now, 0, specs)
+	b.Enrol(b.now, 0, specsOf(sources...))
 	return b
 }
 

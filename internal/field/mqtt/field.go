@@ -13,6 +13,7 @@ import (
 var (
 	errMissed   = errors.New("its topic has another retained message, which may have been published while the station was not subscribed")
 	errEarlier  = errors.New("a message is stamped earlier than the one before it")
+	errTied     = errors.New("two values have one timestamp, so either may be the newer; stamp in milliseconds, or assume in_order")
 	errReplaced = errors.New("a message may be a copy of one that has since been replaced")
 )
 
@@ -27,8 +28,8 @@ type field struct {
 	// number is the last that was given to the sampler. It stands until a bad value follows. withdrawn says that one with this stamp was taken back.
 	number            float64
 	stands, withdrawn bool
-	// besideZero has the last number for each quality mark that is 0.
-	besideZero map[string]float64
+	// tied says that different numbers have had this stamp.
+	tied bool
 	// waits says that it has yet to be given its topic's suspect.
 	waits bool
 	pace  pace
@@ -70,7 +71,7 @@ func (f *field) takeEntry(m *message, value, when, quality trail) (skipped error
 	}
 	number, bad := value.end().number(len(value) == 1)
 	stamp, undated := f.stampOf(m, when)
-	return f.takeValue(m, number, cmp.Or(bad, f.checkRivals(value.end()), f.checkQuality(value, quality, number, bad == nil), undated), stamp)
+	return f.takeValue(m, number, cmp.Or(bad, f.checkRivals(value.end()), f.checkQuality(value, quality), undated), stamp)
 }
 
 func (f *field) stampOf(m *message, when trail) (stamp time.Time, undated error) {
@@ -101,7 +102,13 @@ func (f *field) takeValue(m *message, number float64, bad error, stamp time.Time
 		f.withdraw(m.now, bad)
 	case bad == nil && f.withdrawn && ties:
 		return errReplaced
+	case bad == nil && f.stands && ties && (f.tied || number != f.number) && !f.Facts.Has(source.InOrder):
+		v := m.value(number, nil, stamp)
+		f.tied, v.Newest, v.Rival = true, false, true
+		f.config.Put(m.now, f.address, v)
+		return errTied
 	default:
+		f.tied = false
 		f.stamp, f.number, f.stands, f.withdrawn = stamp, number, bad == nil, bad != nil && ties && (f.stands || f.withdrawn)
 		f.config.Put(m.now, f.address, m.value(number, bad, stamp))
 	}

@@ -40,22 +40,6 @@ func TestKnownBugSparkplugValueSeemsFresh(t *testing.T) {
 	}
 }
 
-// The data is of the life before, in which its alias was another metric's.
-func TestKnownBugDataThatABirthOvertookWithinATickIsBelieved(t *testing.T) {
-	y := newYard(metricSource + "m")
-	overtaken := uptime("NDATA", 1, 1, sentAgo(1), int16Metric("", 1, 33, stampedAgo(1)))
-	y.tell(Received, slices.Concat(said("NBIRTH", 0, 10, 1, 1), overtaken))
-	expectBug(t, "data with its birth's timestamp", y.shown(metricSource+"m"), "33 of 1s")
-}
-
-func TestKnownBugControlThatTurnsTrueUnaskedPassesForABoolean(t *testing.T) {
-	n := &terseNode{source: metricSource + "m&rebirth=wait", control: sparkplug.RebirthName, controlHasZero: true}
-	n.start()
-	n.live(time.Minute)
-	n.send("NDATA", n.metric("", 1))
-	expectBug(t, "a control that no birth follows", n.shown(n.source), "1 of")
-}
-
 func TestKnownBugBooleanWithAliasZeroAwaitsABirthThatIsNotAskedFor(t *testing.T) {
 	n := &terseNode{source: metricSource + "m&rebirth=wait", control: sparkplug.RebirthName, value: 1}
 	n.start()
@@ -64,19 +48,17 @@ func TestKnownBugBooleanWithAliasZeroAwaitsABirthThatIsNotAskedFor(t *testing.T)
 	expectBug(t, "its first fall", n.shown(n.source), errMayBeControls.Error())
 }
 
-func TestKnownBugPlainMessageThatTellsTooLittleIsBelieved(t *testing.T) {
-	for form, c := range map[string]struct{ path, payloads, want string }{
-		"a first list that lacks the tag":             {"0.v", `[{"id": "another", "v": 22}]`, "22 of"},
-		"a list with no names that lacks it":          {"0", `[480, 22]|[22]`, "22 of"},
-		"an older value with an equal timestamp":      {"v&time=t", `{"v": 2, "t": 1799999999}|{"v": 1, "t": 1799999999}`, "1 of"},
-		"a lost meter's last value, with a classic 0": {"v", `{"v": 22, "quality": 0}`, "22 of"},
-		"a classic 0 beside another gateway's":        {"v", `{"w": 22, "quality": 0}|{"v": 0, "quality": 0}`, "0 of"},
+// This source lacks fixed_places.
+func TestKnownBugPlaceInAListReadsAnotherTag(t *testing.T) {
+	for form, c := range map[string]struct{ path, payloads string }{
+		"a first list that lacks the tag":    {"0.v", `[{"id": "another", "v": 22}]`},
+		"a list with no names that lacks it": {"0", `[480, 22]|[22]`},
 	} {
-		y := newYard("mqtt://b/t?json="+c.path, "mqtt://b/t?json=w")
+		y := newYard("mqtt://b/t?json=" + c.path)
 		for payload := range strings.SplitSeq(c.payloads, "|") {
 			y.tell(Received, publication("t", []byte(payload)))
 		}
-		expectBug(t, form, y.shown("mqtt://b/t?json="+c.path), c.want)
+		expectBug(t, form, y.shown("mqtt://b/t?json="+c.path), "22 of")
 	}
 }
 
@@ -98,14 +80,11 @@ func TestKnownBugBacklogWhosePayloadsRepeatSeemsNew(t *testing.T) {
 	}
 }
 
-func TestKnownBugBrokerThatAnswersNoRollCallCountsTwice(t *testing.T) {
-	for form, sources := range map[string]string{"a second IP address": "a/t a.far/t", "a refused spare connection": "l/t l2/t"} {
-		h := newHost()
-		h.read(sources)
-		h.run(10 * time.Second)
-		expectBug(t, form, h.count(), "2 at 2")
-	}
-	expectBug(t, "a spare connection that is refused after the proof", joinFullPair("b/t"), "3 at 3")
+func TestKnownBugBrokerAtTwoAddressesCountsTwice(t *testing.T) {
+	h := newHost()
+	h.read("a/t a.far/t")
+	h.run(10 * time.Second)
+	expectBug(t, "a second IP address", h.count(), "2 at 2")
 }
 
 func TestKnownBugSoundMetricIsUnknownJustAfterABirth(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/internal/field/mqtt/sparkplug"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 var (
@@ -18,6 +19,7 @@ var (
 
 // metric is one that a sensor reads.
 type metric struct {
+	source.Metric
 	config    *Config
 	address   string
 	heartbeat time.Duration

@@ -62,12 +62,17 @@ func (y *yard) Send(_ uint64, data []byte) {
 	y.sent = append(y.sent, testtool.MustGet(packets.ReadPacket(bytes.NewReader(data))))
 }
 
-func (y *yard) enrol(station int, sources ...string) {
-	var specs []wire.Spec
+// specsOf takes each source's facts from after a tab.
+func specsOf(sources ...string) (specs []wire.Spec) {
 	for _, text := range sources {
-		specs = append(specs, wire.Spec{Source: text, Period: time.Second})
+		text, facts, _ := strings.Cut(text, "\t")
+		specs = append(specs, wire.Spec{Source: text, Assume: facts, Period: time.Second})
 	}
-	y.Enrol(y.now, station, specs)
+	return specs
+}
+
+func (y *yard) enrol(station int, sources ...string) {
+	y.Enrol(y.now, station, specsOf(sources...))
 	y.pass(2 * time.Second)
 }
 
@@ -135,9 +140,11 @@ func int16Metric(name string, alias, value uint64, more ...[]byte) []byte {
 }
 
 func (y *yard) shown(text string) string {
-	switch v, found := y.values[source.FedOf(text).Address()]; {
+	switch v, found := y.values[source.FedOf(specsOf(text)[0].Source).Address()]; {
 	case !found:
 		return "nothing"
+	case v.Rival:
+		return "a doubt"
 	case v.Bad != "":
 		return v.Bad
 	default:
@@ -177,7 +184,7 @@ func TestCopyOfAMessageDoesNotUndoWhatFollowedIt(t *testing.T) {
 		want          string
 	}{
 		{will, retained("10", 5), "not a JSON"}, {will, live("10", 5), "not a JSON"}, {will, retained("20", 4), "not a JSON"},
-		{live("90", 5), retained("10", 5), "retained"}, {live("null", 5), retained("10", 5), "not a finite"},
+		{live("90", 5), retained("10", 5), "a doubt"}, {live("null", 5), retained("10", 5), "not a finite"},
 		{will, live("20", 4), "20 of 4s"}, {will, retained("20", -1), "not a JSON"}, {retained("20", 3), live("15", 4), "retained"},
 	} {
 		const text = "mqtt://b/t?json=v&time=t"

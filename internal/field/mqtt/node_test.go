@@ -257,3 +257,26 @@ func TestHostsAreStaggeredAfterEachSharedRequest(t *testing.T) {
 		t.Errorf("its turn is at %v", b.turnAt.Sub(0))
 	}
 }
+
+// The first data may be of the life before, in which its alias was another metric's.
+func TestDataWithItsBirthsTimestampAwaitsALaterMessageInSequence(t *testing.T) {
+	tied := func(seq uint64) []byte {
+		return uptime("NDATA", seq, 2, sentAgo(2), int16Metric("", 1, 33, stampedAgo(2)))
+	}
+	for name, c := range map[string]struct {
+		then []byte
+		want string
+	}{
+		"nothing more":                {nil, errMayPrecede.Error()},
+		"more with that timestamp":    {tied(2), errMayPrecede.Error()},
+		"the true first data":         {uptime("NDATA", 1, 0, sentAgo(0)), errGap.Error()},
+		"a later message in sequence": {uptime("NDATA", 2, 0, sentAgo(0)), "33 of 0s"},
+		"another birth":               {said("NBIRTH", 0, 20, 0, 0), "20 of 0s"},
+	} {
+		y := newYard(metricSource + "m")
+		y.tell(Received, slices.Concat(said("NBIRTH", 0, 10, 2, 2), tied(1), c.then))
+		if got := y.shown(metricSource + "m"); got != c.want {
+			t.Errorf("after %s, it gave %s, want %s", name, got, c.want)
+		}
+	}
+}

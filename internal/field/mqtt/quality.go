@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -11,28 +10,28 @@ import (
 )
 
 var (
-	errNotGood   = errors.New("its quality is missing, or not good")
-	qualityNames = []string{"q", "quality", "qual", "qualitycode", "opcquality", "dataquality", "status", "statuscode", "validity", "valid", "isvalid", "good", "isgood", "online", "connected"}
-	badWord      = regexp.MustCompile(`(?i)^(status)?(bad|uncertain)|\bstatus(bad|uncertain)|^(invalid|questionable|stale|offline|disconnected|not.?connected|unavailable|timeout|error)`)
+	errNotGood = errors.New("its quality is missing, or not good")
+	// Classic OPC says good by 192 and bad by 0. IEC 104 has it the other way round.
+	errUnstatedCode = errors.New("its quality is a number, which gateways use in different ways; say which is good, as in quality=FIELD&good=192, or add quality=none")
+	qualityNames    = []string{"q", "quality", "qual", "qualitycode", "opcquality", "dataquality", "status", "statuscode", "validity", "valid", "isvalid", "good", "isgood", "online", "connected"}
+	badWord         = regexp.MustCompile(`(?i)^(status)?(bad|uncertain)|\bstatus(bad|uncertain)|^(invalid|questionable|stale|offline|disconnected|not.?connected|unavailable|timeout|error)`)
 )
 
-// checkQuality fails if the publisher says that a value is not to be trusted.
-func (f *field) checkQuality(value, stated trail, number float64, isNumber bool) error {
-	m := marks{field: f, hadGoodCode: f.recall(someGoodCode) != "", value: number, isNumber: isNumber}
+// checkQuality fails unless nothing that the publisher says casts doubt on a value.
+func (f *field) checkQuality(value, stated trail) error {
 	switch {
 	case f.QualityField == "none":
 		return nil
 	case f.QualityField == "":
-		return m.checkUsual(value, nil)
-	case stated == nil, f.Good != "" && stated.end().word() != f.Good:
+		return marks{}.checkUsual(value, nil)
+	case stated == nil, f.Good != "" && !slices.Contains(strings.Split(f.Good, ","), stated.end().word()):
 		return errNotGood
 	case f.Good == "":
-		if err := m.checkMark(kindOfStated(stated.end().name), len(stated)-2, stated.end()); err != nil {
+		if err := (marks{}).checkMark(kindOfStated(stated.end().name), stated.end()); err != nil {
 			return err
 		}
 	}
-	m.skipsCodes = true
-	return m.checkUsual(value, stated)
+	return marks{skipsCodes: true}.checkUsual(value, stated)
 }
 
 // kindOfStated takes a number for a code of quality, unless the mark's name says what it means.
@@ -47,16 +46,12 @@ func kindOfStated(name string) string {
 
 // marks judges the quality marks of one message.
 type marks struct {
-	*field
-	hadGoodCode bool // In an earlier message.
-	value       float64
-	isNumber    bool
 	// skipsCodes leaves out the numbers that gateways use in several ways. A source that states its quality has settled which counts.
 	skipsCodes bool
 }
 
-// checkUsual looks beside the value, and beside each object that holds it. No good mark outweighs a bad one, but each is learnt from.
-func (f marks) checkUsual(value, stated trail) (first error) {
+// checkUsual looks beside the value, and beside each object that holds it. No good mark outweighs a bad one.
+func (f marks) checkUsual(value, stated trail) error {
 	for i := range value[:len(value)-1] {
 		stems := value.stemsAt(i)
 		for _, name := range qualityNames {
@@ -64,15 +59,15 @@ func (f marks) checkUsual(value, stated trail) (first error) {
 				if value.passes(q) || stated.passes(q) {
 					continue
 				}
-				err := f.checkMark(name, i, q)
-				if errors.Is(err, errNotGood) {
-					err = fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
+				if err := f.checkMark(name, q); errors.Is(err, errNotGood) {
+					return fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
+				} else if err != nil {
+					return err
 				}
-				first = cmp.Or(first, err)
 			}
 		}
 	}
-	return first
+	return nil
 }
 
 // stemsAt returns the ways in which the name of a mark at one step may begin.
@@ -104,32 +99,30 @@ func (t trail) passes(d *document) bool {
 }
 
 // checkMark judges an object by its validity, and by its code.
-func (f marks) checkMark(name string, depth int, q *document) error {
+func (f marks) checkMark(name string, q *document) error {
 	parts, validity := slices.Concat(q.allUsual("code"), q.allUsual("symbol"), q.allUsual("value")), q.usual("validity")
 	switch {
-	case validity != nil && f.checkWord("validity", validity.word(), codes{}) != nil:
+	case validity != nil && f.checkWord("validity", validity.word()) != nil:
 		return errNotGood
 	case slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }):
 		return errNotGood
 	}
-	return f.checkWord(name, append(parts, q)[0].word(), codes{f, q.name, depth})
+	f.skipsCodes = f.skipsCodes || slices.ContainsFunc(parts, func(part *document) bool { return strings.EqualFold(part.word(), "good") })
+	return f.checkWord(name, append(parts, q)[0].word())
 }
 
 // checkWord allows for a q that is reactive power, and for a status that is the state of a switch.
-func (f marks) checkWord(name, word string, mark codes) error {
+func (f marks) checkWord(name, word string) error {
 	isBad, hasCodes := false, strings.Contains(name, "qual")
 	switch code, err := codeOf(word); {
 	case err != nil:
-		if hasCodes && strings.EqualFold(word, "true") {
-			f.learn(someGoodCode, "yes")
-		}
 		isBad = badWord.MatchString(word) || name != "status" && strings.EqualFold(word, "false")
 	case name == "q":
 	case code >= 1<<30 || code <= -1<<30: // OPC UA's codes for uncertain and bad.
 		isBad = true
 	case hasCodes && f.skipsCodes:
 	case hasCodes:
-		return mark.check(code)
+		return errUnstatedCode
 	case name == "validity":
 		isBad = code != 0
 	default:

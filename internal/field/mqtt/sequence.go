@@ -11,16 +11,18 @@ import (
 const maxUnripe = 256
 
 var (
-	errGap       = errors.New("a message of its node is missing or out of sequence")
-	errBackwards = errors.New("its node's timestamps have gone backwards")
-	errOldBirth  = errors.New("its birth is stamped before the station subscribed, so it may be a copy; check that both clocks are right")
-	errMayBeCopy = errors.New("its birth has no new timestamp, so it may be a copy of an old one")
+	errGap        = errors.New("a message of its node is missing or out of sequence")
+	errBackwards  = errors.New("its node's timestamps have gone backwards")
+	errOldBirth   = errors.New("its birth is stamped before the station subscribed, so it may be a copy; check that both clocks are right")
+	errMayPrecede = errors.New("its node's data has the timestamp of its birth, so it may be of the life before")
+	errMayBeCopy  = errors.New("its birth has no new timestamp, so it may be a copy of an old one")
 )
 
 // sequence orders a node's messages, and tells its births from copies of old ones.
 //
 // The rule: nothing that was sent before the latest birth is used, and a birth counts only once there is news of its life.
 // Either it is news itself, or it is the only birth before the next news, which follows it in sequence and cannot follow the life before.
+// Data with the birth's own timestamp counts only once a later message has followed it in sequence.
 // Values and aliases show nothing, since a node may be born with any.
 type sequence struct {
 	history
@@ -33,6 +35,8 @@ type sequence struct {
 	// These are of the last birth. It was timely if a metric had the time of the birth, and is hopeless if no news can prove it.
 	digest                                 uint32
 	timely, awaitsNews, unproven, hopeless bool
+	// mayPrecede says that data has come which that birth may have overtaken. If so, this life's own messages will show a gap.
+	mayPrecede bool
 	// unripe has the digests of messages with future timestamps, whose copies would be news once that time had come.
 	unripe []uint32
 }
@@ -51,6 +55,9 @@ func (s *sequence) take(r *report, birthIsOwed bool) (isNews bool, err error) {
 	} else if isNews && s.awaitsNews {
 		s.hopeless = s.hopeless || s.unproven && seq-s.lifeNext <= s.spread
 		s.awaitsNews, s.unproven = false, s.hopeless
+	}
+	if !r.sent.IsZero() || isBirth {
+		s.mayPrecede = !isBirth && !r.sent.After(s.born) && (s.mayPrecede || r.isData())
 	}
 	if s.next = seq + 1; isNews {
 		s.lifeNext, s.spread = s.next, 0

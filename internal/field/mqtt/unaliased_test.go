@@ -88,33 +88,51 @@ func TestReportOfAControlWithAliasZeroIsNoOtherMetrics(t *testing.T) {
 	}
 }
 
-func TestMetricWithAliasZeroIsDoubtedOnlyOnce(t *testing.T) {
+func TestControlsReportCountsForABooleanOnlyOnceABirthRepeatsIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		options string
-		deaf    bool
-		// It is read this long after the last of its first changes.
-		first []uint64
-		wait  time.Duration
+		options     string
+		deaf, agree bool
 	}{
-		"obeys, and falls":   {"m", false, []uint64{0}, time.Second},
-		"obeys, and rises":   {"m", false, []uint64{1}, time.Second},
-		"ignores requests":   {"m", true, []uint64{0, 1}, 5 * time.Second},
-		"may never be asked": {"m&rebirth=wait", false, []uint64{0, 1}, 0},
+		"may never be asked":                  {options: "m&rebirth=wait"},
+		"ignores requests":                    {options: "m", deaf: true},
+		"was once born with the same boolean": {options: "m", agree: true},
 	} {
-		for _, control := range []string{sparkplug.RebirthName, sparkplug.LifeName} {
-			n := &terseNode{source: metricSource + c.options, control: control, deaf: c.deaf, value: 1 - c.first[0]}
-			n.start()
-			n.live(10 * time.Second)
-			for _, value := range c.first {
-				n.change(value)
+		n := &terseNode{source: metricSource + c.options, control: sparkplug.RebirthName, controlHasZero: true, deaf: c.deaf}
+		n.start()
+		n.live(time.Minute)
+		if n.send("NDATA", n.metric("", 1)); c.agree {
+			n.value = 1
+			n.live(time.Minute)
+			n.send("NDATA", n.metric("", 0))
+		}
+		for range 40 {
+			if n.shows(1 - n.value) {
+				t.Fatalf("a node that %s passed off its control's value", name)
 			}
-			n.live(c.wait)
-			for step := range 2 * auditEvery / time.Second {
-				if !n.shows(n.value) || n.births > 4 {
-					t.Fatalf("at step %d beside %s, a node that %s gave %s after %d births", step, control, name, n.shown(n.source), n.births)
-				}
-				n.live(time.Second)
-				n.change(1 - n.value)
+			n.live(time.Second)
+		}
+	}
+}
+
+func TestMetricWithAliasZeroIsRead(t *testing.T) {
+	const stated = "\tstandard_controls"
+	for name, c := range map[string]struct {
+		options, control string
+		gap              time.Duration
+		mostBirths       int
+	}{
+		"by a birth at each change":    {"m", sparkplug.RebirthName, 10 * time.Second, 24},
+		"by a number that is no bdSeq": {"m", sparkplug.LifeName, time.Second, 2},
+		"by its fact":                  {"m" + stated, sparkplug.RebirthName, 0, 2},
+		"by its fact, with no births":  {"m&rebirth=wait" + stated, sparkplug.RebirthName, 0, 1},
+	} {
+		n := &terseNode{source: metricSource + c.options, control: c.control}
+		n.start()
+		n.live(10 * time.Second)
+		for step := range 20 {
+			n.change(1 - n.value)
+			if n.live(c.gap); !n.shows(n.value) || n.births > c.mostBirths {
+				t.Fatalf("%s, step %d gave %s after %d births", name, step, n.shown(n.source), n.births)
 			}
 		}
 	}

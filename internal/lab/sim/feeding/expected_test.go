@@ -15,27 +15,25 @@ import (
 const (
 	gaplessLoss = "after a loss that left no gap"
 	recentBirth = "just after a birth"
-	tiedData    = "after a birth that overtook data with its own timestamp"
 )
 
 var knownFailures = map[string]map[uint64]string{
 	"TestCopiesOfBirthsBringNothingBack":                         {2200014: gaplessLoss, 9801140: gaplessLoss},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {900249: gaplessLoss},
-	"TestConformingNodesWithCoarseClocksStayTrue":                {43000402: tiedData},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {9700520: recentBirth},
-	"TestSoundNodesAreAnsweredBesideAnotherStation":              {9800733: recentBirth},
 }
 
 // onceFailed must pass. Some of them do so only because their runs have changed.
 var onceFailed = map[string][]uint64{
 	"TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample": {2065},
 	"TestExactAgesKeepTheirOrderThroughRepeatedStops":             {8830092},
+	"TestSoundNodesAreAnsweredBesideAnotherStation":               {9800733},
 	"TestPaddedAgesDropNoNewerValue":                              {1100088},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068, 9400541, 9400629},
 	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
 	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 9400256, 9400512, 9600635},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306, 2201482, 9401041, 9700804},
-	"TestConformingNodesWithCoarseClocksStayTrue":                 {9400225, 9400384, 9401751},
+	"TestConformingNodesWithCoarseClocksStayTrue":                 {9400225, 9400384, 9401751, 43000402},
 	"TestPublishedSensorsStayTrueWhenClocksDisagree":              {1787, 21004233},
 }
 
@@ -72,12 +70,8 @@ func (w *world) knownForm() string {
 		// The data is of another life, which had other values and may have had other aliases.
 		for _, n := range w.broker.nodes {
 			isAbout := func(q *quantity) bool { return strings.Contains(fault, q.id+" was") }
-			switch node := filterOf(n.topic("NDATA")); {
-			case !slices.ContainsFunc(n.metrics, isAbout):
-			case slices.Contains(w.broker.gapless, node):
+			if slices.ContainsFunc(n.metrics, isAbout) && slices.Contains(w.broker.gapless, filterOf(n.topic("NDATA"))) {
 				return gaplessLoss
-			case slices.Contains(w.broker.tied, node):
-				return tiedData
 			}
 		}
 	case strings.Contains(fault, "the healed site did not answer") && w.lastRefusalMetABirth():

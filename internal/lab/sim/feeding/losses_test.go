@@ -4,31 +4,12 @@ import (
 	"strings"
 
 	"halden.example/bracket/internal/field/mqtt/sparkplug"
-	"halden.example/bracket/internal/model/clock"
 )
 
 // numbering is the number that a subscriber expects next from a node, and whether it has missed a message since its last.
 type numbering struct {
 	next   uint64
 	missed bool
-}
-
-// birth is the last that a subscriber was sent by a node.
-type birth struct {
-	measured clock.Time
-	stamp    uint64
-}
-
-// noteTie notes data that a birth has overtaken, if neither its number nor its timestamp shows that.
-func (b *broker) noteTie(c *connection, p publication, payload *sparkplug.Payload) {
-	node := filterOf(p.topic)
-	if last := c.births[node]; strings.Contains(p.topic, "/NBIRTH/") {
-		c.births[node] = birth{p.measured, payload.Stamp}
-	} else if p.measured < last.measured && payload.Stamp == last.stamp && payload.Seq == c.numbers[node].next {
-		if b.tracef("that data is of the life before"); len(b.faults) == 0 {
-			b.tied = append(b.tied, node)
-		}
-	}
 }
 
 // noteMessage traces a node's message, and notes a loss that its numbers do not show.
@@ -52,7 +33,6 @@ func (b *broker) noteMessage(c *connection, p publication, lost bool) {
 	case isCopy:
 		c.numbers[node] = numbering{number + 1, was.missed}
 	default:
-		b.noteTie(c, p, &payload)
 		if strings.Contains(p.topic, "/NBIRTH/") {
 			b.bornAt = append(b.bornAt, b.now)
 		} else if was.missed && number == was.next {

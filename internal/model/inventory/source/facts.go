@@ -22,6 +22,7 @@ const (
 	InOrder
 	SharedKey
 	OwnBroker
+	StandardControls
 )
 
 // Word is how the column assume names one fact.
@@ -38,10 +39,11 @@ var Words = []Word{
 	{SoleMaster, "sole_master", []string{"modbus", "iec104"}, "No reply to another master's request can reach this station."},
 	{FixedNamespaces, "fixed_namespaces", []string{"opc.tcp"}, "The server's namespace indices never change, even if it is restarted, reconfigured or replaced."},
 	{FixedPlaces, "fixed_places", []string{"mqtt"}, "Each place in the message's list always holds the same tag."},
-	{PromptDelivery, "prompt_delivery", []string{"mqtt", "sparkplug", "feed"}, "Each value is delivered as soon as it is measured; nothing on its way queues it or sends it again later."},
-	{InOrder, "in_order", []string{"feed"}, "Values are written in the order in which they were measured."},
-	{SharedKey, "shared_key", []string{"feed"}, "Several sensors of one process are meant to read this key."},
-	{OwnBroker, "own_broker", []string{"mqtt", "sparkplug"}, "This station's broker is its own, although another station reaches one at the same address."},
+	{PromptDelivery, "prompt_delivery", []string{"mqtt", "sparkplug"}, "Each message is delivered as soon as it is made; no publisher, bridge or broker queues it, or sends it again later."},
+	{InOrder, "in_order", []string{"feed", "mqtt"}, "Values are written, and arrive, in the order in which they were measured."},
+	{SharedKey, "shared_key", []string{"feed"}, "This sensor is meant to read a key that another sensor of its process reads too."},
+	{OwnBroker, "own_broker", []string{"mqtt", "sparkplug"}, "No other name or port at this broker's IP address leads to the same broker."},
+	{StandardControls, "standard_controls", []string{"sparkplug"}, "The node gives no alias to bdSeq or Node Control/Rebirth."},
 }
 
 // Has reports whether all of those facts are stated.
