@@ -19,8 +19,9 @@
 //     paused between the two, or keeps its own queue for over a second after a stall, makes a value seem newer than it is.
 //   - Two values of a key that were measured within Prompt of each other may count in either order, unless they come
 //     over one connection and the second is no older by its age_ms.
-//   - Of two values whose dates overlap, the one that comes later is the newer if both ends of its date are later too,
-//     unless its age has fallen from one that two values in a row have had.
+//   - Values in a row whose margins agree to within Prompt are padded alike, so their ages order them. A missing margin is the whole age.
+//   - A value that is repeated in answer to resend is its feeder's newest.
+//   - If a source states in_order, so are the lines of each connection.
 //   - While two processes host one station, both are given every value.
 package feed
 

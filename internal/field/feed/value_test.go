@@ -23,7 +23,10 @@ func TestValueIsDroppedOnlyIfItIsSurelyOlder(t *testing.T) {
 		"a margin too small to count": {``, `,"age_ms":2000,"margin_ms":500`, 0, 1},
 		"an age that spans a stop":    {``, `,"age_ms":2000,"margin_ms":0`, 1, doubt},
 		"a late value after a padded": {`,"age_ms":2000`, `,"age_ms":1500,"margin_ms":0`, 0, doubt},
-		"a steady lag":                {`,"age_ms":2000`, `,"age_ms":2300`, 0, 2},
+		"a steady lag":                {`,"age_ms":2000`, `,"age_ms":2050`, 0, 2},
+		"an age that falls":           {`,"age_ms":3000`, `,"age_ms":2000`, 0, doubt},
+		"an age that rises":           {`,"age_ms":2000`, `,"age_ms":2300`, 0, doubt},
+		"exact ages":                  {`,"age_ms":3000,"margin_ms":0`, `,"age_ms":2000,"margin_ms":0`, 0, 2},
 		"a steady margin":             {`,"age_ms":2000,"margin_ms":2000`, `,"age_ms":2010,"margin_ms":2000`, 0, 2},
 		"a new value after a stop":    {``, ``, 1, 2},
 	} {
@@ -89,35 +92,49 @@ func TestValueWhoseAgeFallsDoesNotReplaceOneThatMayBePadded(t *testing.T) {
 	}
 }
 
-// Each program writes in order, with true ages and no margin. It says when its line k is measured and written, in milliseconds.
-func TestLaggingProgramsAreSeldomDoubted(t *testing.T) {
+// Each program writes in order, with true ages. It says when its line k is measured and written, in milliseconds.
+// Only one whose values never overlap, or whose lag is steady, can do without both a margin and the fact.
+func TestLaggingProgramsAreNotDoubted(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, c := range map[string]struct {
-		line        func(k int) (measured, written int)
-		mostInDoubt float64
+		line         func(k int) (measured, written int)
+		needsNothing bool
 	}{
-		"a steady lag":        {func(k int) (int, int) { return 200 * k, 200*k + 1000 + random.IntN(80) }, 0},
-		"batches":             {func(k int) (int, int) { return 1000 * k, k/5*5000 + 5000 }, 0},
-		"quick batches":       {func(k int) (int, int) { return 20 * k, k/50*1000 + 1500 + k%50 }, 0},
-		"a polled cache":      {func(k int) (int, int) { return k / 5 * 1000, 200*k + 1300 }, 0},
-		"a lag within a gap":  {func(k int) (int, int) { return 1000 * k, 1000*k + random.IntN(1000) }, 0},
-		"a lag beyond a gap":  {func(k int) (int, int) { return 1000 * k, 1000*k + 2000 + random.IntN(1000) }, 0.02},
-		"a little jitter":     {func(k int) (int, int) { return 1000 * k, 1000*k + 2000 + random.IntN(300) }, 0.02},
-		"a backlog that ends": {func(k int) (int, int) { return 1000*k + min(k/500, 1)*3000, 1000*k + 5000 }, 0.002},
+		"a steady lag":        {func(k int) (int, int) { return 200 * k, 200*k + 1000 + random.IntN(80) }, true},
+		"batches":             {func(k int) (int, int) { return 1000 * k, k/5*5000 + 5000 }, false},
+		"quick batches":       {func(k int) (int, int) { return 20 * k, k/50*1000 + 1500 + k%50 }, false},
+		"a polled cache":      {func(k int) (int, int) { return k / 5 * 1000, 200*k + 1300 }, false},
+		"a lag within a gap":  {func(k int) (int, int) { return 1000 * k, 1000*k + random.IntN(1000) }, true},
+		"a lag beyond a gap":  {func(k int) (int, int) { return 1000 * k, 1000*k + 2000 + random.IntN(1000) }, false},
+		"a backlog that ends": {func(k int) (int, int) { return 1000*k + min(k/500, 1)*3000, 1000*k + 5000 }, false},
 	} {
-		var n newest
-		var inDoubt, last int
+		var exact, stated, bare newest
 		for k := range 2000 {
 			measured, written := c.line(k)
-			if n.inDoubt {
-				inDoubt += written - last
-			}
 			at, age := clock.StartOf(int64(written), time.Millisecond), time.Duration(written-measured)*time.Millisecond
-			n.take(&Value{Number: float64(measured), After: at, By: at, Age: age, Margin: age, Sender: 1})
-			last = written
+			v := Value{Number: float64(measured), After: at, By: at, Age: age, Sender: 1}
+			exact.take(&v)
+			v.Margin = age
+			bare.take(&v)
+			v.inOrder = true
+			if stated.take(&v); !exact.is(&v) || !stated.is(&v) || c.needsNothing && !bare.is(&v) {
+				t.Fatalf("with %s, line %d counts as %v with a margin, %v with the fact and %v with neither", name, k, exact.is(&v), stated.is(&v), bare.is(&v))
+			}
 		}
-		if share := float64(inDoubt) / float64(last); share > c.mostInDoubt {
-			t.Errorf("with %s, it is in doubt for %.1f%% of the time", name, 100*share)
+	}
+}
+
+func TestOlderValueDoesNotReplaceOneThatWasPaddedOnce(t *testing.T) {
+	for facts, want := range map[string]float64{"": 90, "in_order": 10} {
+		list := specs(wire.Periodic, "a?heartbeat_ms=60000")
+		list[0].Assume = facts
+		y := newYard(list)
+		y.pass(5 * time.Second)
+		y.write(`{"key":"a","value":90,"age_ms":3000}`)
+		y.pass(time.Second)
+		y.write(`{"key":"a","value":10,"age_ms":2000}`)
+		if y.pass(3 * time.Second); y.latest[0] != want {
+			t.Errorf("with %q, the last sample is %v", facts, y.latest[0])
 		}
 	}
 }

@@ -51,8 +51,10 @@ type listener interface {
 	granted(at arrival)
 	settle(now clock.Time)
 	take(m *message)
-	// restsOnPings reports whether nothing else dated its last message.
+	// restsOnPings reports whether nothing else, not even a stated fact, dated its last message.
 	restsOnPings() bool
+	// allState reports whether each of its sources states a fact.
+	allState(fact source.Facts) bool
 	// interrupt says that messages may have been lost.
 	interrupt(now clock.Time, cause error)
 	why(from source.Published) error
@@ -109,7 +111,7 @@ type broker struct {
 
 func newBroker(c *Client, at source.Broker) *broker {
 	return &broker{
-		Broker: at, identity: identity{name: source.PlainAddress(at.Address)}, client: c, config: &c.Config,
+		Broker: at, identity: identity{Identity: feed.Identity{Name: source.PlainAddress(at.Address)}, recallAt: clock.Never}, client: c, config: &c.Config,
 		subscriptions: map[string]*subscription{}, dotted: map[string]string{}, pingEvery: longestPingGap,
 		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, errand: errand{aside: newAside()}, bridges: newBridges(),
 		retryAt: -clock.Never, retryIn: firstRetry,

@@ -58,6 +58,9 @@ func (f *field) take(m *message, content *document) (skipped error) {
 	return skipped
 }
 
+// isUndated reports whether the station must look for copies and backlogs by itself.
+func (f *field) isUndated() bool { return f.TimeField == "" && !f.Facts.Has(source.PromptDelivery) }
+
 func (f *field) isIn(content *document) bool {
 	return content.check(f.Field) == nil && content.find(f.Field) != nil
 }

@@ -11,22 +11,27 @@ import (
 	"halden.example/bracket/internal/model/inventory/source"
 )
 
-// After so many spoilt roll calls in a row, a broker has none for rollCallRest. It may allow a user only one connection.
 const (
+	// After so many spoilt roll calls in a row, a broker has none for rollCallRest. It may allow a user only one connection.
 	spoiltRollCalls = 2
 	rollCallRest    = time.Hour
+	// One that has only refused its spare connection is called again after recallAfter.
+	recallAfter = 2 * time.Minute
 )
 
 // identity is what is known of which broker a name leads to.
 type identity struct {
-	// peer is the address that it last reached. name is equal for all that are known to be one broker.
-	peer, name string
+	feed.Identity
+	// peer is the address that it last reached.
+	peer string
 	// It may not subscribe to the filters in held until its roll call is over. The last was calledIn, during the session calledOn.
 	held     map[string]bool
 	calledOn *session
 	calledIn *rollCall
 	spoilt   int
 	spoiltAt clock.Time
+	// recallAt is Never unless it has failed to answer.
+	recallAt clock.Time
 }
 
 // route is equal only for brokers that must be one. With TLS, one address can serve a different broker for each name.
@@ -37,9 +42,9 @@ func (b *broker) route() string {
 	return source.PlainAddress(b.Address)
 }
 
-func (b *broker) identify(name string) {
-	if b.name = name; b.config.Identified != nil {
-		b.config.Identified(b.Broker, b.name)
+func (b *broker) identify(name string, answered bool) {
+	if b.Identity = (feed.Identity{Name: name, Host: strings.TrimRight(b.peer, "0123456789"), Answered: answered}); b.config.Identified != nil {
+		b.config.Identified(b.Broker, b.Identity)
 	}
 }
 
@@ -48,13 +53,13 @@ func (b *broker) reach(peer string) {
 		return
 	}
 	b.peer = peer
-	name := b.route()
+	name, answered := b.route(), false
 	for _, other := range b.client.brokers {
 		if other != b && other.peer == peer && other.route() == b.route() {
-			name = other.name
+			name, answered = other.Name, other.Answered
 		}
 	}
-	b.identify(name)
+	b.identify(name, answered)
 }
 
 // namesakes are brokers at one IP address that have a topic in common, so that a sum might count its value twice.
@@ -69,7 +74,7 @@ func (c *Client) findNamesakes(now clock.Time) {
 	var hosts []string
 	byHost := map[string][]*broker{}
 	for _, b := range c.brokers {
-		host := strings.TrimRight(b.peer, "0123456789")
+		host := b.Host
 		if host == "" || b.session == nil || !b.session.accepted || b.spoilt >= spoiltRollCalls && now.Sub(b.spoiltAt) < rollCallRest {
 			continue
 		} else if byHost[host] = append(byHost[host], b); len(byHost[host]) == 2 {
@@ -96,15 +101,17 @@ func withCommonTopics(brokers []*broker) (_ []*broker, common map[string]bool) {
 	routes, common := map[string]string{}, map[string]bool{}
 	for _, b := range brokers {
 		own := b.route()
-		for filter := range b.subscriptions {
-			if routes[filter] = cmp.Or(routes[filter], own); routes[filter] != own {
+		for filter, s := range b.subscriptions {
+			if s.allState(source.OwnBroker) {
+				continue
+			} else if routes[filter] = cmp.Or(routes[filter], own); routes[filter] != own {
 				common[filter] = true
 			}
 		}
 	}
 	return slices.DeleteFunc(brokers, func(b *broker) bool {
 		for filter := range common {
-			if b.subscriptions[filter] != nil {
+			if s := b.subscriptions[filter]; s != nil && !s.allState(source.OwnBroker) {
 				return false
 			}
 		}
@@ -113,6 +120,11 @@ func withCommonTopics(brokers []*broker) (_ []*broker, common map[string]bool) {
 }
 
 func (c *Client) callRolls(now clock.Time) (next clock.Time) {
+	for _, b := range c.brokers {
+		if now >= b.recallAt {
+			b.recallAt, b.calledOn, c.rearranged = clock.Never, nil, true
+		}
+	}
 	before := len(c.namesakes)
 	if c.namesakes = slices.DeleteFunc(c.namesakes, func(n namesakes) bool { return n.tick(now) }); c.rearranged || len(c.namesakes) < before {
 		for _, b := range c.brokers {
@@ -136,10 +148,14 @@ func (n namesakes) tick(now clock.Time) (isOver bool) {
 		if m.hangUp(); m.session != m.main {
 			m.spoilt, m.spoiltAt = m.spoilt+1, now
 		}
-		for _, b := range m.client.brokers {
-			if !isSpoilt && b.route() == m.route() {
-				b.identify(m.group)
-			}
+		switch {
+		case isSpoilt && m.spoilt >= spoiltRollCalls:
+			m.conclude(m.Name, now.Add(rollCallRest))
+		case isSpoilt:
+		case m.refused:
+			m.conclude(m.group, now.Add(recallAfter))
+		default:
+			m.conclude(m.group, clock.Never)
 		}
 	}
 	for i := 0; i < len(n.brokers) && !isSpoilt; i++ {
@@ -147,4 +163,14 @@ func (n namesakes) tick(now clock.Time) (isOver bool) {
 		b.calledOn, b.calledIn, b.spoilt = b.session, n.call, 0
 	}
 	return true
+}
+
+// conclude gives a verdict to all that share its route. Only one that has not answered is recalled.
+func (m *member) conclude(name string, recallAt clock.Time) {
+	for _, b := range m.client.brokers {
+		if b.route() == m.route() {
+			b.identify(name, recallAt == clock.Never)
+		}
+	}
+	m.recallAt = recallAt
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
+	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/model/inventory/source"
-	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -22,7 +22,7 @@ type host struct {
 	*yard
 	guests []*guest
 	// names is what each source's broker is known as, and subscribedAs what it was when the source last subscribed.
-	names, subscribedAs map[string]string
+	names, subscribedAs map[string]feed.Identity
 	dialled             int
 	// full is a broker that takes no more connections.
 	full byte
@@ -42,8 +42,8 @@ func (g *guest) peer() string {
 }
 
 func newHost() *host {
-	h := &host{yard: newYard(), names: map[string]string{}, subscribedAs: map[string]string{}}
-	h.Out, h.Identified = h, func(b source.Broker, as string) { h.names[b.Address] = as }
+	h := &host{yard: newYard(), names: map[string]feed.Identity{}, subscribedAs: map[string]feed.Identity{}}
+	h.Out, h.Identified = h, func(b source.Broker, as feed.Identity) { h.names[b.Address] = as }
 	return h
 }
 
@@ -65,11 +65,11 @@ func (h *host) end(g *guest) {
 }
 
 func (h *host) read(sources string) {
-	var specs []wire.Spec
-	for text := range strings.FieldsSeq(sources) {
-		specs = append(specs, wire.Spec{Source: "mqtt://" + text, Period: time.Second})
+	var texts []string
+	for text := range strings.SplitSeq(sources, " ") {
+		texts = append(texts, "mqtt://"+text)
 	}
-	h.Enrol(h.now, 0, specs)
+	h.Enrol(h.now, 0, specsOf(texts...))
 }
 
 func (h *host) run(d time.Duration) {
@@ -115,7 +115,7 @@ func (h *host) count() string {
 	readers, brokers := 0, map[string]bool{}
 	for _, g := range h.guests {
 		if g.filters["t"] {
-			readers, brokers[h.names[g.address]] = readers+1, true
+			readers, brokers[h.names[g.address].Name] = readers+1, true
 		}
 	}
 	return fmt.Sprint(readers, " at ", len(brokers))
@@ -219,5 +219,48 @@ func TestBrokerThatTakesNoSpareConnectionOustsNobody(t *testing.T) {
 	h.end(h.guests[2])
 	if h.run(5 * time.Second); h.count() != "2 at 2" {
 		t.Errorf("after a spare connection broke, they are %s", h.count())
+	}
+}
+
+func (h *host) unanswered() (names []string) {
+	for address, as := range h.names {
+		if !as.Answered {
+			names = append(names, strings.TrimSuffix(address, ":8883"))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func TestBrokerThatAnswersNoRollCallMayBeAnyAtItsAddress(t *testing.T) {
+	for sources, want := range map[string]string{"a/t b/t": "[]", "l/t l2/t": "[l l2]", "a/t r/t": "[r]", "a/t o/t b/t": "[o]"} {
+		h := newHost()
+		h.read(sources)
+		if h.run(30 * time.Second); fmt.Sprint(h.unanswered()) != want {
+			t.Errorf("of %s, %v did not answer, want %s", sources, h.unanswered(), want)
+		}
+	}
+}
+
+func TestBrokerThatWasFullIsCalledAgain(t *testing.T) {
+	h := newHost()
+	h.read("a/t a2/t")
+	h.run(5 * time.Second)
+	h.full = 'a'
+	h.read("a/t a2/t b/t")
+	if h.run(10 * time.Second); fmt.Sprint(h.unanswered()) != "[a a2]" {
+		t.Errorf("while it was full, %v did not answer", h.unanswered())
+	}
+	h.full = 0
+	if h.run(recallAfter); h.unanswered() != nil || h.count() != "3 at 2" {
+		t.Errorf("they are %s, and %v did not answer", h.count(), h.unanswered())
+	}
+}
+
+func TestOwnBrokerIsSparedTheRollCall(t *testing.T) {
+	h := newHost()
+	h.read("a/t o/t\town_broker")
+	if h.run(5 * time.Second); h.dialled != 2 || h.count() != "2 at 2" {
+		t.Errorf("they are %s, after %d connections", h.count(), h.dialled)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // Memory keeps what has been learnt of plain topics, across restarts. It must not wait.
@@ -44,6 +46,9 @@ func (f *field) checkNames(path string, to trail) error {
 		return nil
 	}
 	varying := "the name that varies above " + path
+	if f.Facts.Has(source.FixedPlaces) {
+		varying += ", outside its lists"
+	}
 	compare := func(depth int, within string, holder *document, names []string) {
 		for _, member := range names {
 			if member == "serial" && isShellyStatus(holder) {
@@ -63,7 +68,9 @@ func (f *field) checkNames(path string, to trail) error {
 	}
 	for i := len(to) - 2; i >= 0; i-- {
 		names := namesOfTags
-		if to[i].placed {
+		if to[i].placed && f.Facts.Has(source.FixedPlaces) {
+			continue
+		} else if to[i].placed {
 			names = namesOfEntries
 		} else if to[i].chosen {
 			names = namesOfChosen

@@ -37,7 +37,7 @@ func (f *field) checkRivals(value *document) error {
 // topicsLike returns the listeners for one topic on all the connections to its broker.
 func (c *Client) topicsLike(at *broker, filter string) (found []*topic) {
 	for _, b := range c.brokers {
-		if b.name != at.name {
+		if b.Name != at.Name {
 			continue
 		} else if s := b.subscriptions[filter]; s != nil {
 			found = append(found, s.listener.(*topic))

@@ -31,6 +31,8 @@ type member struct {
 	main, spare *session
 	// group is equal for those that are one.
 	group string
+	// refused says that the call has shown nothing of it, so it may be any of the others.
+	refused bool
 }
 
 func newRollCall(brokers []*broker) *rollCall {
@@ -78,7 +80,7 @@ func (r *rollCall) lose(now clock.Time, lost *member) {
 	case r.returned == nil:
 		r.absent = append(r.absent, lost)
 	case r.returned.spare == nil:
-		r.returned.group = r.returned.route() // It was refused, so it has ousted nobody.
+		r.returned.group, lost.refused = r.returned.route(), true // It has ousted nobody.
 	default:
 		r.returned.group = lost.group
 	}

@@ -46,7 +46,7 @@ type Topic struct {
 	Name   string
 	// Field is empty if the whole payload is the number. TimeField is empty if a message tells no time.
 	Field, TimeField string
-	// QualityField is empty to look for the usual ones, and "none" not to. Good is the only good quality, unless it is empty.
+	// QualityField is empty to look for the usual ones, and "none" not to. Good has the only good qualities, between commas, unless it is empty.
 	QualityField, Good string
 	// IgnoresNames lets the names beside the value change.
 	IgnoresNames bool
@@ -58,6 +58,8 @@ type Topic struct {
 type Metric struct {
 	Broker                    Broker
 	Group, Node, Device, Name string
+	// NeedsStamps lets only a timestamp on a metric date a message.
+	NeedsStamps bool
 	Feeding
 	conversion
 }
@@ -133,7 +135,7 @@ func parseMetric(place string, o options) (Source, error) {
 	broker.Untimed, broker.Passive, broker.Unaudited, ids = stamps == 1, rebirth == 1, rebirth == 2, append(ids, "")
 	feeding, feedingErr := o.feeding()
 	conversion, conversionErr := o.conversion()
-	return Metric{broker, ids[0], ids[1], ids[2], o["metric"], feeding, conversion}, cmp.Or(stampsErr, rebirthErr, feedingErr, conversionErr)
+	return Metric{broker, ids[0], ids[1], ids[2], o["metric"], o["stamps"] != "" && stamps == 0, feeding, conversion}, cmp.Or(stampsErr, rebirthErr, feedingErr, conversionErr)
 }
 
 // parseBroker also returns what follows the host. Its errors quote neither, in case a password was put there.
