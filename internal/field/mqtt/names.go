@@ -68,11 +68,12 @@ func (f *field) checkNames(path string, to trail) error {
 	}
 	for i := len(to) - 2; i >= 0; i-- {
 		names := namesOfTags
-		if to[i].placed && f.Facts.Has(source.FixedPlaces) {
+		switch {
+		case to[i].placed && f.Facts.Has(source.FixedPlaces):
 			continue
-		} else if to[i].placed {
+		case to[i].placed:
 			names = namesOfEntries
-		} else if to[i].chosen {
+		case to[i].chosen:
 			names = namesOfChosen
 		}
 		compare(i, "", to[i].document, names)

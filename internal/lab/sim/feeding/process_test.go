@@ -157,7 +157,7 @@ func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := p.sensors[station]
 	p.sensors[station], p.replies[station] = sensorList, nil
 	p.sampler.Enrol(p.machine.now(), station, sensorList, kept)
-	if p.client.Enrol(p.machine.now(), station, sensorList); len(sensorList) > 0 {
+	if p.client.Enrol(p.machine.now(), station, p.broker.withFacts(sensorList)); len(sensorList) > 0 {
 		p.subscribed[station] = sensorList
 	}
 	p.hub.Enrol(p.machine.now(), station, sensorList, kept)
