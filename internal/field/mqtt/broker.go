@@ -95,8 +95,10 @@ type broker struct {
 	// dotted has the filters with dots, by their names without. strays says that a message has matched no filter.
 	dotted map[string]string
 	strays bool
-	// leaving says that messages may still come for a filter that has been removed.
-	leaving bool
+	// keepsNames says that a message has shown that it puts nothing before a topic.
+	keepsNames bool
+	// left has the filters that have been removed, while messages may still come for them.
+	left map[string]bool
 
 	lookout lookout
 	trial   trial
@@ -112,7 +114,7 @@ type broker struct {
 func newBroker(c *Client, at source.Broker) *broker {
 	return &broker{
 		Broker: at, identity: identity{Identity: feed.Identity{Name: source.PlainAddress(at.Address)}, recallAt: clock.Never}, client: c, config: &c.Config,
-		subscriptions: map[string]*subscription{}, dotted: map[string]string{}, pingEvery: longestPingGap,
+		subscriptions: map[string]*subscription{}, dotted: map[string]string{}, left: map[string]bool{}, pingEvery: longestPingGap,
 		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, errand: errand{aside: newAside()}, bridges: newBridges(),
 		retryAt: -clock.Never, retryIn: firstRetry,
 	}
@@ -147,7 +149,7 @@ func (b *broker) add(from source.Published, address string, heartbeat time.Durat
 
 func (b *broker) remove(from source.Published) {
 	if filter := filterOf(from); b.subscriptions[filter].remove(from) == 0 {
-		b.leaving = true
+		b.left[filter] = true
 		if delete(b.subscriptions, filter); b.dotted[withoutDots(filter)] == filter {
 			delete(b.dotted, withoutDots(filter))
 		}
@@ -253,16 +255,18 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 	case *packets.PingrespPacket:
 		b.session.dating.pingBy(b.session.dating.askedAt.Add(b.pingEvery))
 		b.lookout.answered(now, b.session.dating.after, b.subscriptions)
-		b.leaving = b.leaving && len(b.session.changed)+len(b.session.requests) > 0
+		if len(b.session.changed)+len(b.session.requests) == 0 {
+			clear(b.left)
+		}
 		b.settle(b.arrivalOf(now, e))
 		b.askForWhatIsMissing(now, e.Wall)
 	case *packets.PublishPacket:
 		filter, m := b.messageOf(now, e, p, whole)
 		isBridges := b.bridges.note(now, p)
-		if to := b.subscriptions[filter]; to != nil {
+		if to := b.subscriptions[filter]; to != nil && b.isTrueName(m.topic) {
 			to.take(m)
 			b.lookout.follow(filter, to, m)
-		} else if !b.leaving && !isBridges {
+		} else if len(b.left) == 0 && !isBridges {
 			b.strays = true
 			b.config.Unused(m.topic, ErrRenamed)
 		}
@@ -277,7 +281,7 @@ func (b *broker) arrivalOf(now clock.Time, e *Event) arrival {
 func (b *broker) messageOf(now clock.Time, e *Event, p *packets.PublishPacket, whole bool) (filter string, _ *message) {
 	topic := p.TopicName
 	if b.subscriptions[topic] == nil {
-		if !b.leaving {
+		if len(b.left) == 0 {
 			topic = cmp.Or(b.dotted[topic], topic)
 		}
 		if rest, renamed := strings.CutPrefix(topic, withoutDots(source.SparkplugPrefix)); renamed {
@@ -286,6 +290,20 @@ func (b *broker) messageOf(now clock.Time, e *Event, p *packets.PublishPacket, w
 	}
 	digest := crc32.Update(crc32.ChecksumIEEE([]byte(topic)), crc32.IEEETable, p.Payload)
 	return filterMatching(topic), &message{topic: topic, payload: p.Payload, retained: p.Retain, tooLarge: !whole, digest: digest, arrival: b.arrivalOf(now, e)}
+}
+
+// isTrueName is false while a topic that was asked for may be another, with a mount point before it. Mosquitto 2.0.11 leaves those on.
+func (b *broker) isTrueName(topic string) bool {
+	if b.keepsNames {
+		return true
+	}
+	for i := 1; i < len(topic); i++ {
+		if b.subscriptions[topic[i:]] != nil || b.left[topic[i:]] {
+			return false
+		}
+	}
+	b.keepsNames = true
+	return true
 }
 
 // withoutDots is a topic as RabbitMQ delivers it.

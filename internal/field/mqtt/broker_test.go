@@ -211,3 +211,14 @@ func TestSilentNodesLeaveATurnForOthers(t *testing.T) {
 		t.Error("a node was never asked for a birth")
 	}
 }
+
+// Mosquitto 2.0.11 leaves a listener's mount point on the topics that it delivers.
+func TestTopicThatMayBeAnothersUnderAMountPointWaitsForOneThatIsNot(t *testing.T) {
+	y := newYard("mqtt://b/u", "mqtt://b/a/u")
+	if y.tell(Received, publication("a/u", []byte("200"))); y.shown("mqtt://b/a/u") != "nothing" {
+		t.Errorf("it gave %s", y.shown("mqtt://b/a/u"))
+	}
+	if y.tell(Received, append(publication("u", []byte("200")), publication("a/u", []byte("300"))...)); y.shown("mqtt://b/a/u") != "300 of 0s" {
+		t.Errorf("once the broker had kept a name, it gave %s", y.shown("mqtt://b/a/u"))
+	}
+}

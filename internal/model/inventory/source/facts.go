@@ -42,7 +42,7 @@ var Words = []Word{
 	{PromptDelivery, "prompt_delivery", []string{"mqtt", "sparkplug"}, "Each message is delivered as soon as it is made; no publisher, bridge or broker queues it, or sends it again later."},
 	{InOrder, "in_order", []string{"feed", "mqtt"}, "Values are written, and arrive, in the order in which they were measured."},
 	{SharedKey, "shared_key", []string{"feed"}, "This sensor is meant to read a key that another sensor of its process reads too."},
-	{OwnBroker, "own_broker", []string{"mqtt", "sparkplug"}, "No other name or port at this broker's IP address leads to the same broker."},
+	{OwnBroker, "own_broker", []string{"mqtt", "sparkplug"}, "No other name or port at this broker's IP address leads to the same topics."},
 	{StandardControls, "standard_controls", []string{"sparkplug"}, "The node gives no alias to bdSeq or Node Control/Rebirth."},
 }
 
