@@ -68,8 +68,9 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 200, "PUT /v1/inventory?dry_run=true", "id,quantity,min,max\ntemperature-0,temperature,0,1\nnew,load,0,1\n")
 	d.call(t, 200, "PATCH /v1/inventory", "id,feeder\ntemperature-0,18\n")
 	d.call(t, 200, "POST /v1/inventory/set", `{"where": "{id=\"temperature-0\"}", "set": {"feeder": "19"}}`)
+	d.call(t, 200, "GET /v1/audit?since=1h", "")
 	d.call(t, 200, "GET /v1/level", "")
-	d.call(t, 200, "PUT /v1/level", `{"level": 1}`)
+	d.call(t, 200, "PUT /v1/level", `{"level": 2}`)
 	d.call(t, 400, "PUT /v1/servers/4", `{"address": "no port"}`)
 	d.call(t, 200, "DELETE /v1/servers/3", "")
 	if len(d.untried) > 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log"
+	"log/slog"
 	"os"
 	"os/signal"
 	"slices"
@@ -61,19 +62,24 @@ func run(args []string) cli.ExitStatus {
 		parser.Errorf("%s\nAdd --help to see the commands and flags.", err)
 		return cli.Misused
 	}
+	report := func(err error) { parser.Errorf("%s", err) }
 	if slices.Contains(services, parsed.Command()) {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Otherwise a log collector that exits ends the program.
 		queue := cli.NewLogQueue(os.Stderr)
 		defer queue.Close()
 		log.SetOutput(queue)
 		parser.Stderr = queue
+		if slices.ContainsFunc(parsed.Flags(), func(f *kong.Flag) bool { return f.Name == "log-format" && parsed.FlagValue(f) == "json" }) {
+			queue.WriteJSON()
+			report = func(err error) { slog.Error("stopped", "cause", err) }
+		}
 	}
 	err = parsed.Run()
 	if status, ok := errors.AsType[cli.ExitStatus](err); ok {
 		return status
 	}
 	if err != nil {
-		parser.Errorf("%s", err)
+		report(err)
 		return cli.Failed
 	}
 	return 0

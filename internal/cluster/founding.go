@@ -241,7 +241,7 @@ func (m *Member) found(f *founding) {
 	first.Term = max(max(first.Term, m.witnessedElsewhere())+gap, first.History.PaceEpochs(m.unixMs()), first.History.RolledBack)
 	first.Renewal = disk.Renewal{Epoch: first.Term, Index: first.Index, Voters: first.MemberList.Voters()}
 	scratch := m.config.State.Scratch() // Readers must not see the states that the log passes through.
-	for step := range disk.ReplaySteps(old, scratch) {
+	for step := range disk.ReplaySteps(old.WithoutRemovalOf(m.config.Self), scratch) {
 		m.background(step, func() {})
 	}
 	m.background(func() { first.Fill(scratch.Snapshot()) }, func() {

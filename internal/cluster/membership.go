@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,7 +32,14 @@ type request struct {
 	done func(error)
 	// early, if set, puts its turn off for as long as it reports true.
 	early func() bool
+	// note, if set, is told how server is listed at its turn.
+	note   Note
+	server int
 }
+
+// Note returns a proposal to be committed in the same entry as a change of one server, or nil.
+// It is given that server's address before the change, if that is known, and must not block.
+type Note func(server int, address string, listed bool) []byte
 
 // A removal waits up to commitWait for a majority to store an entry.
 // The servers that would be left then have diskWait, and twice what that took, to show that their disks work too.
@@ -39,17 +47,25 @@ const commitWait, diskWait = time.Minute, 3 * time.Second
 
 // AddServer lists a server, or changes its address. It gets a vote once it has caught up.
 func (m *Member) AddServer(server int, address string, done func(error)) {
-	m.request(done, nil, func(r disk.MemberList) (disk.MemberList, []*raftpb.ConfChangeSingle, error) {
+	m.AddServerNoted(server, address, nil, done)
+}
+
+// AddServerNoted is AddServer with a note.
+func (m *Member) AddServerNoted(server int, address string, note Note, done func(error)) {
+	m.request(request{done: done, note: note, server: server, plan: func(r disk.MemberList) (disk.MemberList, []*raftpb.ConfChangeSingle, error) {
 		p := r[server]
 		p.Address = address
 		r = r.With(server, p)
 		return r, nil, checkServer(server, len(r))
-	})
+	}})
 }
 
 // RemoveServer takes a server off the member list. Asked to remove itself, the leader passes leadership
 // on and returns ErrNotLeader.
-func (m *Member) RemoveServer(server int, done func(error)) {
+func (m *Member) RemoveServer(server int, done func(error)) { m.RemoveServerNoted(server, nil, done) }
+
+// RemoveServerNoted is RemoveServer with a note.
+func (m *Member) RemoveServerNoted(server int, note Note, done func(error)) {
 	// A server whose disk hangs still answers heartbeats, so each must also store a fresh entry.
 	fresh, began, deadline := uint64(math.MaxUint64), m.now, m.now.Add(commitWait)
 	m.Propose(nil, false, func(err error) {
@@ -68,7 +84,7 @@ func (m *Member) RemoveServer(server int, done func(error)) {
 		return sound
 	}
 	early := func() bool { return m.now < deadline && working(0) != nil && working(fresh) == nil }
-	m.request(done, early, func(r disk.MemberList) (disk.MemberList, []*raftpb.ConfChangeSingle, error) {
+	m.request(request{done: done, early: early, note: note, server: server, plan: func(r disk.MemberList) (disk.MemberList, []*raftpb.ConfChangeSingle, error) {
 		p, listed := r[server]
 		if !listed {
 			return nil, nil, fmt.Errorf("server %d is %w", server, ErrNotListed)
@@ -84,7 +100,7 @@ func (m *Member) RemoveServer(server int, done func(error)) {
 			return nil, nil, fmt.Errorf("server %d is passing leadership on so that it can be removed: %w", server, ErrNotLeader)
 		}
 		return r, removals(p.Voter, p.Learner), nil
-	})
+	}})
 }
 
 // transferring reports whether a successor has been chosen. Raft drops proposals meanwhile.
@@ -92,11 +108,11 @@ func (m *Member) transferring() bool { return m.seat.node.BasicStatus().LeadTran
 
 func isMajority(some, all int) bool { return 2*some > all }
 
-func (m *Member) request(done func(error), early func() bool, plan func(disk.MemberList) (disk.MemberList, []*raftpb.ConfChangeSingle, error)) {
+func (m *Member) request(r request) {
 	if m.leading() {
-		m.lead.requests = append(m.lead.requests, request{plan, done, early})
+		m.lead.requests = append(m.lead.requests, r)
 	} else {
-		m.finish(done, ErrNotLeader)
+		m.finish(r.done, ErrNotLeader)
 	}
 }
 
@@ -122,8 +138,15 @@ func (m *Member) changeMemberList() {
 		m.finish(next.done, err)
 		return
 	}
+	var note []byte
+	if p, listed := s.memberList[next.server]; next.note != nil {
+		if listed {
+			p.Address = cmp.Or(p.Address, m.config.Servers[next.server])
+		}
+		note = next.note(next.server, p.Address, listed)
+	}
 	l.requested = next.done
-	m.proposeMemberList(r, steps)
+	m.proposeMemberList(r, steps, note)
 }
 
 func (s *seat) joint() bool { return len(s.conf.GetVotersOutgoing()) > 0 }
@@ -151,7 +174,7 @@ func (m *Member) seatLearner() bool {
 		default:
 			continue
 		}
-		m.proposeMemberList(s.memberList.With(server, p), steps)
+		m.proposeMemberList(s.memberList.With(server, p), steps, nil)
 		return true
 	}
 	return false
@@ -170,8 +193,9 @@ func removals(ids ...uint64) (steps []*raftpb.ConfChangeSingle) {
 	return steps
 }
 
-func (m *Member) proposeMemberList(r disk.MemberList, steps []*raftpb.ConfChangeSingle) {
+func (m *Member) proposeMemberList(r disk.MemberList, steps []*raftpb.ConfChangeSingle, note []byte) {
 	change := &raftpb.ConfChangeV2{Changes: steps, Context: must(json.Marshal(r))}
+	disk.AttachNote(change, note)
 	switch {
 	case len(steps) == 0: // Raft reads a change with no steps as the end of a joint configuration.
 		change.Changes = append(change.Changes, changeOf(raftpb.ConfChangeUpdateNode, m.seat.id))

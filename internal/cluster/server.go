@@ -303,14 +303,14 @@ func (s *Server) Propose(ctx context.Context, data []byte, everyMember bool) err
 	return s.await(ctx, func(done func(error)) { s.member.Propose(data, everyMember, done) })
 }
 
-// AddServer is Member.AddServer.
-func (s *Server) AddServer(ctx context.Context, server int, address string) error {
-	return s.await(ctx, func(done func(error)) { s.member.AddServer(server, address, done) })
+// AddServer is Member.AddServerNoted.
+func (s *Server) AddServer(ctx context.Context, server int, address string, note Note) error {
+	return s.await(ctx, func(done func(error)) { s.member.AddServerNoted(server, address, note, done) })
 }
 
-// RemoveServer is Member.RemoveServer.
-func (s *Server) RemoveServer(ctx context.Context, server int) error {
-	return s.await(ctx, func(done func(error)) { s.member.RemoveServer(server, done) })
+// RemoveServer is Member.RemoveServerNoted.
+func (s *Server) RemoveServer(ctx context.Context, server int, note Note) error {
+	return s.await(ctx, func(done func(error)) { s.member.RemoveServerNoted(server, note, done) })
 }
 
 func (s *Server) await(ctx context.Context, start func(done func(error))) error {

@@ -155,7 +155,7 @@ func TestServerFindsALeaderAddedAfterItsListWasMade(t *testing.T) {
 	s.dirs[4] = t.TempDir()
 	s.start(4)
 	added := s.processes[4]
-	s.await("the server to be added", func() bool { return s.leaderAfter(0).AddServer(t.Context(), 4, added.mesh.Addr()) == nil })
+	s.await("the server to be added", func() bool { return s.leaderAfter(0).AddServer(t.Context(), 4, added.mesh.Addr(), nil) == nil })
 	s.settle()
 	for leader := s.settle(); leader != added; leader = s.settle() {
 		epoch := leader.Status().Epoch

@@ -50,6 +50,7 @@ type Config struct {
 	Policy        string
 	Credentials   string
 	RecordMiB     uint32
+	AuditDays     *int
 	StopNotice    time.Duration
 	Sandbox       *url.URL
 	// Hurry is closed to cut StopNotice short.
@@ -227,8 +228,9 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.record.AdmitMove(movedAt)
 	calls := newCalls(ctx)
+	auditDays := cmp.Or(c.AuditDays, new(int))
 	web := httpapi.Config{
-		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, FirstLevel: s.firstLevel, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), Memory: memory.Limit()},
+		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, FirstLevel: s.firstLevel, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), AuditDays: *auditDays, Memory: memory.Limit()},
 		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
 	}

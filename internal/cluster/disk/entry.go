@@ -62,7 +62,11 @@ func (a *Assembly) Add(entry *raftpb.Entry) (pieces [][]byte) {
 		pieces, a.pieces = append(pieces, entry.GetData()[1:]), nil
 	case EntryRestored:
 		pieces, a.pieces = a.pieces, nil
-	case EntryOther, EntryMark, EntryRenewal, EntryConfirmed:
+	case EntryOther:
+		if note := noteIn(entry); len(note) > 0 {
+			pieces = [][]byte{note}
+		}
+	case EntryMark, EntryRenewal, EntryConfirmed:
 	}
 	return pieces
 }

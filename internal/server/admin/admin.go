@@ -24,8 +24,8 @@ type Cluster interface {
 	Settle(ctx context.Context) error
 	Replay(ctx context.Context, reader cluster.LogReader) error
 	Restore(ctx context.Context, data []byte, from cluster.Origin) error
-	AddServer(ctx context.Context, n int, address string) error
-	RemoveServer(ctx context.Context, n int) error
+	AddServer(ctx context.Context, n int, address string, note cluster.Note) error
+	RemoveServer(ctx context.Context, n int, note cluster.Note) error
 }
 
 // Parts is what an Admin works with.
@@ -43,6 +43,8 @@ type Parts struct {
 	BeforeRemoval func(ctx context.Context, server int)
 	// PartitionSize, unless zero, is the number of sensors in a partition that this server was told. It goes into the log when the server leads.
 	PartitionSize int
+	// AuditDays, unless zero, is how long this server was told to keep audit entries. It goes into the log when the server leads.
+	AuditDays int
 	// Memory is the bytes that this server can have, or zero if that is not known.
 	Memory uint64
 }

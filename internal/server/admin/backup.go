@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/trail"
 )
 
 // LeftAlone names the standing questions, or the tokens, that a restore did not turn back.
@@ -65,6 +66,10 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	if err != nil {
 		return nil, rpc.Mistake("bad_backup", "%v", err)
 	}
+	entries, err := trail.Load(saved.Audit)
+	if err != nil {
+		return nil, rpc.Mistake("bad_backup", "%v", err)
+	}
 	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: a.room(ctx, call, a.Registry.State().Site).ReadSaved}
 	parameters, rehearsal := r.parameters(), false
 	var revive []string
@@ -87,6 +92,9 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		change.Restore, change.Revoked = &registry.Restore{Breaches: saved.Breaches}, state.NotYetRevoked(saved.Revoked)
 		if !rehearsal {
 			change.Restore.Clusters, change.Restore.Group = saved.Clusters, saved.Group
+		}
+		if err := a.restoreTrail(state, saved, entries, change); err != nil {
+			return nil, err
 		}
 		if err := r.restoreQuestions(state, saved.Questions, change); err != nil {
 			return nil, err

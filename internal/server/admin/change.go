@@ -12,6 +12,7 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/trail"
 )
 
 // majorityWait is how long a change waits for disks that have reported a fault. Those that are only slow have until its timeout.
@@ -99,9 +100,8 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 			return before, 0, err
 		}
 	}
-	// A restored site may have older programs that are yet to connect, so it keeps to its backup's level.
-	if before.Revision == 0 && change.Restore == nil && c.FirstLevel != nil {
-		change.Level = max(change.Level, c.FirstLevel())
+	if change.Audit != nil { // It may have waited for a revocation.
+		change.Audit.Head.AtMs = time.Now().UnixMilli()
 	}
 	change.ID, change.Base = rand.Uint64(), before.Revision
 	if isRevocation(call) {
@@ -144,7 +144,7 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 	if after.LastChange != change.ID {
 		return nil, 0, errUnknownOutcome
 	}
-	slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", after.Revision)
+	slog.Info("changed the registry", "operation", call.Operation, "name", trail.Redact(call.Name), "by", call.Caller, "address", call.Address, "revision", after.Revision)
 	return after, len(entry), nil
 }
 
@@ -161,10 +161,17 @@ func (c *committer) prepared(ctx context.Context, call *rpc.Call, prepare func(*
 	if revokedIn(call, state) {
 		return nil, nil, ErrBadToken
 	}
-	if draft == nil || state.Revision != earlier.Revision && (draft.SetTokens || !state.Follows(earlier, c.overtakers)) {
-		draft, err = prepare(state)
+	if draft != nil && (state.Revision == earlier.Revision || !draft.SetTokens && state.Level == earlier.Level && state.Follows(earlier, c.overtakers)) {
+		return state, draft, nil
 	}
-	return state, draft, err
+	if draft, err = prepare(state); err != nil || draft == nil {
+		return state, nil, err
+	}
+	// A restored site may have older programs that are yet to connect, so it keeps to its backup's level.
+	if state.Revision == 0 && draft.Restore == nil && c.FirstLevel != nil {
+		draft.Level = max(draft.Level, c.FirstLevel())
+	}
+	return state, draft, c.audit(ctx, call, state, draft)
 }
 
 // whileDisksWork ends after majorityWait at the earliest, once disks are known to have failed.

@@ -29,8 +29,10 @@ func (c troubledCluster) Propose(ctx context.Context, data []byte, everyMember b
 	return c.soloCluster.Propose(ctx, data, everyMember)
 }
 
-func (troubledCluster) AddServer(context.Context, int, string) error { return nil }
-func (troubledCluster) RemoveServer(context.Context, int) error      { return cluster.ErrNotListed }
+func (troubledCluster) AddServer(context.Context, int, string, cluster.Note) error { return nil }
+func (troubledCluster) RemoveServer(context.Context, int, cluster.Note) error {
+	return cluster.ErrNotListed
+}
 func (troubledCluster) Status() cluster.Status {
 	return cluster.Status{Members: []cluster.MemberStatus{{Server: 1, Reachable: true}, {Server: 2, Reachable: true}, {Server: 3, Reachable: true, Lag: 1}}}
 }
@@ -216,11 +218,11 @@ func (c fillingCluster) Status() cluster.Status {
 	return c.Cluster.Status()
 }
 
-func (c fillingCluster) AddServer(ctx context.Context, n int, _ string) error {
-	return c.RemoveServer(ctx, n)
+func (c fillingCluster) AddServer(ctx context.Context, n int, _ string, note cluster.Note) error {
+	return c.RemoveServer(ctx, n, note)
 }
 
-func (c fillingCluster) RemoveServer(ctx context.Context, _ int) error {
+func (c fillingCluster) RemoveServer(ctx context.Context, _ int, _ cluster.Note) error {
 	c.full.Store(true)
 	<-ctx.Done()
 	return ctx.Err()

@@ -16,7 +16,7 @@ type resigningCluster struct {
 	resigned *atomic.Bool
 }
 
-func (resigningCluster) RemoveServer(context.Context, int) error { return nil }
+func (resigningCluster) RemoveServer(context.Context, int, cluster.Note) error { return nil }
 
 func (c resigningCluster) Propose(ctx context.Context, data []byte, everyMember bool) error {
 	if everyMember && !c.resigned.Swap(true) {

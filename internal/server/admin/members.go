@@ -35,7 +35,9 @@ func (a *Admin) addServer(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, rpc.Mistake("bad_address", "%v", err)
 		}
 	}
-	return a.changeMember(ctx, call, func(ctx context.Context, n int) error { return a.Cluster.AddServer(ctx, n, body.Address) })
+	return a.changeMember(ctx, call, func(ctx context.Context, n int) error {
+		return a.Cluster.AddServer(ctx, n, body.Address, a.noteOfMember(call, body.Address))
+	})
 }
 
 func (a *Admin) removeServer(ctx context.Context, call *rpc.Call) (any, error) {
@@ -52,7 +54,7 @@ func (a *Admin) removeServer(ctx context.Context, call *rpc.Call) (any, error) {
 		if a.BeforeRemoval != nil {
 			a.BeforeRemoval(ctx, n)
 		}
-		return a.Cluster.RemoveServer(ctx, n)
+		return a.Cluster.RemoveServer(ctx, n, a.noteOfMember(call, ""))
 	})
 }
 
@@ -87,6 +89,6 @@ func (a *Admin) changeMember(ctx context.Context, call *rpc.Call, change func(ct
 	if err != nil {
 		return nil, changed.nothingToRemove(clusterError(err))
 	}
-	slog.Info("changed the servers", "operation", call.Operation, "server", n, "by", call.Caller)
+	slog.Info("changed the servers", "operation", call.Operation, "server", n, "by", call.Caller, "address", call.Address)
 	return changed, nil
 }

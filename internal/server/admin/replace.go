@@ -134,6 +134,7 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		if err != nil || r.Changes.Empty() {
 			return change, err
 		}
+		change.LeadsTo(r.next, r.Changes)
 		if err := a.room(ctx, call, state.Site)(r.next.Extent()); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}

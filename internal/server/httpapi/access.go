@@ -18,8 +18,14 @@ var local = &registry.Token{Name: "local", Role: registry.Admin, Priority: regis
 
 var errTokenInDoubt = rpc.Unavailable("this server does not know the token, but it has not caught up with the others; the first administrator's works meanwhile")
 
-// authorize returns who is calling, if they may.
+// authorize returns who is calling, if they may, and otherwise logs the denial.
 func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Token, error) {
+	who, err := h.checkAccess(r, need)
+	h.noteDenial(r, err)
+	return who, err
+}
+
+func (h *Handler) checkAccess(r *http.Request, need registry.Role) (*registry.Token, error) {
 	if fromAnotherOrigin(r) {
 		return nil, rpc.Fail(http.StatusForbidden, "cross_origin", "pages from other origins may not call this server")
 	}
@@ -38,9 +44,17 @@ func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Toke
 	return who, err
 }
 
+// secretOf is empty if the request has no token.
+func secretOf(r *http.Request) string {
+	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return secret
+	}
+	return ""
+}
+
 func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	secret := secretOf(r)
+	if secret == "" {
 		return nil, rpc.Fail(http.StatusUnauthorized, "unauthorized", `this server needs the header "Authorization: Bearer TOKEN"`)
 	}
 	if who, err := h.recognize(secret); who != nil || err != nil {

@@ -38,8 +38,12 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 		if _, err := h.authorize(r, role); err != nil {
 			return err
 		}
-		call := &rpc.Call{Operation: pattern, Name: r.PathValue("name"), Parameters: r.URL.RawQuery, Caller: who.Name, Body: body, Token: who.Hash}
-		writeOutcome(w, h.Admin.Peers.AtLeader(r.Context(), call))
+		call := &rpc.Call{Operation: pattern, Name: r.PathValue("name"), Parameters: r.URL.RawQuery, Caller: who.Name, Body: body, Token: who.Hash, Address: addressOf(r)}
+		outcome := h.Admin.Peers.AtLeader(r.Context(), call)
+		if isDenial(outcome.Status) {
+			h.noteDenial(r, outcome.Into(nil))
+		}
+		writeOutcome(w, outcome)
 		return nil
 	})
 }

@@ -18,6 +18,11 @@ const stallWait, stallPoll = 400 * time.Millisecond, 10 * time.Millisecond
 // currentState is this server's copy of the registry. With allow_stale it is given even when it may be behind,
 // which is how to save it from a cluster that has lost its majority.
 func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
+	return h.stateUnless(r, h.catchUp(r))
+}
+
+// catchUp returns why this server's copy of the registry may be behind, or nil.
+func (h *Handler) catchUp(r *http.Request) error {
 	for waited := time.Duration(0); waited < stallWait && !h.ready() && clock.Sleep(r.Context(), stallPoll); {
 		waited += stallPoll
 	}
@@ -28,7 +33,7 @@ func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
 	if unready == nil { // Its readiness may be from before a pause.
 		unready = h.Admin.Peers.CatchUp(r.Context())
 	}
-	return h.stateUnless(r, unready)
+	return unready
 }
 
 // stateUnless is currentState, given why this server's copy may be behind.

@@ -37,7 +37,7 @@ func (h *Handler) confirmToken(r *http.Request) error {
 	if h.doubtsTokens() || h.Admin.Peers.KeepUp(r.Context()) != nil {
 		return errCutOff
 	}
-	_, err := h.authenticate(r)
+	_, err := h.authorize(r, registry.Reader)
 	return err
 }
 

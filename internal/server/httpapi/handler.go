@@ -5,6 +5,7 @@ package httpapi
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -76,6 +77,7 @@ type Handler struct {
 	fileBytes   atomic.Int64
 	turnstile   *share.Turnstile
 	connections *connections
+	denials     denialLog
 
 	draining atomic.Bool
 	active   atomic.Int64
@@ -91,7 +93,7 @@ const (
 // New returns a handler.
 func New(c Config) *Handler {
 	h := &Handler{Config: c, mux: http.NewServeMux(), bulk: share.ForThisMachine(), turnstile: share.TurnstileForThisMachine(), connections: newConnections()}
-	h.metrics = newMetrics(h)
+	h.metrics, h.denials.to = newMetrics(h), slog.Default()
 	h.Queries = newQueries(&h.Config, h.metrics)
 	h.Admin = admin.New(&h.Parts, adminHost{h})
 	history := newHistorian(&h.Config, h.Admin.Peers)
@@ -115,6 +117,7 @@ func New(c Config) *Handler {
 	h.route("GET /v1/inventory", registry.Reader, h.bulky(streamed, h.exportInventory))
 	h.route(metricsRoute, registry.Reader, compressed(h.bulky(gathered, h.scrape)))
 	h.route("GET /v1/tokens", registry.Admin, h.listTokens)
+	h.route("GET /v1/audit", registry.Operator, h.bulky(vast, h.searchTrail))
 	h.route(backupRoute, registry.Admin, h.bulky(vast, h.backUp))
 	h.route(profilesRoute, registry.Admin, plain(http.HandlerFunc(pprof.Index)))
 	h.route("GET /debug/pprof/profile", registry.Admin, plain(http.HandlerFunc(pprof.Profile)))

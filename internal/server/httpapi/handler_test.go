@@ -252,7 +252,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{"PUT /v1/out-of-service/a", `{"reason":" "}`, 400, "bad_reason", "reason"},
 		{"POST /v1/tokens", `{"name":"admin"}`, 400, "bad_token", "already"},
 		{"POST /v1/tokens", `{"name":"x","budget":-1}`, 400, "bad_token", "budget"},
-		{"PUT /v1/backup", `{"bracket_backup":6,"more":1}`, 400, "bad_backup", "upgrade"},
+		{"PUT /v1/backup", `{"bracket_backup":99,"more":1}`, 400, "bad_backup", "upgrade"},
 		{"PUT /v1/questions/q", `{"query":"sum(lod) > 1"}`, 400, "unknown_quantity", "lod"},
 		{"PUT /v1/questions/q", `{"query":"sum(load) > 1","every":1}`, 400, "unknown_field", "accuracy, deadline_ms"},
 		{"PUT /v1/questions/q", `{"query":"sum(load) > 1","every_ms":1}`, 400, "bad_question", "every_ms"},

@@ -22,6 +22,7 @@ type metrics struct {
 	all       prometheus.Gatherer
 	answers   prometheus.Counter
 	refusals  *prometheus.CounterVec
+	denied    *prometheus.CounterVec
 	late      prometheus.Counter
 	alarms    prometheus.Counter
 	durations prometheus.Histogram
@@ -38,6 +39,9 @@ func newMetrics(h *Handler) *metrics {
 		}),
 		refusals: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "bracket_refusals_total", Help: "Queries that this server refused.",
+		}, []string{"reason"}),
+		denied: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "bracket_denied_total", Help: "Requests that this server denied for their token or their origin. The log says whose.",
 		}, []string{"reason"}),
 		late: with.NewCounter(prometheus.CounterOpts{
 			Name: "bracket_late_replies_total", Help: "Replies that left this server after their deadline.",
@@ -56,6 +60,9 @@ func newMetrics(h *Handler) *metrics {
 	// A series that starts at zero lets rate() see its first refusal.
 	for _, reason := range []api.Reason{api.Unreachable, api.TooSlow, api.NoQuorum, api.Overloaded} {
 		m.refusals.WithLabelValues(string(reason))
+	}
+	for _, reason := range denialReasons {
+		m.denied.WithLabelValues(reason)
 	}
 	return m
 }

@@ -15,10 +15,12 @@ import (
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/model/wire"
 )
 
-// backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, and 4 no breaches.
-const backupFormat = 5
+// backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, 4 no breaches, and 5 no level or audit trail.
+// A site at level 1 still writes 5, so that it can go back to the release before.
+const backupFormat, levelOneFormat = 6, 5
 
 // Backup is all that a cluster cannot get back from the field. A field that is added must be left out when empty,
 // or the checksums of earlier backups would no longer match.
@@ -36,6 +38,9 @@ type Backup struct {
 	Questions []api.Standing  `json:"questions,omitempty"`
 	Edits     History         `json:"edits,omitempty"`
 	Breaches  []breach.Breach `json:"breaches,omitempty"`
+	Level     uint32          `json:"level,omitempty"`
+	// Audit is for trail.Load.
+	Audit []byte `json:"audit,omitempty"`
 	// Inventory is CSV, with the out-of-service marks.
 	Inventory string `json:"inventory"`
 }
@@ -50,9 +55,12 @@ type BackupFile struct {
 
 // BackupFile reads the whole inventory, for the checksum.
 func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
-	b := Backup{Format: backupFormat, Clusters: from.Clusters, Group: from.Group, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions}
+	b := Backup{Format: levelOneFormat, Clusters: from.Clusters, Group: from.Group, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions}
 	if b.Edits = s.editsToSave(); s.Breaches != nil {
 		b.Breaches = s.Breaches.Breaches
+	}
+	if s.LevelInForce() >= wire.Level2 {
+		b.Format, b.Level, b.Audit = backupFormat, s.LevelInForce(), s.Trail.Save()
 	}
 	f := &BackupFile{head: b, site: s.Site}
 	f.head.Checksum, f.Size, err = b.sum(f.writeRows)
@@ -168,6 +176,9 @@ func ReadBackup(data []byte) (*Backup, error) {
 		if sum, _, err := b.sum(b.writeRows); err != nil || sum != b.Checksum {
 			return nil, errors.New("the backup does not match its checksum, so it has been damaged or edited: use another copy")
 		}
+	}
+	if highest := wire.Supported().Highest; b.Level > highest {
+		return nil, fmt.Errorf("the backup is of a site at level %d and this build works up to %d: upgrade Bracket", b.Level, highest)
 	}
 	if b.Format < 3 {
 		b.Clusters = []string{cluster.Unnamed}

@@ -16,6 +16,7 @@ import (
 	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/server/trail"
 )
 
 // format is the first byte of every change and snapshot. Gob skips fields that it does not know, so one may be added
@@ -39,7 +40,7 @@ func totalBytes(all ...[]byte) (total int) {
 	return total
 }
 
-// State is the registry at one revision. It is immutable.
+// State is the registry at one revision. It is immutable. Describe must compare every field that a caller can change.
 type State struct {
 	// Revision counts all changes, and InventoryVersion those that set the inventory. Zero means never.
 	Revision, InventoryVersion uint64
@@ -68,6 +69,7 @@ type State struct {
 	Placement *placement.Table
 	// Level is the highest that an operator has raised the site to, or zero.
 	Level uint32
+	Trail trail.Trail
 
 	byHash map[Hash]*Token
 }
@@ -108,6 +110,10 @@ type Change struct {
 	Removal        *Removal
 	Restore        *Restore
 	Level          uint32
+	// Audit joins the trail.
+	Audit *trail.Addition
+
+	compared *comparison
 }
 
 // Restore says that a change comes from a backup, which names these clusters. Edits is its history, if it is another cluster's.
@@ -116,6 +122,7 @@ type Restore struct {
 	Group    uint64
 	Edits    History
 	Breaches []breach.Breach
+	Trail    trail.Trail
 }
 
 // Removal says when a server was to leave the cluster, with its record of replies, in Unix milliseconds.
@@ -129,7 +136,14 @@ type Mark struct{ Sensor, Reason string }
 
 // Encode gives the log entry for Registry.Apply.
 func (c *Change) Encode() ([]byte, error) {
-	return gobs.Encode(formatFor(c.Slices), c, len(c.Inventory)+len(c.Patch)+totalBytes(c.Slices...))
+	size := len(c.Inventory) + len(c.Patch) + totalBytes(c.Slices...)
+	if c.Audit != nil {
+		size += c.Audit.Size()
+	}
+	if c.Restore != nil {
+		size += c.Restore.Trail.Size()
+	}
+	return gobs.Encode(formatFor(c.Slices), c, size)
 }
 
 type snapshot struct {
@@ -149,6 +163,7 @@ type snapshot struct {
 	Slices        [][]byte
 	PartitionSize int
 	Placement     placement.Table
+	Trail         trail.Trail
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -226,10 +241,11 @@ func (r *Registry) Snapshot() []byte {
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Tokens: s.Tokens, History: s.History, Inherited: s.Inherited,
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
+		Trail: s.Trail,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
-	data, encodeErr := gobs.Encode(formatFor(saved.Slices), saved, len(saved.Inventory)+totalBytes(saved.Slices...))
+	data, encodeErr := gobs.Encode(formatFor(saved.Slices), saved, len(saved.Inventory)+totalBytes(saved.Slices...)+s.Trail.Size())
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -270,30 +286,17 @@ func (s *State) after(data []byte) (State, error) {
 	if len(data) > 0 && data[0] == placementFormat {
 		return s.placed(data[1:])
 	}
-	next := *s
+	if len(data) > 0 && data[0] == noteFormat {
+		return s.noted(data[1:])
+	}
 	var c Change
 	err := decode(data, &c)
 	if err != nil || c.Base != s.Revision {
-		return next, err
+		return *s, err
 	}
-	next.Revision++
-	next.LastChange, next.Level = c.ID, max(s.Level, c.Level)
+	next := s.settingsAfter(&c)
+	next.Revision, next.LastChange = s.Revision+1, c.ID
 	next.EarlierChanges = append(slices.Clip(s.EarlierChanges[max(0, len(s.EarlierChanges)+1-maxEarlierChanges):]), s.LastChange)
-	next.Questions, next.PartitionSize = s.questionsAfter(&c), cmp.Or(c.PartitionSize, s.PartitionSize)
-	if c.Removal != nil {
-		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
-	}
-	if len(c.Revoked) > 0 {
-		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
-	}
-	if c.SetTokens {
-		next.Tokens = c.Tokens
-		// No change both adds and revokes.
-		next.NoneRevoked = s.NoneRevoked && len(c.Tokens) >= len(s.Tokens)
-	}
-	if len(c.Revoked) > 0 && slices.ContainsFunc(next.Tokens, next.RevokesToken) {
-		next.Tokens, next.NoneRevoked = slices.DeleteFunc(slices.Clone(next.Tokens), next.RevokesToken), false
-	}
 	if next.Site, err = c.appliedTo(s.Site); err != nil {
 		return next, err
 	}
@@ -310,7 +313,30 @@ func (s *State) after(data []byte) (State, error) {
 	} else if next.InventoryVersion != s.InventoryVersion {
 		next.History = nil
 	}
-	return next, nil
+	next.Trail, err = s.trailAfter(&c)
+	return next, err
+}
+
+// settingsAfter applies all of a change but what it does to the sensors. The leader calls it too, for the audit entry.
+func (s *State) settingsAfter(c *Change) State {
+	next := *s
+	next.Level = max(s.Level, c.Level)
+	next.Questions, next.PartitionSize = s.questionsAfter(c), cmp.Or(c.PartitionSize, s.PartitionSize)
+	if c.Removal != nil {
+		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
+	}
+	if len(c.Revoked) > 0 {
+		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
+	}
+	if c.SetTokens {
+		next.Tokens = c.Tokens
+		// No change both adds and revokes.
+		next.NoneRevoked = s.NoneRevoked && len(c.Tokens) >= len(s.Tokens)
+	}
+	if len(c.Revoked) > 0 && slices.ContainsFunc(next.Tokens, next.RevokesToken) {
+		next.Tokens, next.NoneRevoked = slices.DeleteFunc(slices.Clone(next.Tokens), next.RevokesToken), false
+	}
+	return next
 }
 
 func restore(data []byte, held *inventory.Site) (State, error) {
@@ -327,7 +353,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
-		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
+		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail,
 	}, err
 }
 

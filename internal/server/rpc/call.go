@@ -21,6 +21,8 @@ type Call struct {
 	// Token is zero if the caller needed none. The leader checks it again, since the first server
 	// may be behind, and a change may wait for its turn.
 	Token registry.Hash
+	// Address is the caller's, as the first server saw it.
+	Address string
 }
 
 // Outcome is a finished JSON response.

@@ -9,14 +9,15 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Call) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Operation)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Parameters)
 	o = msgp.AppendString(o, z.Caller)
 	o = msgp.AppendBytes(o, z.Body)
 	o = msgp.AppendBytes(o, (z.Token)[:])
+	o = msgp.AppendString(o, z.Address)
 	return
 }
 
@@ -77,6 +78,14 @@ func (z *Call) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Address, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -91,7 +100,7 @@ func (z *Call) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Call) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Operation) + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Parameters) + msgp.StringPrefixSize + len(z.Caller) + msgp.BytesPrefixSize + len(z.Body) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + msgp.StringPrefixSize + len(z.Operation) + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Parameters) + msgp.StringPrefixSize + len(z.Caller) + msgp.BytesPrefixSize + len(z.Body) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Address)
 	return
 }
 

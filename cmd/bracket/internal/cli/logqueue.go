@@ -21,6 +21,7 @@ type LogQueue struct {
 	queued  bytes.Buffer
 	dropped int
 	closed  bool
+	json    bool
 
 	more, done chan struct{}
 }
@@ -59,7 +60,11 @@ func (q *LogQueue) take() []byte {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.dropped > 0 {
-		fmt.Fprintf(&q.queued, "WARN %d messages were dropped here, because the log was not being read\n", q.dropped)
+		if loss := fmt.Sprintf("%d messages were dropped here, because the log was not being read", q.dropped); q.json {
+			jsonLog(&q.queued).Warn(loss)
+		} else {
+			fmt.Fprintln(&q.queued, "WARN", loss)
+		}
 	}
 	messages := q.queued.Bytes()
 	q.queued, q.dropped = bytes.Buffer{}, 0

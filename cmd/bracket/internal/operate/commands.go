@@ -6,11 +6,12 @@ type Commands struct {
 	Status    statusCommand    `cmd:"" help:"Show servers, stations and unreachable sensors. Exit status 3 if the server asked is not ready, or the registry has no leader."`
 	Refusals  refusalsCommand  `cmd:"" help:"Show recent refusals by cause, station, sensor and client, and which repair would help most."`
 	Costs     costsCommand     `cmd:"" help:"Show the field cost that each question and each client has caused."`
+	Audit     auditCommand     `cmd:"" help:"Show who changed what, and when, with the old and new values."`
 	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`
 	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, put it back, or run a device on the sensor link."`
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
 	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
 	Level     levelCommand     `cmd:"" help:"Show how far an upgrade has got, or finish it by raising the site's level."`
-	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions and the tokens to a file."`
+	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions, the tokens and the audit trail to a file."`
 	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back the standing questions and tokens that the site lacks. Those tokens get new secrets. Questions and tokens that the site has are left as they are."`
 }

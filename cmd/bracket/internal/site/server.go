@@ -2,16 +2,25 @@ package site
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"os"
 	"os/signal"
 	"time"
 
+	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/server"
+	"halden.example/bracket/internal/server/trail"
 )
 
 type serverCommand struct {
+	serverFlags
+	cli.LogFlags
+}
+
+// serverFlags has the fields of server.Config.
+type serverFlags struct {
 	ID            int             `default:"1" help:"This server's number in --peers."`
 	HTTP          string          `name:"http" default:"127.0.0.1:7400" help:"Where to listen for clients."`
 	Field         string          `default:"127.0.0.1:7420" help:"Where to listen for field processes."`
@@ -24,16 +33,20 @@ type serverCommand struct {
 	Policy        string          `placeholder:"NAME" help:"How the sensors' bands are shaped. Leave it out for the default."`
 	Credentials   string          `placeholder:"DIR" help:"This server's folder from 'bracket credentials'. Needed on any address but loopback."`
 	RecordMiB     uint32          `name:"record-mib" default:"2048" env:"BRACKET_RECORD_MIB" help:"The most disk that the record of replies takes. With 0 nothing is recorded."`
+	AuditDays     *int            `placeholder:"DAYS" env:"BRACKET_AUDIT_DAYS" help:"How long the site keeps its audit trail. Give every server the same. The default is what was last given, or 90."`
 	StopNotice    time.Duration   `default:"5s" help:"How long to go on answering after SIGTERM with /readyz failing, so that a load balancer can notice. Ctrl-C skips it."`
 	Sandbox       *url.URL        `placeholder:"URL" help:"The fault controls of 'bracket up', which sets this."`
 	Hurry         <-chan struct{} `kong:"-"`
 }
 
 func (c *serverCommand) Run(ctx context.Context) error {
+	if days := c.AuditDays; days != nil && (*days < 1 || *days > trail.MaxKeepDays) {
+		return fmt.Errorf("--audit-days must be from 1 to %d, not %d", trail.MaxKeepDays, *days)
+	}
 	memory.UseHugePages()
 	memory.CollectNearLimit()
 	interrupted, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
 	defer stop()
 	c.Hurry = interrupted.Done()
-	return server.Run(ctx, server.Config(*c))
+	return server.Run(ctx, server.Config(c.serverFlags))
 }

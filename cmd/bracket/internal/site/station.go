@@ -38,6 +38,7 @@ type stationCommand struct {
 	Feed    string   `placeholder:"SOCKET" env:"BRACKET_FEED" help:"Make this Unix socket, to which programs write the values of the sensors whose source is feed://KEY."`
 	Sensors string   `placeholder:"HOST:PORT" env:"BRACKET_SENSORS" help:"Listen at this UDP address for the devices of the sensors whose source is sensor://DEVICE/POINT."`
 	deviceFlags
+	cli.LogFlags
 }
 
 func (c *stationCommand) Run(ctx context.Context) error {
