@@ -17,6 +17,9 @@ import (
 // burstSeconds of its budget is the most that a client can save up.
 const burstSeconds = 10
 
+// reserveSeconds more of it can be saved for the checks of limits alone, which fall due together once a minute.
+const reserveSeconds = 60
+
 // Accounts has one for each client that has a budget. All the planners of a server spend from the same, or a budget
 // would be multiplied by the number of partitions. The zero value is a lone server's. It is safe for concurrent use.
 type Accounts struct {
@@ -32,6 +35,8 @@ type Account struct {
 	client          string
 	budget, balance float64
 	at              clock.Time
+	// reserve is what did not fit in the balance.
+	reserve float64
 	// unheard is what this server has spent with no claim, and the others may not know of.
 	unheard float64
 	peak    peak
@@ -63,7 +68,9 @@ func (b *Accounts) of(now clock.Time, client string, budget float64) *Account {
 
 func (a *Account) topUp(now clock.Time) {
 	now = max(now, a.at) // Another planner's tick may have begun later.
-	a.balance, a.at = min(burstSeconds*a.budget, a.balance+a.budget*now.Sub(a.at).Seconds()), now
+	earned := a.balance + a.budget*now.Sub(a.at).Seconds()
+	a.balance, a.at = min(burstSeconds*a.budget, earned), now
+	a.reserve = min(reserveSeconds*a.budget, a.reserve+earned-a.balance)
 	a.peak.note(now, a.balance)
 }
 
@@ -76,6 +83,40 @@ func (a *Account) Affords(now clock.Time, cost float64) bool {
 	defer a.all.mutex.Unlock()
 	a.topUp(now)
 	return cost <= max(0, a.balance)
+}
+
+// AffordsCheck is Affords for the check of a limit, which must leave so much of the balance unless the reserve can pay.
+func (a *Account) AffordsCheck(now clock.Time, cost, kept float64) bool {
+	if a.Affords(now, cost+kept) {
+		return true
+	}
+	a.all.mutex.Lock()
+	defer a.all.mutex.Unlock()
+	return cost <= a.reserve
+}
+
+// PayFromReserve reports whether the reserve has paid for the check of a limit.
+// It needs no claim, since the servers share each such read.
+func (a *Account) PayFromReserve(now clock.Time, cost float64) bool {
+	if a == nil {
+		return false
+	}
+	a.all.mutex.Lock()
+	defer a.all.mutex.Unlock()
+	if a.topUp(now); cost > a.reserve {
+		return false
+	}
+	a.reserve -= cost
+	a.announce(evidence.Spent{Reserved: cost})
+	return true
+}
+
+// RefundReserve gives back the cost of a check that was not made.
+func (a *Account) RefundReserve(cost float64) {
+	a.all.mutex.Lock()
+	defer a.all.mutex.Unlock()
+	a.reserve += cost
+	a.announce(evidence.Spent{Reserved: -cost})
 }
 
 // take lowers the balance on all the servers. A negative cost gives something back.

@@ -84,7 +84,7 @@ func (b *Accounts) Hear(at clock.Time, told []evidence.Spent, yields bool) {
 	defer b.mutex.Unlock()
 	for _, s := range told {
 		a := b.of(at, s.Client, s.Budget)
-		if a.balance -= s.Cost; s.Question != 0 {
+		if a.balance, a.reserve = a.balance-s.Cost, a.reserve-s.Reserved; s.Question != 0 {
 			a.noteQuestion(at, s.Question, s.Streaming)
 		}
 		for _, c := range b.claims {

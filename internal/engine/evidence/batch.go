@@ -147,4 +147,6 @@ type Spent struct {
 	// Question, unless it is zero, is the hash of one that has shaped promises. Streaming its sensors would cost so much.
 	Question  uint64
 	Streaming float64
+	// Reserved is what was paid from the reserve for checks of limits.
+	Reserved float64
 }

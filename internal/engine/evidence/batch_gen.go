@@ -1124,13 +1124,14 @@ func (z *Requests) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendFloat64(o, z.Budget)
 	o = msgp.AppendFloat64(o, z.Cost)
 	o = msgp.AppendUint64(o, z.Question)
 	o = msgp.AppendFloat64(o, z.Streaming)
+	o = msgp.AppendFloat64(o, z.Reserved)
 	return
 }
 
@@ -1183,6 +1184,14 @@ func (z *Spent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reserved, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1197,7 +1206,7 @@ func (z *Spent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spent) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // A round may speak of an instant at which a sensor was further outside its limits than it is now.
@@ -17,7 +18,12 @@ type formerLimits struct {
 }
 
 // Limits is all that bounds a sensor at the view's instant without a sample.
-func (v *View) Limits(sensor int32) interval.Interval { return v.store.limitsSince(sensor, v.at) }
+func (v *View) Limits(sensor int32) interval.Interval {
+	if v.sampleGroup.Kind != wire.Periodic && v.awaitsCheck(sensor) {
+		return interval.Interval{Lo: -open, Hi: open}
+	}
+	return v.store.limitsSince(sensor, v.at)
+}
 
 // limitsSince holds all the limits that a sensor has had since a time.
 func (s *Store) limitsSince(index int32, at clock.Time) interval.Interval {

@@ -22,3 +22,8 @@ func (sensor *Sensor) TriedInVain(now clock.Time) bool {
 
 // OnTrial reports whether a sensor has had its first probe, and that is not yet overdue.
 func (sensor *Sensor) OnTrial(now clock.Time) bool { return sensor.tried && !sensor.TriedInVain(now) }
+
+// GivenUp reports whether an on-demand sensor is known to be silent. Until a station has timed a sensor's first reply, it takes a slow one for silent.
+func (sensor *Sensor) GivenUp(now clock.Time) bool {
+	return sensor.SilentSince != clock.Never && (sensor.Heard || now.Sub(sensor.SilentSince) >= Overdue)
+}

@@ -122,7 +122,10 @@ func gainOfProbe(s *prospect.Setting, a tally.Arithmetic, sensor int32, term int
 
 func (ch *chooser) chooseCover(now clock.Time, r *round, g *group, target float64) (chosen plan) {
 	left, need := r.replyBy.Sub(now), g.total.Expected.Width()-target
-	chosen.partial = ch.findCandidates(now, r, g, need)
+	// No other probe gains anything beside a sensor whose limits await their check. So those go first, and the next plan sees to the rest.
+	if chosen.partial = ch.findCandidates(now, r, g, need); need > tally.Unbounded && g.onDemand {
+		return plan{probes: slices.DeleteFunc(ch.candidates, func(c cover.Candidate) bool { return c.Gain < tally.Unbounded })}
+	}
 	if chosen.probes = ch.candidates; target > 0 && !chosen.partial {
 		chosen.probes = ch.cover(r, g, target, left)
 		// Beside blockers, the spares are also for sensors that have just failed.

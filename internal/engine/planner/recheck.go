@@ -20,7 +20,7 @@ import (
 // unless it has given a value within recheckEvery, and since the query's floor.
 
 const (
-	recheckEvery = time.Minute
+	recheckEvery = evidence.RecheckEvery
 	// A lane looks for sensors to recheck once in surveyEvery, or in heldSurveyEvery while its queries wait for them.
 	surveyEvery, heldSurveyEvery = time.Second, 10 * time.Millisecond
 	// A read that no verdict or extreme hangs on leaves a client keptSeconds of its budget for its plans.
@@ -116,8 +116,7 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 	for _, sensor := range set.members[part.first:part.end] {
 		state, last := &pr.store.Sensors[sensor], &pr.store.Probes[sensor]
 		if silentFor := now.Sub(state.SilentSince); state.SilentSince != clock.Never {
-			// Until a station has timed a sensor's first reply, it takes a slow one for silent.
-			if pr.recheck(now, sensor, retryAfter(silentFor)); state.Heard || silentFor >= evidence.Overdue {
+			if pr.recheck(now, sensor, retryAfter(silentFor)); state.GivenUp(now) {
 				continue
 			}
 		}
@@ -150,7 +149,7 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 		awaited := relied == decisively && overdue
 		if due && (relied == decisively || valueless && l.blocked) {
 			*wanted = append(*wanted, wantedRead{sensor, awaited})
-		} else if due && w.account.Affords(now, pr.store.CostOf(sensor)+keptSeconds*w.Budget) {
+		} else if due && w.account.AffordsCheck(now, pr.store.CostOf(sensor), keptSeconds*w.Budget) {
 			pr.readFor(now, w, sensor)
 		}
 		unread = unread || awaited && (tooOld && !due || last.InFlight && now.Sub(last.SentAt) < evidence.Overdue)
@@ -224,13 +223,18 @@ func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) (denied bool)
 	if !atOnce && !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, 0) {
 		return false
 	}
-	if outcome := w.pay(now, cost); outcome != budget.Granted {
-		return outcome == budget.Denied
+	reserved := w.floor == clock.Never && w.account.PayFromReserve(now, cost)
+	if !reserved {
+		if outcome := w.pay(now, cost); outcome != budget.Granted {
+			return outcome == budget.Denied
+		}
 	}
-	if pr.probe(now, now, sensor); pr.sent == before {
-		w.claim.Refund(cost)
-	} else {
+	if pr.probe(now, now, sensor); pr.sent != before {
 		w.probed, w.cost, w.readFirst = w.probed+1, w.cost+cost, append(w.readFirst, pr.store.Layout.ProbedAs(sensor))
+	} else if reserved {
+		w.account.RefundReserve(cost)
+	} else {
+		w.claim.Refund(cost)
 	}
 	return false
 }

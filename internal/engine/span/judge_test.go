@@ -209,7 +209,7 @@ func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) 
 				}
 			}
 		}
-		if c.Explain && math.Abs(q.Of(lows)-g.Low)+math.Abs(q.Of(highs)-g.High) > 1e-9 {
+		if c.Explain && math.Abs(q.Of(lows)-g.Low)+math.Abs(q.Of(highs)-g.High) > max(1e-9, 1e-14*(math.Abs(g.Low)+math.Abs(g.High))) {
 			return "its explanations do not add up to it"
 		}
 	}

@@ -30,7 +30,7 @@ func (g Goal) Target(a Arithmetic, t *Total, batches int) float64 {
 		return g.rankTarget(t)
 	}
 	joined := a.Join(t.Expected, t.Blocked)
-	expected := a.Result(joined, t.Magnitude, t.Sensors)
+	expected := a.Result(joined, t.sizeForPlans(), t.Sensors)
 	if g.MetBy(expected) || t.Blockers-t.Spent == int32(t.Sensors) {
 		return math.Inf(1)
 	}
@@ -40,7 +40,7 @@ func (g Goal) Target(a Arithmetic, t *Total, batches int) float64 {
 	allowed, rounding := g.Allowed(a, t, batches), 0.0
 	if a.Extreme {
 		rounding = 1e-15 * max(expected.Hi, -expected.Lo)
-	} else if a.Question.Aggregate != query.Count {
+	} else if a.Question.Aggregate != query.Count && joined.Width() < Unbounded {
 		rounding = 4 * max(0, expected.Width()*t.scale(a)-joined.Width())
 	}
 	if g.growsToFit(a, t, allowed+rounding) && (batches == 1 || t.Expected.Width() <= allowed) {

@@ -67,12 +67,12 @@ func (t *Total) ExpectedBounds(a Arithmetic) interval.Interval {
 	if a.Ranked {
 		return a.Mirror(Goal{Question: a.Question}.ranked(t.Order, expected))
 	}
-	return a.Result(a.Join(t.Expected, t.Blocked), t.Magnitude, t.Sensors)
+	return a.Result(a.Join(t.Expected, t.Blocked), t.sizeForPlans(), t.Sensors)
 }
 
 // boundsAt is what Bounds will be if the sensors that do not block come to exactly v.
 func (t *Total) boundsAt(a Arithmetic, v float64) interval.Interval {
-	return a.Result(a.Join(interval.Point(v), t.Blocked), t.Magnitude, t.Sensors)
+	return a.Result(a.Join(interval.Point(v), t.Blocked), t.sizeForPlans(), t.Sensors)
 }
 
 // scale turns a width of the result into one of joined terms.
@@ -91,7 +91,7 @@ func (t *Total) BoundsWithin(a Arithmetic, width float64) interval.Interval {
 	} else if excess > 0 {
 		expected = interval.Interval{Lo: expected.Lo + excess/2, Hi: expected.Hi - excess/2}
 	}
-	return a.Result(a.Join(expected, t.Blocked), t.Magnitude, t.Sensors)
+	return a.Result(a.Join(expected, t.Blocked), t.sizeForPlans(), t.Sensors)
 }
 
 // Unstraddled is what the sensors near a boundary leave of a target for probes to reach.
@@ -100,4 +100,15 @@ func (t *Total) Unstraddled(a Arithmetic, target float64) float64 {
 		return target
 	}
 	return max(0, target-t.Straddled.Width())
+}
+
+// Unbounded is less than the size of a term with an open limit, however that is scaled.
+const Unbounded = 1e29
+
+// sizeForPlans leaves out the rounding of terms with open limits. That would swamp every plan, and ends once they are read.
+func (t *Total) sizeForPlans() float64 {
+	if t.Magnitude > Unbounded {
+		return 0
+	}
+	return t.Magnitude
 }
