@@ -27,6 +27,9 @@ type Accounts struct {
 	byClient map[string]*Account
 	exchange
 	claims []*Claim
+	// drained says that what was spent before drainedAt is not known.
+	drained   bool
+	drainedAt clock.Time
 }
 
 // Account is what a client may still spend on probes. A nil one has no limit.
@@ -59,7 +62,9 @@ func (b *Accounts) of(now clock.Time, client string, budget float64) *Account {
 		if a = (&Account{all: b, client: client, balance: burstSeconds * budget, at: now}); b.byClient == nil {
 			b.byClient = map[string]*Account{}
 		}
-		b.byClient[client] = a
+		if b.byClient[client] = a; b.drained {
+			a.balance = min(a.balance, budget*max(0, now.Sub(b.drainedAt)).Seconds())
+		}
 	}
 	a.budget = budget
 	a.topUp(now)
@@ -117,6 +122,17 @@ func (a *Account) RefundReserve(cost float64) {
 	defer a.all.mutex.Unlock()
 	a.reserve += cost
 	a.announce(evidence.Spent{Reserved: -cost})
+}
+
+// Drain takes every client to have spent all its savings by a time, for a server that has nobody to ask.
+func (b *Accounts) Drain(now, at clock.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.drained, b.drainedAt = true, at
+	for _, a := range b.byClient {
+		a.topUp(now)
+		a.balance = min(a.balance, a.budget*now.Sub(at).Seconds())
+	}
 }
 
 // take lowers the balance on all the servers. A negative cost gives something back.

@@ -1,6 +1,9 @@
 package node
 
-import "halden.example/bracket/internal/engine/budget"
+import (
+	"halden.example/bracket/internal/engine/budget"
+	"halden.example/bracket/internal/model/clock"
+)
 
 // Budgets is what clients may still spend on probes.
 type Budgets = budget.Accounts
@@ -16,4 +19,13 @@ func (n *Node) hearBudgets() {
 		}
 	}
 	n.Budgets().Settle(n.now, budget.Standing(n.replica.Spread(n.now)))
+}
+
+// drainBudgets is for a start that has found a site with a past, and nobody to say what was spent in it.
+func (n *Node) drainBudgets() {
+	if !n.budgetsKnown && n.isSite() && n.Ready(n.now) {
+		if n.budgetsKnown = true; n.copiedAt == -clock.Never {
+			n.Budgets().Drain(n.now, n.startedAt)
+		}
+	}
 }

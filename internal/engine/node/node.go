@@ -138,7 +138,9 @@ type Node struct {
 	// awayAt is when this server was last paused or not ready, or Never once it has worked off what it missed.
 	awayAt clock.Time
 	// copiedAt is when it last finished copying a peer's evidence.
-	copiedAt clock.Time
+	copiedAt, startedAt clock.Time
+	// budgetsKnown is false until this start has found that the site is new, or has allowed for its past.
+	budgetsKnown bool
 	// repriced is when the policy last worked.
 	repriced clock.Time
 	// fieldDue is when a field that has not joined this generation is no longer waited for.
@@ -159,7 +161,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
-	n.copiedAt, n.recollecting = -clock.Never, map[int]recollecting{}
+	n.copiedAt, n.startedAt, n.recollecting = -clock.Never, now, map[int]recollecting{}
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	if config.ManyLinks > 0 {
 		n.gateway.SetManyLinks(config.ManyLinks)
@@ -194,6 +196,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
 	n.era, n.leaving, n.fieldDue, n.tickedAt = n.eraOf(m), false, now.Add(fieldWait), now
 	n.Budgets().Retell()
+	n.budgetsKnown = n.budgetsKnown || m.Founders.Index == 1
 	n.gateway.SetOriginal(n.Partition == wire.SitePartition && m.Founders.Index == 1)
 	if !n.replica.Alone() {
 		n.witnesses.GiveUp() // Every peer is new, and there is no evidence to lose.
@@ -322,6 +325,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	}
 	n.tellBuilt()
 	behind = r.Advance(now)
+	n.drainBudgets()
 	if n.takeGrid() {
 		r.Advance(now)
 	}

@@ -93,7 +93,7 @@ func TestRestartedServerKnowsWhatWasSpent(t *testing.T) {
 	}
 }
 
-func TestKnownBugRestartOfAllTheServersRefillsABudget(t *testing.T) {
+func TestRestartOfAllTheServersRefillsNoBudget(t *testing.T) {
 	s, client := budgetScene(t, 1, 0, 1), Client{Name: "c", Budget: 3.1}
 	s.wait(3.3)
 	first, _ := s.askEachServer(client, `sum(load{station="s%d"})`, 1)
@@ -101,8 +101,8 @@ func TestKnownBugRestartOfAllTheServersRefillsABudget(t *testing.T) {
 		s.strike(0.4, workload.Fault{Kind: workload.Kill, Server: server})
 	}
 	s.wait(5.4)
-	if second, _ := s.askEachServer(client, `sum(load{station="s%d"})`, 2); first != 1 || second != 1 {
-		t.Errorf("savings for one sum gave %d answers, and then %d, so update docs/known-issues.md", first, second)
+	if second, _ := s.askEachServer(client, `sum(load{station="s%d"})`, 2); first != 1 || second != 0 {
+		t.Errorf("savings for one sum gave %d answers, and then %d", first, second)
 	}
 }
 
