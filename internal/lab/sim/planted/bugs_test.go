@@ -451,6 +451,16 @@ var bugs = []bug{
 		breaches("after old disks: |wrong: "),
 	},
 	{
+		"an edit does not keep the limits that it narrows",
+		[]edit{{"model/breach/narrowed.go", "if limits.Hull(was) == limits {", "if true {"}},
+		catcher{"lab/sim/chaos", "KeepsItsFormerLimitsThroughABlackout", "got "},
+	},
+	{
+		"a limit counts although its check is overdue",
+		[]edit{{"engine/evidence/former.go", "&& v.awaitsCheck(sensor)", "&& false"}},
+		catcher{"lab/sim/chaos", "NoReplyRestsOnALimit", "with a budget of"},
+	},
+	{
 		"wider limits end a stretch",
 		[]edit{{"model/breach/breach.go", "	if b.Rate != nil && *b.Rate", "	if b.Stretch.Over(row.Limits) == row.Limits {\nb.Stretch = nil\n}\nif b.Rate != nil && *b.Rate"}},
 		breaches("after an edit was undone: "),
