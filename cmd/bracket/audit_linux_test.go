@@ -16,6 +16,7 @@ import (
 	"strings"
 	"testing"
 
+	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/server/trail"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -62,7 +63,7 @@ func (s *auditedSite) run(token string, server int, args ...string) (output []by
 	testtool.Eventually(s.t, fmt.Sprint(args, " is done"), func() bool {
 		command := s.command(token, []int{server}, args...)
 		output, _ = command.Output()
-		return command.ProcessState.ExitCode()%3 == 0
+		return command.ProcessState.Success() || command.ProcessState.ExitCode() == int(cli.FellShort)
 	})
 	return output
 }

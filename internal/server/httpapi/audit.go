@@ -17,6 +17,7 @@ import (
 
 const usualEntries = 1000
 
+// searchTrail must be bulky.
 func (h *Handler) searchTrail(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 	search, err := readTrailSearch(r.URL.RawQuery, time.Now())
 	if err != nil {
@@ -37,6 +38,7 @@ func (h *Handler) searchTrail(w http.ResponseWriter, r *http.Request, who *regis
 	if !who.Role.Covers(registry.Admin) {
 		search.Shows = shownToOperator(who, state)
 	}
+	search.Pause = w.(*pacedWriter).pause
 	result, err := state.Trail.Find(search)
 	if errors.Is(err, trail.ErrUnknownEntry) {
 		return rpc.Fail(http.StatusNotFound, "not_found", "%v", err)

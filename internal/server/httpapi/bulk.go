@@ -76,15 +76,29 @@ type pacedWriter struct {
 
 func (w *pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
+// pay reports false if the caller has gone.
+func (w *pacedWriter) pay() bool {
+	cost := min(max(makingFactor*w.making, pieceCost), dearestPiece) + min(w.handler.Queries.lag.estimate(), mostLagCost)
+	w.making = 0
+	wait, _ := w.handler.bulk.Admit(clock.Now(), &share.Work{Caller: w.caller, Cost: cost, Kind: share.LongReply}, idleTimeout)
+	return clock.Sleep(w.ctx, wait)
+}
+
+// pause is for a search to call as it goes, since that may work long and write little.
+func (w *pacedWriter) pause() error {
+	if w.making += clock.Now().Sub(w.wrote); w.making >= pieceCost {
+		w.pay()
+	}
+	w.wrote = clock.Now()
+	return w.ctx.Err()
+}
+
 func (w *pacedWriter) Write(data []byte) (written int, err error) {
 	w.making += clock.Now().Sub(w.wrote)
 	defer func() { w.wrote = clock.Now() }()
 	for piece := range slices.Chunk(data, bulkPiece) {
 		if w.unpaid >= bulkPiece {
-			cost := min(max(makingFactor*w.making, pieceCost), dearestPiece) + min(w.handler.Queries.lag.estimate(), mostLagCost)
-			w.unpaid, w.making = w.unpaid-bulkPiece, 0
-			wait, _ := w.handler.bulk.Admit(clock.Now(), &share.Work{Caller: w.caller, Cost: cost, Kind: share.LongReply}, idleTimeout)
-			if !clock.Sleep(w.ctx, wait) {
+			if w.unpaid -= bulkPiece; !w.pay() {
 				return written, w.ctx.Err()
 			}
 		}

@@ -2,6 +2,7 @@ package trail
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -46,11 +47,16 @@ type Search struct {
 	FromChange int
 	// Shows, unless it is nil, hides the changes that it is false for, and the entries that have no others.
 	Shows func(kind Kind, name string) bool
+	// Pause, unless it is nil, is called after about each millisecond of work. Its error ends the search.
+	Pause func() error
 }
 
 // Find returns entries, oldest first. With a sensor it includes those whose unlisted changes may have been to that sensor.
 func (t Trail) Find(s Search) (*Result, error) {
 	result := &Result{Entries: []Entry{}, Next: s.After, ForgottenMs: t.ForgottenMs}
+	if s.Pause == nil {
+		s.Pause = func() error { return nil }
+	}
 	lists := make(map[ID]*List, len(t.Lists))
 	for _, l := range t.Lists {
 		lists[l.ID] = l
@@ -72,7 +78,7 @@ func (t Trail) Find(s Search) (*Result, error) {
 			continue
 		}
 		records, err := p.records()
-		if err != nil {
+		if err = cmp.Or(err, s.Pause()); err != nil {
 			return nil, err
 		}
 		for _, r := range records[first:] {
@@ -134,7 +140,7 @@ func (s *Search) show(r *Record, list *List, most int, result *Result) (int, err
 		for _, p := range list.Pieces {
 			if e.NextChange == 0 && first+p.Count > s.FromChange {
 				changes, err := p.changes(s.Sensor)
-				if err != nil {
+				if err = cmp.Or(err, s.Pause()); err != nil {
 					return 0, err
 				}
 				take(changes, first)

@@ -110,6 +110,19 @@ func TestAVastEditLosesValuesButNoSensor(t *testing.T) {
 	}
 }
 
+func TestALongSearchPausesAndCanBeEnded(t *testing.T) {
+	pauses, gone := 0, errors.New("the caller has gone")
+	_, err := Trail{}.with(edit(1, "admin", 0, 10*pieceChanges)).Find(Search{Limit: 1, Sensor: "none", Pause: func() error {
+		if pauses++; pauses == 5 {
+			return gone
+		}
+		return nil
+	}})
+	if !errors.Is(err, gone) || pauses != 5 {
+		t.Errorf("after %d pauses it gave %v", pauses, err)
+	}
+}
+
 func TestAFloodPushesOutOnlyItsOwnLists(t *testing.T) {
 	kept, flood := Trail{}.with(noise(1, "honest", 50_000)), noise(2, "flooder", 20_000)
 	for id := ID(2); id < 80; id++ {
