@@ -32,7 +32,7 @@ func (v *Inventory) MarshalBinary() ([]byte, error) {
 	if kept := v.forms.binary.Load(); kept != nil {
 		return *kept, nil
 	}
-	s := storeFields(Fields, v.Len(), v.At)
+	s := storeFields(fieldsInUse(v), v.Len(), v.At)
 	for _, c := range v.labels {
 		s.Labels = append(s.Labels, storeText(c))
 	}

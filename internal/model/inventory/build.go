@@ -49,12 +49,12 @@ type Builder struct {
 	lines []int32
 
 	// All of these are in the order given.
-	numbers                   []Numbers
-	sources, reads, marks     texts
-	units                     []string
-	ids, stations, quantities *Column
-	labels                    []*Column
-	stationSizes              []int
+	numbers                        []Numbers
+	sources, reads, assumed, marks texts
+	units                          []string
+	ids, stations, quantities      *Column
+	labels                         []*Column
+	stationSizes                   []int
 	// firstOfQuantity maps a quantity, in lower case, to the first sensor that measures it.
 	firstOfQuantity map[string]int32
 }
@@ -99,6 +99,7 @@ func (b *Builder) Add(line int, s Sensor, labels []string) error {
 	}
 	b.sources.add(s.Source)
 	b.reads.add(s.Read)
+	b.assumed.add(s.Assume)
 	b.marks.add(s.OutOfService)
 	b.numbers, b.lines = append(b.numbers, s.numbers()), append(b.lines, int32(line))
 	return nil
@@ -160,7 +161,7 @@ func (b *Builder) Finish(from Stamp) *Inventory {
 		v.numbers[i], counting[i+1] = b.numbers[from], int32(i+1)
 	}
 	reordered := func(t *texts) texts { return textsOf(count, func(i int32) string { return t.at(order[i]) }) }
-	v.sources, v.reads, v.marks = reordered(&b.sources), reordered(&b.reads), reordered(&b.marks)
+	v.sources, v.reads, v.assumed, v.marks = reordered(&b.sources), reordered(&b.reads), reordered(&b.assumed), reordered(&b.marks)
 	for _, c := range append([]*Column{v.ids, v.stations}, v.labels...) {
 		c.reorder(order, counting)
 	}

@@ -33,7 +33,8 @@ func (e Edit) Undoes(earlier Edit, present *Site) bool {
 	}
 	return len(earlier.Columns) == 0 || slices.ContainsFunc(e.Columns, func(name string) bool {
 		// An edit that an earlier release logged names a label without its mark.
-		return slices.Contains(earlier.Columns, name) || slices.Contains(earlier.Columns, strings.TrimPrefix(name, LabelMark))
+		return slices.Contains(earlier.Columns, name) || slices.Contains(earlier.Columns, strings.TrimPrefix(name, LabelMark)) ||
+			name == FieldAssume && slices.Contains(earlier.Columns, WaitingFacts)
 	})
 }
 
@@ -60,7 +61,7 @@ func (c Changes) Empty() bool {
 func (c Changes) BeyondLabels() (Edit, bool) {
 	for _, cell := range c.Cells() {
 		known := slices.DeleteFunc(slices.Clone(cell.Columns), func(name string) bool {
-			return name == FieldOutOfService || FieldNamed(name) == nil && !IsNumberColumn(name)
+			return name == FieldOutOfService || FieldNamed(name) == nil && !IsNumberColumn(name) && name != WaitingFacts
 		})
 		if len(cell.Columns) == 0 || len(known) > 0 {
 			return Edit{cell.ID, known}, true

@@ -71,11 +71,12 @@ func (v *Inventory) summedDigest() Digest {
 func (v *Inventory) digestWithoutMarks(first, end int32) Digest {
 	d := digester{sum: sha256.New()}
 	s := new(Sensor)
+	factsAt, _ := v.findLabel(WaitingFacts) // Facts count alike whether they wait or are in force.
 	for i := first; i < end; i++ {
 		*s = v.At(i)
 		for _, f := range Fields {
 			switch {
-			case f.Name == FieldOutOfService, f.Name == FieldRead && s.Read == "":
+			case f.Name == FieldOutOfService, f.Name == FieldAssume, f.Name == FieldRead && s.Read == "":
 			case f.Name == FieldRead:
 				d.text(":" + s.Read) // No label's name begins so.
 			case f.Text != nil:
@@ -86,12 +87,9 @@ func (v *Inventory) digestWithoutMarks(first, end int32) Digest {
 				d.number(uint64(*f.duration(s)))
 			}
 		}
-		for _, c := range v.labels {
-			if value := c.Of(i); value != "" {
-				d.text(c.name)
-				d.text(value)
-			}
-		}
+		d.labels(v.labels[:factsAt], i)
+		d.label(WaitingFacts, s.Assume)
+		d.labels(v.labels[factsAt:], i)
 		d.text("") // No label has this name, so it ends the row.
 		if len(d.pending) > 16*sha256.BlockSize {
 			d.flush()
@@ -110,6 +108,19 @@ func (d *digester) number(n uint64) { d.pending = binary.AppendUvarint(d.pending
 func (d *digester) text(s string) {
 	d.number(uint64(len(s)))
 	d.pending = append(d.pending, s...)
+}
+
+func (d *digester) label(name, value string) {
+	if value != "" {
+		d.text(name)
+		d.text(value)
+	}
+}
+
+func (d *digester) labels(columns []*Column, sensor int32) {
+	for _, c := range columns {
+		d.label(c.name, c.Of(sensor))
+	}
 }
 
 func (d *digester) flush() {

@@ -21,6 +21,7 @@ const (
 	FieldLatency      = "latency_ms"
 	FieldSource       = "source"
 	FieldRead         = "read"
+	FieldAssume       = "assume"
 	FieldOutOfService = "out_of_service"
 )
 
@@ -51,6 +52,7 @@ var Fields = []*Field{
 	{Name: FieldLatency, duration: func(s *Sensor) *time.Duration { return &s.Latency }},
 	{Name: FieldSource, Text: func(s *Sensor) *string { return &s.Source }},
 	{Name: FieldRead, Text: func(s *Sensor) *string { return &s.Read }},
+	{Name: FieldAssume, Text: func(s *Sensor) *string { return &s.Assume }},
 	{Name: FieldOutOfService, Text: func(s *Sensor) *string { return &s.OutOfService }},
 }
 

@@ -17,8 +17,8 @@ type Inventory struct {
 	// A sensor's code in ids is its index, and that in stations is its station's.
 	ids, stations, quantities *Column
 	// units has one for each quantity, by its code.
-	units                 []string
-	sources, reads, marks texts
+	units                          []string
+	sources, reads, assumed, marks texts
 	// labels is sorted by name.
 	labels []*Column
 	// blank stands in for a label that only other slices of the site have.

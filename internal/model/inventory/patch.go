@@ -70,9 +70,14 @@ func DiffersOnlyInMark(a, b Sensor) bool {
 	return a == b
 }
 
+// findLabel returns where a label is among v's, or would be.
+func (v *Inventory) findLabel(name string) (at int, exists bool) {
+	return slices.BinarySearchFunc(v.labels, name, func(c *Column, name string) int { return strings.Compare(c.name, name) })
+}
+
 // relabel replaces or adds one label's column. No other inventory may share v.labels.
 func (v *Inventory) relabel(name string, sensors []int32, values []string) error {
-	at, exists := slices.BinarySearchFunc(v.labels, name, func(c *Column, name string) int { return strings.Compare(c.name, name) })
+	at, exists := v.findLabel(name)
 	if !exists {
 		if err := CheckLabelNames(append(v.LabelNames(), name)); err != nil {
 			return err

@@ -25,7 +25,7 @@ func (v *Inventory) At(sensor int32) Sensor {
 	return Sensor{
 		ID: v.ID(sensor), Station: v.Stations[v.stations.Code(sensor)].Name, Quantity: v.quantities.Value(quantity), Unit: v.units[quantity],
 		Limits: n.Limits, Period: n.Period, MaxRate: n.MaxRate, Cost: n.Cost, Latency: n.Latency,
-		Source: v.sources.at(sensor), Read: v.reads.at(sensor), OutOfService: v.marks.at(sensor),
+		Source: v.sources.at(sensor), Read: v.reads.at(sensor), Assume: v.assumed.at(sensor), OutOfService: v.marks.at(sensor),
 	}
 }
 

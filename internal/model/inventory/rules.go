@@ -37,6 +37,7 @@ func (s *Sensor) check() error {
 		checkName(FieldQuantity, s.Quantity),
 		checkText(FieldUnit, s.Unit, maxNameBytes, ""),
 		checkText(FieldSource, s.Source, maxNoteBytes, ""),
+		checkNote(FieldAssume, s.Assume),
 		checkNote(FieldOutOfService, s.OutOfService),
 		checkRange(FieldMin, s.Limits.Lo, -maxMagnitude, maxMagnitude),
 		checkRange(FieldMax, s.Limits.Hi, -maxMagnitude, maxMagnitude),

@@ -38,7 +38,7 @@ func TestRowsDifferByAnyLabel(t *testing.T) {
 
 // A field of Sensor is compared without more ado. A new kind of column, which At leaves out, would not be.
 func TestSameRowKnowsWhereEveryColumnIsKept(t *testing.T) {
-	compared, indexes := []string{"numbers", "units", "sources", "reads", "marks", "labels"}, []string{"Stations", "ids", "stations", "quantities"}
+	compared, indexes := []string{"numbers", "units", "sources", "reads", "assumed", "marks", "labels"}, []string{"Stations", "ids", "stations", "quantities"}
 	for field := range reflect.TypeFor[Inventory]().Fields() {
 		kind := field.Type.Kind()
 		if bySensor := kind == reflect.Slice || kind == reflect.Map || field.Type == reflect.TypeFor[*Column]() || field.Type == reflect.TypeFor[texts](); bySensor &&

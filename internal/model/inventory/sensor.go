@@ -25,6 +25,8 @@ type Sensor struct {
 	Source string
 	// Read is OnDemand, or empty for a sensor that is read each period.
 	Read string
+	// Assume is the words for the facts that are stated of the source, and in force. Row.Stated also has those that wait.
+	Assume string
 	// OutOfService is the reason given for taking the sensor out. It is empty while the sensor is in service.
 	OutOfService string
 }
@@ -41,6 +43,6 @@ func (s *Sensor) StreamingCost() float64 { return s.Cost / s.Period.Seconds() }
 // Spec returns the part of the sensor that the field needs to know.
 func (s Sensor) Spec() wire.Spec {
 	return wire.Spec{
-		ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source, Kind: s.Kind(),
+		ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source, Kind: s.Kind(), Assume: s.Assume,
 	}
 }

@@ -25,6 +25,11 @@ func (s *Site) newColumn(name string, of func(*Inventory) *Column) *SiteColumn {
 // Quantities is what the sensors measure.
 func (s *Site) Quantities() *SiteColumn { return s.quantities }
 
+// Sources is made anew at each call, and takes more memory than any column that is kept.
+func (s *Site) Sources() *SiteColumn {
+	return s.newColumn(FieldSource, func(v *Inventory) *Column { return columnOf(FieldSource, v.Len(), v.sources.at) })
+}
+
 // UnitOf takes a quantity as the site spells it.
 func (s *Site) UnitOf(quantity string) string {
 	for _, v := range s.slices {

@@ -30,10 +30,12 @@ func ParseScope(text string) (_ Scope, err error) {
 type SiteScope struct{ filters []filter }
 
 // In looks the names up. As in a query, a label or value that no sensor has is a mistake.
-func (s Scope) In(site *inventory.Site) (bound SiteScope, err error) {
+func (s Scope) In(site *inventory.Site) (SiteScope, error) { return s.bind(site, findLabel) }
+
+func (s Scope) bind(site *inventory.Site, find func(*inventory.Site, string) (*inventory.SiteColumn, error)) (bound SiteScope, err error) {
 	defer contain.Panic("resolving the selector", &err)
 	for _, m := range s.matchers {
-		column, err := findLabel(site, m.label)
+		column, err := find(site, m.label)
 		if err != nil {
 			return bound, err
 		}
@@ -52,9 +54,9 @@ func (s SiteScope) Keep(partition uint64, sensors []int32) (_ []int32, err error
 	return sensors, err
 }
 
-// IDs names all of a site's sensors that are in the scope. It is a mistake if none is.
+// IDs names all of a site's sensors that are in the scope. It is a mistake if none is. Here a condition may be on the source.
 func (s Scope) IDs(site *inventory.Site) (ids []string, _ error) {
-	bound, err := s.In(site)
+	bound, err := s.bind(site, findLabelOrSource)
 	if err != nil {
 		return nil, err
 	}
@@ -75,4 +77,12 @@ func (s Scope) IDs(site *inventory.Site) (ids []string, _ error) {
 		return nil, mistake(CodeNoMatch, "no sensor matches the selector")
 	}
 	return ids, nil
+}
+
+func findLabelOrSource(site *inventory.Site, name string) (*inventory.SiteColumn, error) {
+	column, err := findLabel(site, name)
+	if err != nil && name == inventory.FieldSource {
+		return site.Sources(), nil
+	}
+	return column, err
 }

@@ -122,7 +122,7 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(AddServer, a.addServer)
 	a.whenLeading(RemoveServer, a.removeServer)
 	a.whenLeading(RaiseLevel, a.raiseLevel)
-	a.whenLeading(ShowLevels, func(ctx context.Context, _ *rpc.Call) (any, error) { return a.siteLevels(ctx), nil })
+	a.whenLeading(ShowLevels, a.showLevels)
 	peers.Handle(levelsOperation, func(ctx context.Context, _ *rpc.Call) (any, error) { return a.OwnLevels(ctx) })
 	peers.Handle(memoryOperation, a.tellMemory)
 	peers.Handle(revokeOperation, a.recordRevocations)

@@ -85,7 +85,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 	_, now := a.Peers.siteClocks(ctx)
 	applied, err := a.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		r.Applied = Applied{DryRun: r.DryRun} // It is planned again if a revocation overtakes it.
-		change, err := r.toInventory(state, file, a.PartitionSize, call.Caller)
+		change, err := r.toInventory(state, file, max(state.LevelInForce(), saved.Level), a.PartitionSize, call.Caller)
 		if err != nil {
 			return nil, err
 		}

@@ -37,7 +37,7 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body)}
 	r.read = func(file io.Reader) (*inventory.Inventory, error) {
 		site := a.Registry.State().Site
-		return a.room(ctx, call, site).ReadNext(site, file)
+		return a.room(ctx, call, site).ReadNext(site.WithFactsInForce(), file)
 	}
 	retire, accepted := unconfirmed, r.parameters()
 	accepted["retire"] = &retire
@@ -53,7 +53,10 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 		if err := r.checkFirstExport(state, file, call.Caller); err != nil {
 			return nil, err
 		}
-		change, err := r.toInventory(state, file.WithMarksOf(state.Site), a.PartitionSize, call.Caller)
+		change, err := r.toInventory(state, file.WithMarksOf(state.Site), a.levelAfter(state), a.PartitionSize, call.Caller)
+		if err == nil {
+			err = a.checkProved(&r, state.Site)
+		}
 		if err != nil || change.Edit == nil {
 			return change, err
 		}

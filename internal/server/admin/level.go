@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/inventory/lack"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/transport/fieldlink"
@@ -21,6 +23,8 @@ type SiteLevels struct {
 	// Level is the one in force.
 	Level   uint32         `json:"level"`
 	Servers []ServerLevels `json:"servers"`
+	// Lacks is what the stored sources neither prove nor state.
+	Lacks lack.List `json:"lacks,omitempty"`
 }
 
 // ServerLevels is what one server, and the field processes that have links to it, can work at.
@@ -76,6 +80,12 @@ func (a *Admin) siteLevels(ctx context.Context) *SiteLevels {
 	return site
 }
 
+func (a *Admin) showLevels(ctx context.Context, _ *rpc.Call) (any, error) {
+	site := a.siteLevels(ctx)
+	site.Lacks = lack.InSite(a.Registry.State().Site)
+	return site, nil
+}
+
 // raiseLevel checks only so that nothing is shut out by mistake. Safety does not rest on that:
 // an older program that starts meanwhile is turned away by the links, and stops at the log's entry.
 func (a *Admin) raiseLevel(ctx context.Context, call *rpc.Call) (any, error) {
@@ -83,7 +93,7 @@ func (a *Admin) raiseLevel(ctx context.Context, call *rpc.Call) (any, error) {
 	if err := rpc.DecodeJSON(call.Body, &wanted); err != nil {
 		return nil, err
 	}
-	return a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+	return a.committer.changeSensors(ctx, call, func(state *registry.State) (*registry.Change, error) {
 		if wanted.Level == state.LevelInForce() {
 			return nil, nil
 		}
@@ -93,7 +103,11 @@ func (a *Admin) raiseLevel(ctx context.Context, call *rpc.Call) (any, error) {
 		if obstacle := a.siteLevels(ctx).obstacleTo(wanted); obstacle != "" {
 			return nil, rpc.Conflict("the site stays at level %d, because %s", state.LevelInForce(), obstacle)
 		}
-		return &registry.Change{Level: wanted.Level}, nil
+		change := &registry.Change{Level: wanted.Level}
+		if state.LevelInForce() >= wire.Level2 {
+			return change, nil
+		}
+		return change, a.putFactsInForce(state, change, call.Caller)
 	})
 }
 

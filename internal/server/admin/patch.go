@@ -18,6 +18,8 @@ type Assignment struct {
 	Where string `json:"where"`
 	// Set has, by its heading, each cell that those sensors are to have.
 	Set map[string]string `json:"set"`
+	// Assume has words to add to the cell of assume, each for those of the sensors whose source it suits.
+	Assume string `json:"assume,omitempty"`
 }
 
 func (a *Admin) patchInventory(ctx context.Context, call *rpc.Call) (any, error) {
@@ -40,7 +42,7 @@ func (a *Admin) setCells(ctx context.Context, call *rpc.Call) (any, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		return sheet.Assign(site, ids, body.Set)
+		return sheet.Assign(site, ids, body.Set, body.Assume)
 	})
 }
 
@@ -51,7 +53,7 @@ func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.
 		return nil, err
 	}
 	return a.changeInventory(ctx, call, &r, func(state *registry.State) (*registry.Change, error) {
-		patch, next, err := read(state.Site)
+		patch, next, err := readAtLevel(state, read)
 		if err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}
@@ -64,6 +66,9 @@ func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.
 		}
 		if err := cmp.Or(state.CheckGrowth(next), state.CheckSize(next)); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
+		}
+		if err := a.checkProved(&r, state.Site); err != nil {
+			return nil, err
 		}
 		change := &registry.Change{Edit: state.NewEdit(call.Caller, r.Changes.Cells())}
 		change.Patch, err = patch.MarshalBinary()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/lack"
 	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -22,6 +23,8 @@ type Applied struct {
 	Changes inventory.Changes `json:"changes"`
 	// NewNumericLabels names the new labels that hold only numbers, in case one was meant as a factor or an offset.
 	NewNumericLabels []string `json:"new_numeric_labels,omitempty"`
+	// Lacks is what a server with credentials would have refused the new and edited sources for.
+	Lacks lack.List `json:"lacks,omitempty"`
 	// TokensKept says that a restore left the cluster's tokens as they were.
 	TokensKept bool `json:"tokens_kept,omitempty"`
 	// TokensRestored and TokensLeftOut name the backup's tokens that the cluster did not have.
@@ -60,9 +63,14 @@ func (r *replacement) compare(old, next *inventory.Site) {
 }
 
 // toInventory is the change that puts a file's sensors in force, and splits what has grown too large. It sets no site if they are so already.
-func (r *replacement) toInventory(state *registry.State, file *inventory.Inventory, partitionSize int, by string) (*registry.Change, error) {
+func (r *replacement) toInventory(state *registry.State, file *inventory.Inventory, level uint32, partitionSize int, by string) (*registry.Change, error) {
+	change := &registry.Change{PartitionSize: partitionSize}
+	file, err := fileAtLevel(file, level, change)
+	if err != nil {
+		return nil, err
+	}
 	r.compare(state.Site, inventory.SiteOf(file))
-	change := &registry.Change{Edit: state.NewEdit(by, r.Changes.Cells()), PartitionSize: partitionSize}
+	change.Edit = state.NewEdit(by, r.Changes.Cells())
 	if r.Changes.Empty() && state.InventoryVersion > 0 {
 		return change, nil
 	}

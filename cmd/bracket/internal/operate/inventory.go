@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/lack"
 	"halden.example/bracket/internal/server/admin"
 )
 
@@ -84,6 +85,9 @@ func printApplied(a *admin.Applied) {
 		cli.RowsOf(a.Changes.Edited, cli.ShownRows, func(e inventory.Edit) []any { return []any{"edited", e.ID, strings.Join(e.Columns, ", ")} }),
 		cli.RowsOf(a.Changes.Moved, cli.ShownRows, func(m inventory.Move) []any { return []any{"moved", m.ID, "from " + m.From + " to " + m.To} }),
 		cli.RowsOf(a.Changes.Retired, cli.ShownRows, func(id string) []any { return []any{"retired", id} })))
+	if len(a.Lacks) > 0 {
+		fmt.Printf("\n%s\n%v", lack.ForATrial, a.Lacks)
+	}
 	if len(a.NewNumericLabels) > 0 {
 		fmt.Printf("New labels that hold only numbers: %s. A label changes no reading, so put a factor or an offset in the source, as scale= or offset=.\n",
 			strings.Join(a.NewNumericLabels, ", "))
@@ -111,8 +115,8 @@ func (c *inventoryPatchCommand) Run(ctx context.Context) error {
 
 type inventorySetCommand struct {
 	changeFlags
-	Selector string   `arg:"" help:"The sensors to change, such as '{section=\"17c\"}'."`
-	Cells    []string `arg:"" name:"column=value" sep:"none" help:"Their new cells, such as feeder=18. An empty value removes a label, or restores a default."`
+	Selector string   `arg:"" help:"The sensors to change, such as '{section=\"17c\"}' or '{source=~\"modbus://.*\"}'."`
+	Cells    []string `arg:"" name:"column=value" sep:"none" help:"Their new cells, such as feeder=18. An empty value removes a label, or restores a default. assume+=WORD adds a fact to the sources that it suits."`
 }
 
 func (c *inventorySetCommand) Run(ctx context.Context) error {
@@ -125,7 +129,14 @@ func (c *inventorySetCommand) Run(ctx context.Context) error {
 		if _, repeated := assignment.Set[column]; repeated {
 			return fmt.Errorf("%s is given more than once", column)
 		}
-		assignment.Set[column] = value
+		switch {
+		case column == inventory.FieldAssume+"+":
+			assignment.Assume += " " + value
+		case strings.HasSuffix(column, "+"):
+			return fmt.Errorf("%q: only %s takes +=", cell, inventory.FieldAssume)
+		default:
+			assignment.Set[column] = value
+		}
 	}
 	body, err := json.Marshal(assignment)
 	if err != nil {

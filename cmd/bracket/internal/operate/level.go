@@ -11,7 +11,7 @@ import (
 )
 
 type levelCommand struct {
-	Show  levelShowCommand  `cmd:"" default:"withargs" help:"Show the level in force, and the highest that each server and its field processes support."`
+	Show  levelShowCommand  `cmd:"" default:"withargs" help:"Show the level in force, and the highest that each server and its field processes support. List the stored sources that lack a fact."`
 	Raise levelRaiseCommand `cmd:"" help:"Turn on what needs a level. Releases that lack it can then never run here again."`
 }
 
@@ -37,6 +37,9 @@ func (c *levelShowCommand) Run(ctx context.Context) error {
 	}
 	if absent > 0 {
 		fmt.Printf("Absent stations, whose levels are unknown: %d\n", absent)
+	}
+	if len(site.Lacks) > 0 {
+		fmt.Printf("\nSome stored sources prove too little. A site with credentials cannot be raised to level 2 until they have what they need.\n%v%s", site.Lacks, site.Lacks.Command())
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"halden.example/bracket/internal/field/device/iec104"
 	"halden.example/bracket/internal/field/device/opcua"
 	"halden.example/bracket/internal/field/mqtt"
+	"halden.example/bracket/internal/model/inventory/lack"
 	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/model/wire"
@@ -105,7 +106,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return printChecked(os.Stdout, specs, results)
+	err = printChecked(os.Stdout, specs, results)
+	if lacks := lack.InSpecs(specs); len(lacks) > 0 {
+		fmt.Printf("\n%s\n%v", lack.ForATrial, lacks)
+	}
+	return err
 }
 
 func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {

@@ -18,11 +18,11 @@ const asIsMark = "as_is"
 func hashOf(cell string) string { return fmt.Sprintf("%08x", uint32(xxhash.Sum64String(cell))) }
 
 // asIsNote returns the cell under the stamp for a row of an export.
-func asIsNote(row []string) (note string) {
+func asIsNote(fields []*inventory.Field, row []string) (note string) {
 	for i, cell := range row {
 		name := ""
-		if i < len(inventory.Fields) {
-			name = inventory.Fields[i].Name
+		if i < len(fields) {
+			name = fields[i].Name
 		}
 		if cell != "" && (tidyCell(name, cell) != cell || strings.Contains(cell, "\n") || i == 0 && isComment(cell) || name == inventory.FieldOutOfService && meansInService.MatchString(unguard(cell))) {
 			note += " " + hashOf(cell)

@@ -11,19 +11,24 @@ import (
 )
 
 // Assign is ReadPatch for a patch that gives the same cells, by their headings, to each of some sensors that the site has.
-func Assign(site *inventory.Site, ids []string, cells map[string]string) (_ *inventory.Patch, _ *inventory.Site, err error) {
+// It also adds the words of assume to those whose sources they suit.
+func Assign(site *inventory.Site, ids []string, cells map[string]string, assume string) (_ *inventory.Patch, _ *inventory.Site, err error) {
 	defer contain.Panic("setting the cells", &err)
-	if len(cells) == 0 {
+	if len(cells) == 0 && assume == "" {
 		return nil, nil, errors.New("there is no column to set")
 	}
 	t := &table{header: header{stamp: -1, columns: []heading{readHeading(inventory.FieldID)}}, sensor: inventory.Defaults}
-	for _, written := range slices.Sorted(maps.Keys(cells)) {
+	headings := slices.Sorted(maps.Keys(cells))
+	for _, written := range headings {
 		c := readHeading(written)
 		if c.name == "" || c.name == inventory.FieldID || stampHeading.MatchString(c.name) {
 			return nil, nil, fmt.Errorf("%.40q is not a column that can be set", written)
 		}
 		t.columns = append(t.columns, c)
-		if err := t.parseCell(len(t.columns)-1, tidyCell(t.nameOf(len(t.columns)-1), cells[written])); err != nil {
+	}
+	t.keepLabelAssume(site)
+	for i, written := range headings {
+		if err := t.parseCell(i+1, tidyCell(t.nameOf(i+1), cells[written])); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -32,6 +37,9 @@ func Assign(site *inventory.Site, ids []string, cells map[string]string) (_ *inv
 	}
 	if err := t.numbers.settle(); err != nil {
 		return nil, nil, err
+	}
+	if assume != "" {
+		t.columns = append(t.columns, readHeading(inventory.WaitingFacts))
 	}
 	d, err := newDraft(site, &t.header)
 	if err != nil {
@@ -42,5 +50,24 @@ func Assign(site *inventory.Site, ids []string, cells map[string]string) (_ *inv
 			return nil, nil, err
 		}
 	}
+	if assume != "" {
+		if err := d.addFacts(assume); err != nil {
+			return nil, nil, err
+		}
+	}
 	return d.finish()
+}
+
+func (d *draft) addFacts(words string) error {
+	add, from := newAdder(words), ""
+	setsSource := slices.Contains(d.patch.Fields, inventory.FieldNamed(inventory.FieldSource))
+	for i := range d.patch.Sensors {
+		s := &d.patch.Sensors[i]
+		stored := d.site.Row(s.ID)
+		if from = stored.Source; setsSource {
+			from = s.Source
+		}
+		s.Assume = add.to(stored.Assume, from)
+	}
+	return add.checkUsed(from)
 }

@@ -37,13 +37,16 @@ type header struct {
 type heading struct {
 	// name is the plain spelling, or "" for a column with no heading.
 	name string
-	// field is nil for a label. marked says that the column is a label whatever its name.
+	// field is nil for a label. marked says that the heading leaves no doubt of which it is.
 	field  *inventory.Field
 	marked bool
 }
 
 func readHeading(text string) heading {
 	text = strings.ToLower(Tidy(text))
+	if inventory.ColumnName(strings.TrimPrefix(text, labelMark)) == inventory.WaitingFacts {
+		return heading{name: inventory.FieldAssume, field: inventory.FieldNamed(inventory.FieldAssume), marked: true}
+	}
 	if rest, marked := strings.CutPrefix(text, labelMark); marked && inventory.ColumnName(rest) != "" {
 		return heading{name: inventory.ColumnName(rest), marked: true}
 	}
@@ -156,14 +159,16 @@ func (h *header) takeStamp() error {
 func (h *header) keepSavedLabels() {
 	if last := slices.IndexFunc(h.columns, func(c heading) bool { return c.name == inventory.FieldOutOfService }); last >= 0 {
 		for i := last + 1; i < len(h.columns); i++ {
-			h.columns[i].field = nil
+			if !h.columns[i].marked {
+				h.columns[i].field = nil
+			}
 		}
 	}
 }
 
 func (h header) check() error {
 	for i, c := range h.columns {
-		if c.field != nil && slices.Contains(h.columns[:i], c) {
+		if c.field != nil && (header{columns: h.columns[:i]}).has(c.field) {
 			return fmt.Errorf("there are two columns named %s", c.name)
 		}
 	}

@@ -40,7 +40,7 @@ var otherNames = map[string]*regexp.Regexp{
 // fieldMeantBy returns the known column that a label's name is another word for, or a misspelling of.
 func fieldMeantBy(name string) *inventory.Field {
 	name = squash(name)
-	for _, f := range inventory.Fields {
+	for _, f := range inventory.UsualFields() { // A source that lacks its facts is told so, whatever the headings.
 		// Short names are one letter away from ordinary words: cost and host.
 		typos := 0
 		if letters := len(squash(f.Name)); letters > 5 {

@@ -60,8 +60,6 @@ type numberReader struct {
 	line, doubtedLine int
 	// stored, unless it is nil, gives what the row being read has in the inventory. A cell that repeats that is in no doubt.
 	stored func(column string) float64
-	// padded says that a number with two readings ends in a zero.
-	padded bool
 	// proven says that some number could be read in that notation only.
 	proven [len(notations)]bool
 	// doubts holds the complaint about the first number that was assumed to be in that notation.
@@ -98,14 +96,13 @@ func (r *numberReader) read(column, cell string) (float64, error) {
 
 func (r *numberReader) doubt(assumed int, column, cell string, decimal, thousands float64) {
 	// A stored 1.25 does not bear out 1.250, which a spreadsheet would write only for 1250.
-	if strings.HasSuffix(cell, "0") {
-		r.padded = true
-	} else if r.stored != nil && r.stored(column) == decimal {
+	if !strings.HasSuffix(cell, "0") && r.stored != nil && r.stored(column) == decimal {
 		return
 	}
 	r.doubtedLine = r.line
 	if r.doubts[assumed] == nil {
-		r.doubts[assumed] = atLine(r.line, fmt.Errorf("%s is %q, which could mean %v or %v; write %s0 or %v",
+		r.doubts[assumed] = atLine(r.line, fmt.Errorf("%s is %q, which could mean %v or %v; write %s0 or %v. "+
+			"If the file is an old export whose numbers are all decimals, that one zero is enough for them all",
 			column, cell, decimal, thousands, cell, thousands))
 	}
 }

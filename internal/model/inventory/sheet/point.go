@@ -3,7 +3,6 @@ package sheet
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -74,17 +73,4 @@ func (t *table) storedNumber(column string) float64 {
 	default:
 		return inventory.NumberIn(row.Label(column))
 	}
-}
-
-// settleNumbers refuses a file that leaves in doubt what a number such as 1.234 means.
-// The first release's exports have such decimals, and no stamp. They are told by their columns, and never pad with a zero.
-// Where there are stored sensors, only those can bear such an export out, since it may have been edited.
-func (t *table) settleNumbers() error {
-	first := slices.DeleteFunc(slices.Clone(inventory.Fields), func(f *inventory.Field) bool { return f.Name == inventory.FieldRead })
-	isFirst := t.stored == nil || t.stored.Size() == 0
-	if isFirst && t.stamp < 0 && t.separator == ',' && !t.numbers.padded && !slices.ContainsFunc(t.columns, heading.isNumber) &&
-		slices.EqualFunc(first, t.columns[:min(len(first), len(t.columns))], func(f *inventory.Field, c heading) bool { return c.field == f }) {
-		t.numbers.proven[decimalPoint] = true
-	}
-	return t.numbers.settle()
 }

@@ -3,6 +3,7 @@ package sheet
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,12 +33,18 @@ func (room Room) ReadNext(stored *inventory.Site, r io.Reader) (_ *inventory.Inv
 	if err != nil {
 		return nil, err
 	}
+	t.keepLabelAssume(stored)
 	if err := t.check(); err != nil {
 		return nil, atLine(t.line, err)
 	}
 	t.stored = stored
 	t.keepExportedLabels()
-	v, err := room.build(t, newReview(t.labels()).row)
+	v, err := room.build(t, newReview(t.labels(), stored).row)
+	if errors.Is(err, errFacts) && t.stamp >= 0 { // In an earlier release's export, assume is a label.
+		if v = cmp.Or(t.unedited(false), t.unedited(true)); v != nil {
+			return v, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +52,7 @@ func (room Room) ReadNext(stored *inventory.Site, r io.Reader) (_ *inventory.Inv
 		v = cmp.Or(t.unedited(false), t.unedited(true), v)
 	}
 	// What a stamp proves to be an inventory that was once in force leaves no doubt.
-	if doubt := cmp.Or(t.settleNumbers(), checkNamesApart(v.LabelNames(), stored)); doubt != nil && !v.IsAsExported() {
+	if doubt := cmp.Or(t.numbers.settle(), checkNamesApart(v.LabelNames(), stored)); doubt != nil && !v.IsAsExported() {
 		return nil, doubt
 	}
 	return v, nil

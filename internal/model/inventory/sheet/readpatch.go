@@ -20,7 +20,7 @@ func ReadPatch(v *inventory.Site, r io.Reader) (_ *inventory.Patch, _ *inventory
 	if err != nil {
 		return nil, nil, err
 	}
-	t.stored, t.isPatch = v, true
+	t.stored = v
 	d, err := newDraft(v, &t.header)
 	if err != nil {
 		return nil, nil, atLine(t.line, err)
@@ -28,7 +28,7 @@ func ReadPatch(v *inventory.Site, r io.Reader) (_ *inventory.Patch, _ *inventory
 	if err := t.checkLength(); err != nil {
 		return nil, nil, err
 	}
-	if err := cmp.Or(t.scan(d.add), t.settleNumbers()); err != nil {
+	if err := cmp.Or(t.scan(d.add), t.numbers.settle()); err != nil {
 		return nil, nil, err
 	}
 	return d.finish()
@@ -78,11 +78,12 @@ func (d *draft) finish() (*inventory.Patch, *inventory.Site, error) {
 
 func newPatch(v *inventory.Site, h *header) (*inventory.Patch, error) {
 	p := &inventory.Patch{Labels: map[string][]string{}, ExportedFrom: h.exportedFrom}
+	h.keepLabelAssume(v)
 	for i := range h.columns {
 		switch c := &h.columns[i]; {
 		case c.field != nil:
 			p.Fields = append(p.Fields, c.field)
-		case c.name == "":
+		case c.name == "", c.name == inventory.FieldAssume:
 		case slices.Contains(v.LabelNames(), c.name):
 			c.marked = true
 		case !c.marked:
@@ -118,7 +119,7 @@ func checkNewLabel(v *inventory.Site, name string) error {
 
 // reviewPatch judges only what the patch changes, since the rest is stored.
 func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading, lines map[string]int) error {
-	r := newReview(labels)
+	r := newReview(labels, old)
 	changed := func(s *inventory.Sensor) bool {
 		_, listed := lines[s.ID]
 		return listed && !inventory.DiffersOnlyInMark(*old.Sensor(s.ID), *s)

@@ -19,6 +19,8 @@ type review struct {
 	meant [][]sourceOption
 	// readBy is the sensor that reads each register or node.
 	readBy map[origin]string
+	// stored may be nil.
+	stored *inventory.Site
 }
 
 // origin includes the station, since the networks of two stations may use the same addresses.
@@ -27,8 +29,8 @@ type origin struct {
 	source.Origin
 }
 
-func newReview(labels []heading) *review {
-	r := &review{labels: labels, meant: make([][]sourceOption, len(labels)), readBy: map[origin]string{}}
+func newReview(labels []heading, stored *inventory.Site) *review {
+	r := &review{labels: labels, meant: make([][]sourceOption, len(labels)), readBy: map[origin]string{}, stored: stored}
 	for j, label := range labels {
 		if !label.marked {
 			r.meant[j] = optionsMeantBy(label.name)
@@ -67,6 +69,9 @@ func errSpelling(c *inventory.Column, value string, other int32, place string) e
 // options also judges a sensor with no source, since one that is added later would not be read with them either.
 func (r *review) options(s *inventory.Sensor, labels []string) error {
 	for j, options := range r.meant {
+		if err := r.checkLabelAssume(r.labels[j], labels[j], s); err != nil {
+			return err
+		}
 		for _, option := range options {
 			if err := option.check(r.labels[j].name, labels[j], s.Source); err != nil {
 				return err
@@ -78,9 +83,9 @@ func (r *review) options(s *inventory.Sensor, labels []string) error {
 
 func (r *review) source(s *inventory.Sensor) error {
 	if s.Source == "" {
-		return nil
+		return checkFacts(s)
 	}
-	parsed, err := source.Parse(s.Source)
+	parsed, err := source.Of(s.Spec())
 	_, published := parsed.(source.Published)
 	switch {
 	case err != nil:
@@ -97,7 +102,7 @@ func (r *review) source(s *inventory.Sensor) error {
 	case s.Read == inventory.OnDemand && isBit(parsed):
 		return fmt.Errorf("a bit can change at any time, so it cannot be read %s; leave %s empty", inventory.OnDemand, inventory.FieldRead)
 	}
-	if err := checkStep(s, parsed); err != nil {
+	if err := cmp.Or(checkFacts(s), checkStep(s, parsed)); err != nil {
 		return err
 	}
 	for _, at := range source.Origins(parsed) {

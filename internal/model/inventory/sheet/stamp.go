@@ -53,7 +53,7 @@ func (t *table) checkLastRow(rows rowReader, cells []string) error {
 		return nil
 	}
 	// A row that was typed into an old export, or into a patch of a few columns, may lack both.
-	lostItsStamp := t.stamp >= len(inventory.Fields) && len(cells) == t.stamp && t.storedRow(unguard(cells[0])).In != nil
+	lostItsStamp := t.stamp >= len(inventory.UsualFields()) && len(cells) == t.stamp && t.storedRow(unguard(cells[0])).In != nil
 	if lostItsStamp || t.ended && t.width() > t.stamp {
 		return errCutRow
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // table turns the rows under one header into sensors and their labels.
@@ -23,8 +24,6 @@ type table struct {
 	length int
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
-	// isPatch says that the file has only the cells that are to change.
-	isPatch bool
 	// stored is the inventory that the file changes, if that is known.
 	stored *inventory.Site
 	// reinterpreted says that a cell was read as something other than it holds.
@@ -52,7 +51,7 @@ func openTable(r io.Reader, required ...*inventory.Field) (*table, error) {
 	return t, err
 }
 
-// scan gives each row to take, which must not keep its arguments. Call checkLength first, and settleNumbers after.
+// scan gives each row to take, which must not keep its arguments. Call checkLength first, and settle its numbers after.
 func (t *table) scan(take func(line int, s *inventory.Sensor, labels []string) error) error {
 	rows := t.rows(t.body)
 	for {
@@ -76,14 +75,14 @@ func (t *table) scan(take func(line int, s *inventory.Sensor, labels []string) e
 		if err := cmp.Or(t.takeEnd(cells), t.checkLastRow(rows, cells)); err != nil {
 			return atLine(line, err)
 		}
-		split, rewritten, cut, vouched := t.checkSplit(rows, cells), t.checkRewrites(cells), t.checkLastCell(rows, cells), t.isVouchedFor(cells)
+		split, rewritten, vouched := t.checkSplit(rows, cells), t.checkRewrites(cells), t.isVouchedFor(cells)
 		blank, err := t.parseRow(line, cells)
 		err = cmp.Or(err, split)
 		if err == nil && !blank && !vouched {
 			err = cmp.Or(rewritten, t.checkPoints())
 		}
 		if err == nil && !blank {
-			err = cmp.Or(take(line, &t.sensor, t.cells), cut)
+			err = take(line, &t.sensor, t.cells)
 		}
 		if err != nil {
 			return t.numbers.blame(atLine(line, err))
@@ -169,6 +168,9 @@ func isComment(firstCell string) bool { return strings.HasPrefix(firstCell, "#")
 func tidyCell(field, cell string) string {
 	if field == inventory.FieldSource {
 		return strings.TrimFunc(cell, func(r rune) bool { return r == ' ' || inventory.Invisible(r) }) // A node's id is the device's to spell.
+	}
+	if field == inventory.FieldAssume {
+		return source.SpellFacts(Tidy(cell))
 	}
 	return Tidy(cell)
 }

@@ -10,14 +10,10 @@ import (
 // These show an open bug, and are expected to fail: each damaged file is read, with another meaning than its author's.
 // Each also has the very bytes of a sound file, which must be read so. That is why no reader can mend them.
 func TestKnownBugFileWithNoStampCanBeMisread(t *testing.T) {
-	const (
-		head   = "id,quantity,min,max\n"
-		export = "id,station,quantity,unit,min,max,period_ms,max_rate,cost,latency_ms,source,out_of_service\na,default,load,,0,"
-	)
+	const head = "id,quantity,min,max\n"
 	for name, c := range map[string]struct{ meant, arrived string }{
-		"cut between rows":           {head + "a,load,0,500\nb,load,0,500\n", head + "a,load,0,500\n"},
-		"cut inside a unique value":  {head + "a,load,0,500\n", head + "a,load,0,50"},
-		"thousands in an old export": {export + "1255,1000,,1,50,,\n", export + "1.255,1000,,1,50,,\n"},
+		"cut between rows":         {head + "a,load,0,500\nb,load,0,500\n", head + "a,load,0,500\n"},
+		"cut inside its last cell": {head + "a,load,0,500\n", head + "a,load,0,50"},
 	} {
 		meant := mustRead(t, c.meant)
 		if got, err := Read(strings.NewReader(c.arrived)); err != nil || got.Len() == meant.Len() && got.At(0).Limits == meant.At(0).Limits {

@@ -46,9 +46,9 @@ func needsWordGuard(text string) bool {
 }
 
 // guardWords marks the text in a row of an export.
-func guardWords(row []string) {
+func guardWords(fields []*inventory.Field, row []string) {
 	for i, cell := range row {
-		if (i >= len(inventory.Fields) || inventory.Fields[i].Text != nil) && needsWordGuard(cell) {
+		if (i >= len(fields) || fields[i].Text != nil) && needsWordGuard(cell) {
 			row[i] = guardMark + cell
 		}
 	}

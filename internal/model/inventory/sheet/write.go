@@ -22,7 +22,8 @@ func Export(w io.Writer, site *inventory.Site, point uint32) error {
 
 func write(w io.Writer, site *inventory.Site, stamp ...string) error {
 	var row []string
-	for _, f := range inventory.Fields {
+	fields := site.FieldsInUse()
+	for _, f := range fields {
 		row = append(row, f.Name)
 	}
 	// A server that knows no stamps stores one as an empty label.
@@ -37,15 +38,15 @@ func write(w io.Writer, site *inventory.Site, stamp ...string) error {
 	var sensor inventory.Sensor
 	for v, i := range site.Rows() {
 		row, sensor = row[:0], v.At(i)
-		for _, f := range inventory.Fields {
+		for _, f := range fields {
 			row = append(row, formatField(f, &sensor))
 		}
 		for _, name := range labels {
 			row = append(row, formatLabel(name, v.Label(i, name)))
 		}
 		if len(stamp) > 0 {
-			note := asIsNote(row)
-			guardWords(row)
+			note := asIsNote(fields, row)
+			guardWords(fields, row)
 			row = append(row, strings.TrimSpace(note+" "+endMark))
 		}
 		if err := out.Write(row); err != nil {

@@ -65,11 +65,9 @@ func ParseFacts(cell, source string) (facts Facts, err error) {
 	if cell == "" {
 		return 0, nil
 	}
-	scheme, _, _ := strings.Cut(source, "://")
-	scheme = strings.ToLower(scheme)
+	scheme := SchemeOf(source)
 	for name := range strings.FieldsSeq(cell) {
-		i := slices.IndexFunc(Words, func(w Word) bool { return strings.EqualFold(w.Name, name) })
-		switch {
+		switch i := indexOfWord(name); {
 		case i < 0:
 			err = fmt.Errorf("assume has the unknown word %.40q; %s", name, wordsFor(scheme))
 		case !slices.Contains(Words[i].Schemes, scheme):
@@ -79,6 +77,37 @@ func ParseFacts(cell, source string) (facts Facts, err error) {
 		}
 	}
 	return facts, err
+}
+
+// SpellFacts gives a cell its one spelling, unless it has an unknown word.
+func SpellFacts(cell string) string {
+	var facts Facts
+	for name := range strings.FieldsSeq(cell) {
+		i := indexOfWord(name)
+		if i < 0 {
+			return cell
+		}
+		facts |= Words[i].Fact
+	}
+	return facts.String()
+}
+
+// WordOf is zero unless it is given one fact.
+func WordOf(fact Facts) Word {
+	if i := slices.IndexFunc(Words, func(w Word) bool { return w.Fact == fact }); i >= 0 {
+		return Words[i]
+	}
+	return Word{}
+}
+
+func indexOfWord(name string) int {
+	return slices.IndexFunc(Words, func(w Word) bool { return strings.EqualFold(w.Name, name) })
+}
+
+// SchemeOf is in lower case.
+func SchemeOf(source string) string {
+	scheme, _, _ := strings.Cut(source, "://")
+	return strings.ToLower(scheme)
 }
 
 func wordsFor(scheme string) string {

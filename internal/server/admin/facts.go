@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/lack"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+// At level 1 a site keeps its facts in the label inventory.WaitingFacts, and from level 2 in the field assume.
+// Files and patches are always read as if the facts were in force, and only the leader converts them.
+
+// checkProved refuses new and edited sources that prove too little. A trial is only told of them.
+func (a *Admin) checkProved(r *replacement, old *inventory.Site) error {
+	if r.Lacks = lack.InChanges(old, r.next, r.Changes); len(r.Lacks) == 0 || !a.host.Secured() {
+		return nil
+	}
+	return rpc.Mistake("bad_inventory", "some sources prove too little, so replies could be wrong. Nothing was changed. Give each what it needs, and try again.\n%v", r.Lacks)
+}
+
+// levelAfter is the level that a change other than a restore leaves the site at.
+func (a *Admin) levelAfter(state *registry.State) uint32 {
+	if state.Revision == 0 && a.FirstLevel != nil {
+		return a.FirstLevel()
+	}
+	return state.LevelInForce()
+}
+
+// fileAtLevel also makes the change name the level, if the file's form depends on it.
+func fileAtLevel(file *inventory.Inventory, level uint32, change *registry.Change) (*inventory.Inventory, error) {
+	if level >= wire.Level2 {
+		if file.HasFacts() {
+			change.Level = wire.Level2
+		}
+		return file, nil
+	}
+	file, err := file.WithFactsWaiting()
+	if err != nil {
+		return nil, rpc.Mistake("bad_inventory", "%v, and until the site is at level 2 the column %s counts as one", err, inventory.FieldAssume)
+	}
+	return file, nil
+}
+
+type patchReader func(*inventory.Site) (*inventory.Patch, *inventory.Site, error)
+
+func readAtLevel(state *registry.State, read patchReader) (*inventory.Patch, *inventory.Site, error) {
+	inForce := state.Site.WithFactsInForce()
+	patch, next, err := read(inForce)
+	if err != nil || state.LevelInForce() >= wire.Level2 {
+		return patch, next, err
+	}
+	if waiting := patch.WithFactsWaiting(); waiting != patch || inForce != state.Site {
+		patch = waiting
+		next, err = state.Site.Patched(patch)
+	}
+	return patch, next, err
+}
+
+// putFactsInForce adds to the change that raises a site to level 2.
+func (a *Admin) putFactsInForce(state *registry.State, change *registry.Change, by string) error {
+	if a.host.Secured() {
+		if lacks := lack.InSite(state.Site); len(lacks) > 0 {
+			return rpc.Conflict("the site stays at level %d, because some stored sources prove too little. Give each what it needs, and try again.\n%v%s",
+				state.LevelInForce(), lacks, lacks.Command())
+		}
+	}
+	next := state.Site.WithFactsInForce()
+	if next == state.Site {
+		return nil
+	}
+	change.Edit = state.NewEdit(by, nil)
+	return change.SetSite(state.Site, next)
+}
