@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,11 +9,14 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/demand"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-// traceScene is a site whose sensors have all been answered as 70.
+const jumpSecond = 80
+
+// traceScene is a site whose sensors have all been answered as 70. They jump to 10 at jumpSecond.
 type traceScene struct {
 	scene
 	rows []inventory.Sensor
@@ -24,9 +26,10 @@ type traceScene struct {
 func newTraceScene(t *testing.T, servers, perStation int, partitions map[string]uint64) traceScene {
 	rows := make([]inventory.Sensor, perStation*len(partitions))
 	for i := range rows {
-		rows[i] = inventory.Sensor{ID: fmt.Sprint("m", i), Station: fmt.Sprint("s", i/perStation), Quantity: "load", Limits: breachLimits, Period: time.Second, MaxRate: math.Inf(1), Cost: 1}
+		rows[i] = inventory.Sensor{ID: fmt.Sprint("m", i), Station: fmt.Sprint("s", i/perStation), Quantity: "load", Limits: breachLimits, Period: time.Second, MaxRate: 0.01, Cost: 1}
 	}
-	v, truth := testtool.MustGet(inventory.New(slices.Clone(rows), nil)), slices.Repeat([]workload.Series{{Values: []float64{70}}}, len(rows))
+	values := slices.Concat(slices.Repeat([]float64{70}, jumpSecond), slices.Repeat([]float64{10}, 60))
+	v, truth := testtool.MustGet(inventory.New(slices.Clone(rows), nil)), slices.Repeat([]workload.Series{{Values: values}}, len(rows))
 	s := scene{NewWorld(Site{
 		LoggedEdits: true, Seed: *firstSeed, Servers: servers, Policy: demand.Names()[0], Inventory: v, Processes: len(partitions),
 		Truth: truth, Readings: truth, Split: testtool.MustGet(inventory.SiteOf(v).Moved(partitions)),
@@ -46,8 +49,23 @@ func (s traceScene) narrowAndAsk(sensor, server int) *api.Reply {
 	return s.Record(asked).Reply
 }
 
-// So many traces fit no message, and of five servers, only one may be in both partitions.
-func TestLastReadingsOfALargeMoveReachEveryReplica(t *testing.T) {
+// killFieldUntilTheJump leaves only the servers to know where the sensors were.
+func (s traceScene) killFieldUntilTheJump() {
+	for process := range s.Processes {
+		s.Inject(workload.Fault{At: s.Now(), For: (jumpSecond+1)*time.Second - s.Now(), Kind: KillField, Server: process})
+	}
+}
+
+func (s traceScene) expectJumpFound(sensor int) {
+	s.RunUntil((jumpSecond + 4) * time.Second)
+	s.Send(2, api.Request{Query: fmt.Sprintf("max(load{id=%q})", s.rows[sensor].ID), Accuracy: api.Within(0), DeadlineMs: 1000})
+	if s.wait(2); s.servers[1].life.ledger.Find(breach.KeyOf(&s.rows[sensor])).Rate == nil {
+		s.t.Errorf("the jump of sensor %d went unseen", sensor)
+	}
+}
+
+// Of five servers, only one may be in both partitions.
+func TestEveryReplicaKeepsTheFormerLimitsAfterALargeMove(t *testing.T) {
 	t.Parallel()
 	s := newTraceScene(t, 5, 700, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 2})
 	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0", "s1", "s2"}})
@@ -63,12 +81,12 @@ func TestLastReadingsOfALargeMoveReachEveryReplica(t *testing.T) {
 }
 
 // Of seven servers, partition 1 shares none with 2, nor with 7, which is placed only after the move.
-func TestLastReadingsOfALargeMoveReachAPartitionOnOtherServers(t *testing.T) {
+func TestPastOfALargeMoveReachesAPartitionOnOtherServers(t *testing.T) {
 	for _, to := range []uint64{2, 7} {
 		t.Run(fmt.Sprint(to), func(t *testing.T) {
 			t.Parallel()
 			s := newTraceScene(t, 7, 900, map[string]uint64{"s0": 1, "s1": 1, "s2": 1, "s3": 1, "s4": 1, "s5": 1, "s6": 2})
-			s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0", "s1", "s2", "s3", "s4"}})
+			s.killFieldUntilTheJump()
 			s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": to, "s1": to, "s2": to, "s3": to, "s4": to})))
 			s.wait(34)
 			for _, sensor := range []int{0, 4499} {
@@ -76,17 +94,18 @@ func TestLastReadingsOfALargeMoveReachAPartitionOnOtherServers(t *testing.T) {
 					t.Errorf("sensor %d gave %+v", sensor, reply)
 				}
 			}
+			s.expectJumpFound(1)
 		})
 	}
 }
 
 // The second partition is on servers 1, 4 and 5.
-func TestLastReadingWaitsForAPartitionThatIsLost(t *testing.T) {
+func TestPastOfAMovedSensorWaitsForAPartitionThatIsLost(t *testing.T) {
 	for name, lostFor := range map[string]float64{"back again": 37, "still lost": 100} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newTraceScene(t, 5, 1, map[string]uint64{"s0": 1, "s1": 1, "s2": 2})
-			s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s0"}})
+			s := newTraceScene(t, 5, 2, map[string]uint64{"s0": 1, "s1": 1, "s2": 2})
+			s.killFieldUntilTheJump()
 			s.strike(lostFor, workload.Fault{Kind: workload.Kill, Server: 4})
 			s.strike(lostFor, workload.Fault{Kind: workload.Kill, Server: 5})
 			s.wait(3)
@@ -94,6 +113,9 @@ func TestLastReadingWaitsForAPartitionThatIsLost(t *testing.T) {
 			s.wait(42)
 			if reply := s.narrowAndAsk(0, 2); reply == nil || reply.High < 70 {
 				t.Errorf("got %+v", reply)
+			}
+			if lostFor < jumpSecond {
+				s.expectJumpFound(1)
 			}
 		})
 	}
