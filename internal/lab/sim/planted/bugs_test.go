@@ -452,7 +452,7 @@ var bugs = []bug{
 	},
 	{
 		"an edit does not keep the limits that it narrows",
-		[]edit{{"model/breach/narrowed.go", "if limits.Hull(was) == limits {", "if true {"}},
+		[]edit{{"model/breach/narrowed.go", "if limits.Hull(was) == limits {", "if true || limits == was {"}},
 		catcher{"lab/sim/chaos", "KeepsItsFormerLimitsThroughABlackout", "got "},
 	},
 	{
