@@ -77,6 +77,7 @@ func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep b
 	for i, spec := range s.sensorList {
 		old[spec], rates[spec.ID] = i, &s.members[i].rate
 	}
+	s.followSources(sensorList.Sensors, rates)
 	members := make([]member, len(sensorList.Sensors))
 	s.periods = nil
 	for i, spec := range sensorList.Sensors {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // Replies may have shown a sensor anywhere within its limits. So an edit that cuts into those logs them as a stretch, which lasts until its next value.
@@ -29,9 +30,9 @@ func (l *Ledger) Narrowed(present, next *inventory.Site, version uint64) (all []
 			if limits.Hull(was) == limits {
 				continue
 			}
-			row := slice.At(i)
-			if key := KeyOf(&row); key.rowIn(present) != nil {
-				all = append(all, Breach{Key: key, Stretch: &Stretch{was.Lo, was.Hi, placeOfEdit(row.Station, version, l.Find(key).Stretch)}})
+			row, old := slice.At(i), present.Slices()[partition].At(index)
+			if source.SameValue(old.Source, row.Source) {
+				all = append(all, Breach{Key: KeyOf(&row), Stretch: &Stretch{was.Lo, was.Hi, placeOfEdit(row.Station, version, l.Find(KeyOf(&old)).Stretch)}})
 			}
 		}
 	}

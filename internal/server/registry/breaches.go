@@ -36,12 +36,13 @@ func (s *State) breachesAfter(c *Change) *breach.Ledger {
 	return ledger.Amended(breach.Amendment{Breaches: c.Restore.Breaches}.Under(s.Site))
 }
 
-// KeepFormerLimits adds the limits that a change narrows on its way to the next site.
+// KeepFormerLimits adds the limits that a change narrows on its way to the next site, and the breaches of the sources that it respells.
 // They travel as a backup's breaches do, so that programs of level 1 apply them too.
 func (s *State) KeepFormerLimits(c *Change, next *inventory.Site) {
-	if narrowed := s.breachesAfter(c).Narrowed(s.Site, next, s.InventoryVersion+1); len(narrowed) > 0 {
+	ledger := s.breachesAfter(c)
+	if kept := slices.Concat(ledger.Carried(next), ledger.Narrowed(s.Site, next, s.InventoryVersion+1)); len(kept) > 0 {
 		c.Restore = cmp.Or(c.Restore, &Restore{})
-		c.Restore.Breaches = slices.Concat(c.Restore.Breaches, narrowed)
+		c.Restore.Breaches = slices.Concat(c.Restore.Breaches, kept)
 	}
 }
 
