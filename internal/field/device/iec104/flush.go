@@ -47,8 +47,9 @@ func (f *flush) answered() {
 func (f *flush) isOnProbation() bool { return f.tries > 0 && !f.harmless }
 
 // needsFlush leaves out an RTU that is busy after a request, which might then drop the interrogation.
+// A flush proves nothing, so it is of no use where proof is required.
 func (r *rtu) needsFlush(s subject) bool {
-	return !s.byRead && (r.Masters || r.declared.Restarts) && r.mayHideAReply() && !r.Markers[groupMarker].Answered && r.pace.Pause == 0 && r.busy.latest == 0
+	return !s.byRead && !r.declared.Proves && (r.Masters || r.declared.Restarts && !r.soleMaster) && r.mayHideAReply() && !r.Markers[groupMarker].Answered && r.pace.Pause == 0 && r.busy.latest == 0
 }
 
 // noteCutByTrial is for a new connection. A gateway that closed one for each RTU's trial would be left alone for ever longer.

@@ -22,6 +22,9 @@ type plainRTU struct {
 	waiting int
 	// unseen says that the SCADA has never interrogated before.
 	unseen bool
+	// options are those of its source. groups makes it "serve" or "refuse" them, and numbered makes it give back originator addresses.
+	options, groups string
+	numbered        bool
 }
 
 // poll reads it each second for five minutes.
@@ -42,8 +45,12 @@ func (p plainRTU) poll(t *testing.T) (right, wrong int) {
 			refusal := asdu.New(asdu.CauseActivationCon, 1, request.First())
 			refusal.Negative = true
 			switch {
-			case isMarker(request):
+			case isMarker(request) && p.groups == "":
 				return nil
+			case isMarker(request):
+				if time.Sleep(p.takes); p.groups == "serve" {
+					return replyTo(request, 0)
+				}
 			case request.Type == asdu.C_RD_NA_1:
 				time.Sleep(p.readTakes)
 				if p.reads == "closes" {
@@ -57,12 +64,14 @@ func (p plainRTU) poll(t *testing.T) (right, wrong int) {
 				busy = false
 			default:
 				time.Sleep(p.takes)
-				g.locked(func() { frames = replyTo(request, 0, float(1, load)) })
+				g.locked(func() {
+					frames = replyTo(request, map[bool]uint8{true: request.Originator}[p.numbered], float(1, load))
+				})
 				return frames
 			}
 			return []*asdu.ASDU{refusal}
 		}
-		s := g.open(t, line.Options{}, "/1/1")
+		s := g.open(t, line.Options{}, "/1/1"+p.options)
 		for range 5 {
 			s.Read()
 		}

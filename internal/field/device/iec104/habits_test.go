@@ -20,6 +20,7 @@ import (
 
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/testkit/devicetest"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -34,6 +35,8 @@ type rtuGateway struct {
 	// servesGroups passes the interrogation of a group on to serve. Otherwise it is refused at once.
 	servesGroups bool
 	close        func()
+	// assume is what open states of the sources.
+	assume string
 
 	mu sync.Mutex
 	// serve may sleep.
@@ -129,7 +132,7 @@ func (g *rtuGateway) open(t *testing.T, o line.Options, objects ...string) *devi
 	for i, object := range objects {
 		objects[i] = "iec104://" + rtuAddress + object
 	}
-	return devicetest.Open(t, n, objects...)
+	return devicetest.OpenLike(t, n, wire.Spec{Period: time.Second, Assume: g.assume}, objects...)
 }
 
 func replyTo(request *asdu.ASDU, originator uint8, objects ...asdu.InformationObject) (frames []*asdu.ASDU) {

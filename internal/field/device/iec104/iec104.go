@@ -19,6 +19,9 @@
 // Once another master has been seen, it is also sent a read of no object first, if it refuses those.
 // With any RTU, a frame that does not acknowledge our request is no reply to it.
 //
+// Those last ways are guesses, so a source must do one of two things. With proof=required, the marker is never skipped, and a reply
+// that neither a marker nor a number vouches for is dropped. With sole_master, only doubt about our own requests calls for a marker.
+//
 // An RTU that serves no group needs two assumptions more. What no ledger lists on a new connection comes within Options.Wait.
 // And a reply's number is true unless a second reply has it within that time.
 //
@@ -234,12 +237,8 @@ func (o *outstation) hear(a arrival) (keep bool) {
 
 func (o *outstation) Prepare(request *source.Request) line.Asker {
 	objects := line.SourcesOf[source.Object](request)
-	var declared source.Habits
-	for _, object := range objects {
-		declared = declared.Or(object.Habits)
-	}
 	return func(ctx context.Context, readings []line.Reading) error {
-		got, err := o.requestUnlessResting(ctx, objects[0], declared, periodOf(request))
+		got, err := o.requestUnlessResting(ctx, questionOf(objects, periodOf(request)))
 		if err != nil {
 			return err
 		}
@@ -268,12 +267,12 @@ func (o *outstation) Prepare(request *source.Request) line.Asker {
 var errTwoTypes = errors.New("the RTU gives points of two types at this address")
 
 // requestUnlessResting keeps the connection after a timeout while any RTU answers on it.
-func (o *outstation) requestUnlessResting(ctx context.Context, object source.Object, declared source.Habits, period time.Duration) (reply, error) {
-	p, whole, began := o.parts.Get(partFor(object)), o.wholes.Get(object.Common), time.Now()
+func (o *outstation) requestUnlessResting(ctx context.Context, q question) (reply, error) {
+	p, whole, began := o.parts.Get(partFor(q.Object)), o.wholes.Get(q.Common), time.Now()
 	if err := cmp.Or(p.Resting(), whole.Resting()); err != nil {
 		return reply{}, err
 	}
-	groups, interrogates := o.groups.Get(object.Common), !subjectFor(object).byRead
+	groups, interrogates := o.groups.Get(q.Common), !q.ByRead
 	if interrogates && groups.Resting() != nil && o.parts.MayShareARest(p) {
 		return reply{}, p.Failure
 	}
@@ -282,7 +281,7 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 			o.groups.Failed(groups, cause, began)
 		}
 	}
-	got, err := o.request(ctx, object, declared, period)
+	got, err := o.request(ctx, q)
 	if errors.Is(err, errLeftAlone) {
 		return got, err
 	}
@@ -290,7 +289,7 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 	_, refused := errors.AsType[*iec104.NegativeError](err)
 	switch _, lost := errors.AsType[line.Broken](err); {
 	case lost:
-	case refused: // A gateway may hold the line for its whole timeout before it refuses for a dead RTU.
+	case refused, isUnproven(err): // A gateway may hold the line for its whole timeout before it refuses for a dead RTU.
 		o.answeredAt = time.Now()
 		failed(err)
 		o.wholes.Answered(whole, began)
@@ -306,7 +305,7 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 		o.groups.Answered(groups, began)
 		o.wholes.Answered(whole, began)
 	default:
-		if o.rtus.byCommon[asdu.CommonAddr(object.Common)].missedMarker() {
+		if o.rtus.byCommon[asdu.CommonAddr(q.Common)].missedMarker() {
 			o.wholes.Failed(whole, err, began)
 		} else {
 			failed(err)

@@ -58,7 +58,7 @@ func (r *rtu) used(s subject, took, period time.Duration) {
 // withCheck is how long a reading takes if it has no fault, and is checked for another master's reply where that is needed.
 func (r *rtu) withCheck(s subject) time.Duration {
 	switch took := r.uses[s].usual; {
-	case s.byRead || !r.mayHideAReply():
+	case s.byRead || !r.mayHideAReply() || !r.mayMeetAnother() && !r.declared.Proves:
 		return took
 	case r.Markers[groupMarker].Answered:
 		return took + r.markerTime.expected() + r.busy.usual

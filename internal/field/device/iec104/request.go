@@ -40,31 +40,51 @@ type exchange struct {
 	// markerTook is zero until a marker of a group has ended. crowded says that other replies came while one was awaited.
 	markerTook time.Duration
 	crowded    bool
+	// guessed says that a check had to do without a marker, and that none has ended since.
+	guessed bool
+}
+
+// question is what the sources of one request ask for, and what they declare between them.
+type question struct {
+	source.Object
+	declared   source.Habits
+	soleMaster bool
+	period     time.Duration
+}
+
+func questionOf(objects []source.Object, period time.Duration) question {
+	q := question{Object: objects[0], soleMaster: true, period: period}
+	for _, object := range objects {
+		q.declared, q.soleMaster = q.declared.Or(object.Habits), q.soleMaster && object.Facts.Has(source.SoleMaster)
+	}
+	return q
 }
 
 // reply is data that was asked for after its reading began.
 type reply struct {
 	data []*asdu.ASDU
 	// takes is how long the next reading should hold the line. It leaves out markers, which follow a fault or a new connection, or use spare time.
+	// Only one that is required as proof is counted.
 	takes time.Duration
 }
 
-func (o *outstation) request(ctx context.Context, object source.Object, declared source.Habits, period time.Duration) (reply, error) {
+func (o *outstation) request(ctx context.Context, q question) (reply, error) {
 	defer o.rtus.endTurn()
 	o.hearHeld()
 	if o.client.State() != iec104.StateStarted {
 		return reply{}, line.Broken{Cause: errClosedByRTU}
 	}
-	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(object.Common)), part: o.parts.Get(partFor(object)), whole: o.wholes.Get(object.Common), period: period, began: time.Now()}
-	s := subjectFor(object)
-	return x.flushed(ctx, s, func() (reply, error) { return x.read(ctx, s, declared) })
+	x := exchange{outstation: o, rtu: o.rtus.toAsk(asdu.CommonAddr(q.Common)), part: o.parts.Get(partFor(q.Object)), whole: o.wholes.Get(q.Common), period: q.period, began: time.Now()}
+	x.rtu.declared, x.rtu.soleMaster = q.declared, q.soleMaster
+	s := subjectFor(q.Object)
+	return x.flushed(ctx, s, func() (reply, error) { return x.read(ctx, s) })
 }
 
-func (x *exchange) read(ctx context.Context, s subject, declared source.Habits) (reply, error) {
+func (x *exchange) read(ctx context.Context, s subject) (reply, error) {
 	r, options := x.rtu, x.network.Options
 	r.busy.age()
-	r.checksEach = !s.byRead && r.busy.worthWaiting(x.period, options.Wait) && x.rtus.loadWithChecks() <= r.roomForChecks()
-	if r.begin(s, declared, x.began); !r.owesForGood(s) || options.Visitor {
+	r.checksEach = x.wantsCheck(s)
+	if r.begin(s, r.declared, x.began); !r.owesForGood(s) || options.Visitor {
 		return x.runPatiently(ctx)
 	}
 	if err := r.silence.allow(x.began, interrogationWaits*options.Wait); err != nil {
@@ -113,7 +133,11 @@ func (x *exchange) next() step {
 		x.rested = true
 		return rest
 	}
-	return x.rtu.next()
+	r := &x.rtu.reading
+	unchecked, marked := r.unchecked, r.marked
+	next := x.rtu.next()
+	x.guessed = x.guessed && !marked || unchecked && !r.unchecked
+	return next
 }
 
 func (x *exchange) timedOut() {
@@ -232,7 +256,14 @@ func (x *exchange) outcome() (reply, error) {
 			x.rtu.markerTime.add(x.markerTook)
 		}
 		x.warnOfDebts()
-		return reply{x.data, time.Since(x.sentAt) * time.Duration(1+min(x.rtu.owed(r.subject), mostRequests))}, nil
+		got := reply{x.data, time.Since(x.sentAt) * time.Duration(1+min(x.rtu.owed(r.subject), mostRequests))}
+		if !x.rtu.declared.Proves {
+			return got, nil
+		}
+		if !r.byRead && x.rtu.mayHideAReply() {
+			got.takes += x.markerTook
+		}
+		return got, x.rtu.unproven(x.guessed)
 	case refused:
 		return reply{}, &iec104.NegativeError{ASDU: x.last}
 	case silent:

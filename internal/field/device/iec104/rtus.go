@@ -29,6 +29,8 @@ type rtu struct {
 	uses         map[subject]use
 	// unsureSince is the last time at which a request that no ledger lists may have been made.
 	unsureSince time.Time
+	// soleMaster says that all the sources of its latest reading state that.
+	soleMaster bool
 	// asked says that this process reads it, so that it has a record.
 	asked   bool
 	repeats uint64

@@ -110,13 +110,17 @@ func (b *ballot) timesBetween(from, to []line.Reading) []time.Duration {
 func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	first := b.registers[0]
 	owed, lately := b.q.othersOwe(first.Unit, b.want)
+	if b.q.soleMaster && owed == 0 { // No other master or unit has a reply that could come instead.
+		return 0
+	}
+	oneMaster := first.Path.OneMaster || b.q.soleMaster
 	strays, foreign, share := max(1, owed), b.isForeign(readings), shareForSteps
 	if foreign || !b.moves[0].isKnown() {
 		share = shareForStrays
 	}
 	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary()
 	b.severalOwed = b.severalOwed || owed > 1
-	u, allowedFor := b.q.units[first.Unit], owed <= 1 && !first.Path.OneMaster
+	u, allowedFor := b.q.units[first.Unit], owed <= 1 && !oneMaster
 	switch jumps, _ := b.compare(readings); {
 	case jumps == 0 || owed == 0 && !restless && !b.moves[0].isKnown() && (allowedFor || !b.isQuick()):
 	case foreign && b.isQuick() && time.Since(u.overrunAt) > waryFor && b.q.spare.take(share):
@@ -129,7 +133,7 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	default:
 		restless = false
 	}
-	if (first.Path.OneMaster || restless) && !b.strict {
+	if (oneMaster || restless) && !b.strict {
 		return 0
 	}
 	return 1

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/model/clock"
@@ -20,7 +21,11 @@ func isBlank(table source.Table, words ...uint16) bool {
 }
 
 // cached is what a gateway last served for one sensor. It may clear a value and its scale register at different times.
-type cached struct{ value, scale entry }
+type cached struct {
+	value, scale entry
+	// poll is the longest gap between the gateway's polls of it, or 0.
+	poll time.Duration
+}
 
 // entry is what a gateway last served for one number.
 type entry struct {
@@ -65,6 +70,6 @@ func (c *entry) see(r source.Register, of, span source.Span, words []uint16, ask
 
 // doubts reports whether a value or its scale is blank, and has yet to stand through a whole scan of the gateway's.
 func (h *heartbeat) doubts(c cached) bool {
-	doubts := func(e entry) bool { return e.blank && (h.beats < line.BeatsNeeded || e.since > h.scannedAfter) }
+	doubts := func(e entry) bool { return e.blank && (h.beats < line.BeatsNeeded || e.since > h.polledAfter(c.poll)) }
 	return doubts(c.value) || doubts(c.scale)
 }

@@ -41,10 +41,14 @@ func (h *heartbeat) observe(value uint16, asked clock.Time, within time.Duration
 	if !h.read || value != h.value || asked.Sub(h.asked) > within {
 		h.watchedSince = asked
 	}
-	if asked.Sub(h.watchedSince) >= within {
+	if h.read, h.value, h.asked = true, value, asked; h.hasStopped(within) {
 		h.beats = 0
 	}
-	h.read, h.value, h.asked = true, value, asked
+}
+
+// hasStopped reports whether the heartbeat has been watched standing still for that long.
+func (h *heartbeat) hasStopped(within time.Duration) bool {
+	return h.asked.Sub(h.watchedSince) >= within
 }
 
 // check returns nil if the register is proven to have changed within that long before the reply, and once more shortly before that.

@@ -18,14 +18,20 @@
 //     That is not assumed of the first six for a request that has brought data.
 //   - Exception 6 is the last word on some request, if it comes through a serial server or the unit ignores markers.
 //
-// Replies of another master, or under another unit's number, are outvoted. The known issues say when that fails.
+// Replies of another master, or under another unit's number, are outvoted. That is only a guess against another master,
+// which is why a source must state sole_master. However many replies a read takes, its sample is one of them, whole.
 //
 // The decisions are in account, unit and read, which the tests search exhaustively against that model.
 //
 // # Extra requests
 //
-// A changed value is read twice, since the first reply may have been another master's. A block that differs in three replies in a row
+// Under sole_master a block is read once, unless another unit on its Modbus TCP line owes replies.
+// Just after that unit has missed one, a changed block is read two or three times. Later, only jumps are read again, as with masters=one.
+// A jump is over three times the second largest of a value's last 32 changes.
+//
+// Otherwise a changed value is read twice, since the first reply may have been another master's. A block that differs in three replies in a row
 // moves faster than its line, so the third is taken unless it stands out. Its next 30 are read once, unless they jump.
+// For an hour after a jump has proved false, a line that is under 30% full reads every moving block three times.
 // A jump takes up to five equal replies, or the middle of nine, while another unit owes some.
 // No period allows for that, or for checking a jump under one master, so both need spare time unless a reply has just been missed.
 // So does outvoting two strays when most of a block jumps, which only a quick line does.

@@ -21,6 +21,8 @@ type modbusRequest struct {
 	registers []source.Register
 	onDemand  bool
 	period    time.Duration
+	// soleMaster says that all its sources state that.
+	soleMaster bool
 	// rates and moves are in the order of registers.
 	rates      []float64
 	moves      []moves
@@ -32,6 +34,7 @@ type modbusRequest struct {
 	seen, sure heartbeat
 	// watchBegan is the first of the turns that have followed each other within a beat.
 	watchBegan clock.Time
+	revival    revival
 	// cache is in the order of registers, and is nil without a heartbeat.
 	cache []cached
 	// blank says that a reply since the heartbeat's was all zeros or all ones, and turnedBlank that a sensor has become so.
@@ -54,8 +57,12 @@ func (m *modbus) Prepare(request *source.Request) line.Asker {
 	q.moves = make([]moves, len(q.registers))
 	q.counts = !q.registers[0].Heartbeat.Toggles
 	q.seen.mustCount, q.sure.mustCount = q.counts, q.counts
-	if q.registers[0].Heartbeat.Within > 0 {
-		q.cache = make([]cached, len(q.registers))
+	q.soleMaster = !slices.ContainsFunc(q.registers, func(r source.Register) bool { return !r.Facts.Has(source.SoleMaster) })
+	if within := q.registers[0].Heartbeat.Within; within > 0 {
+		q.revival = revival{watched: !q.onDemand && !m.network.Options.Visitor && q.period <= within/2, by: -clock.Never}
+		for _, r := range q.registers {
+			q.cache = append(q.cache, cached{poll: r.Poll})
+		}
 	}
 	return q.ask
 }
@@ -68,7 +75,9 @@ func (q *modbusRequest) ask(ctx context.Context, readings []line.Reading) error 
 		err = q.readIfLive(ctx, readings)
 	}
 	for i := range readings {
-		readings[i].Takes = q.takes
+		if readings[i].Takes = q.takes; q.onDemand {
+			readings[i].Age = readings[i].Cached
+		}
 	}
 	if again, ok := errors.AsType[line.AskAgain](err); ok && q.seen.returned && (errors.Is(err, errFrozen) || errors.Is(err, errBlank)) {
 		again.Cause = errToggles
@@ -90,10 +99,11 @@ func (q *modbusRequest) readIfLive(ctx context.Context, readings []line.Reading)
 		q.top = q.lastBeat
 	}
 	// The first turn of a watch reads the values too, so that its beats can vouch for blank ones.
-	first := !q.seen.read || asked.Sub(q.seen.asked) > within
+	first, changed := !q.seen.read || asked.Sub(q.seen.asked) > within, beat != q.seen.value
 	if q.seen.observe(beat, asked, within); first {
 		q.watchBegan = asked
 	}
+	q.revival.observe(q.seen.hasStopped(within), first, changed && (!blankBeat || !q.counts), answered)
 	if !blankBeat {
 		q.sure.observe(beat, asked, within)
 		q.counts, q.lastBeat = q.counts || q.lastBeat != 0 && beat != q.lastBeat, beat
@@ -135,25 +145,28 @@ func (q *modbusRequest) readIfLive(ctx context.Context, readings []line.Reading)
 }
 
 // vouchFor copies the values that the beats prove to be the device's.
-// The sample waits for a blank one only if it has nothing else to give, or has waited for the same beats anyway.
+// The sample waits for a doubtful one only if it has nothing else to give, or has waited for the same beats anyway.
 func (q *modbusRequest) vouchFor(proof *heartbeat, values, readings []line.Reading) error {
 	within, doubted := q.registers[0].Heartbeat.Within, 0
+	var cause error
 	for i, c := range q.cache {
-		r := &values[i]
-		if r.Err == nil && proof.doubts(c) {
-			*r, doubted = line.Unknown(errTurnedBlank), doubted+1
+		switch r := &values[i]; {
+		case r.Err == nil && proof.doubts(c):
+			cause = errTurnedBlank
+		case r.Err == nil && q.revival.doubts(proof, c):
+			cause = errNotPolled
+		default:
+			polledAfter := max(proof.polledAfter(c.poll), min(c.value.polledAfter, proof.changedAfter))
+			r.BeatAfter, r.Cached = proof.changedAfter, q.seen.asked.Sub(polledAfter)
 			continue
 		}
-		polledAfter := max(proof.scannedAfter, min(c.value.polledAfter, proof.changedAfter))
-		if r.BeatAfter, r.Cached = proof.changedAfter, q.seen.asked.Sub(polledAfter); q.onDemand {
-			r.Age = r.Cached
-		}
+		values[i], doubted = line.Unknown(cause), doubted+1
 	}
 	if doubted < len(values) {
 		copy(readings, values)
 	}
 	if doubted == len(values) || doubted > 0 && proof.scannedAfter <= q.watchBegan {
-		return proof.await(errTurnedBlank, within)
+		return proof.await(cause, within)
 	}
 	return nil
 }
@@ -172,7 +185,7 @@ func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
 // requestsFor is how many a changed value takes. A pause gives it time to change again before it is confirmed.
 func (q *modbusRequest) requestsFor(r source.Register) int {
 	switch {
-	case r.Path.OneMaster:
+	case r.Path.OneMaster || q.soleMaster:
 		return 1
 	case q.units[r.Unit].pace.gap > 0:
 		return restlessAfter
@@ -238,7 +251,7 @@ func (q *modbusRequest) take(b *ballot, replies [][]uint16, from int, readings [
 		readings[i] = chosen[i]
 		readings[i].Untidy = untidy
 		if q.cache == nil { // Otherwise the heartbeat's read dates it.
-			readings[i].HeldUp = q.heldUp
+			readings[i].HeldUp, readings[i].Cached = q.heldUp, r.Poll
 		} else if q.cache[from+i].see(r, b.want.span, words[i], q.seen.asked) {
 			q.turnedBlank = true
 		}

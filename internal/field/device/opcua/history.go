@@ -44,7 +44,14 @@ func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, per
 	if node.Stamps != source.StampsReads {
 		sincePoll, cached = 0, 0
 	}
-	switch age = kept.of(stamp, age, c); {
+	if age = kept.of(stamp, age, c); node.Facts.Has(source.ReportsLoss) {
+		// The stamps need not show a freeze, and only tell how much of a period the value has spent in a cache.
+		sincePoll, cached = 0, min(cached, period+c.roundTrip)
+		if kept.isOfThisTick(c) {
+			age, cached = 0, max(cached, age)
+		}
+	}
+	switch {
 	case max(age, sincePoll) >= forever:
 		return line.Unknown(ErrStale)
 	case age > period+c.roundTrip && kept.isOfThisTick(c):

@@ -8,6 +8,8 @@
 //
 // By default a value is dated by the server's timestamp. The source's is used too once it is seen to follow polls: it must move
 // under an unchanged value more often in a row than chance explains. That lesson is kept in the device folder.
+// It is only a guess, which misses a value that froze early and blinds a fast flicker that settles. So a source must have
+// stamps=source, which needs no lesson, or state reports_loss, under which no lesson makes a value unknown.
 package opcua
 
 import (
@@ -139,9 +141,10 @@ func (s *opcuaServer) readOnce(ctx context.Context, ids []*ua.NodeID) (*ua.ReadR
 	return response, err
 }
 
-// resolve finds a node on the server as it is now. It refuses an index that has come to mean another namespace.
-func (s *opcuaServer) resolve(text string) (*ua.NodeID, error) {
-	node, err := ua.ParseExpandedNodeID(text, s.uris)
+// resolve finds a node on the server as it is now. It refuses an index that has come to mean another namespace,
+// unless the indices are stated to be fixed: a URI may also change with a host's name or a firmware.
+func (s *opcuaServer) resolve(from source.Node) (*ua.NodeID, error) {
+	node, err := ua.ParseExpandedNodeID(from.ID, s.uris)
 	if err != nil {
 		return nil, err
 	}
@@ -149,11 +152,11 @@ func (s *opcuaServer) resolve(text string) (*ua.NodeID, error) {
 		if int(index) >= len(s.uris) {
 			return nil, fmt.Errorf("the server lists no namespace %d", index)
 		}
-		if err := s.first.check(index, s.uris[index]); err != nil {
-			return nil, err
+		if !from.Facts.Has(source.FixedNamespaces) {
+			err = s.first.check(index, s.uris[index])
 		}
 	}
-	return ua.NewNodeIDFromExpandedNodeID(node), nil
+	return ua.NewNodeIDFromExpandedNodeID(node), err
 }
 
 // nameOf is the same for a resolved node however it was written. Namespace 1 tells apart the servers behind one port.

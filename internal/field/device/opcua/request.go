@@ -218,7 +218,7 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 	var asked []int
 	var ids []*ua.NodeID
 	for _, point := range points {
-		if resolved, err := q.resolve(q.nodes[point].ID); err != nil {
+		if resolved, err := q.resolve(q.nodes[point]); err != nil {
 			got[point] = line.Unknown(err)
 		} else {
 			asked, ids = append(asked, point), append(ids, resolved)

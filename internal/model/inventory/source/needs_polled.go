@@ -1,9 +1,37 @@
 package source
 
-import "halden.example/bracket/internal/model/wire"
+import (
+	"strings"
 
-func (Register) needs(wire.Spec) []Need { return nil }
+	"halden.example/bracket/internal/model/wire"
+)
 
-func (Node) needs(wire.Spec) []Need { return nil }
+func (r Register) needs(wire.Spec) (needs []Need) {
+	switch {
+	case r.Heartbeat.Within == 0:
+		needs = append(needs, Need{"a gateway may go on serving a dead meter's last value", "heartbeat=TABLE/ADDRESS&poll_ms=LONGEST_GAP", ReportsLoss})
+	case !r.givesPoll:
+		needs = append(needs, Need{"a gateway may poll the value less often than its heartbeat", "poll_ms=LONGEST_GAP", ReportsLoss})
+	}
+	if !r.Path.OneMaster { // That option states the same fact.
+		needs = append(needs, Need{Risk: "a reply to another Modbus master may pass for the station's", Fact: SoleMaster})
+	}
+	return needs
+}
 
-func (Object) needs(wire.Spec) []Need { return nil }
+func (n Node) needs(wire.Spec) (needs []Need) {
+	if n.Stamps != StampsSource {
+		needs = append(needs, Need{"an OPC UA server may go on serving a lost device's last value", "stamps=source", ReportsLoss})
+	}
+	if strings.HasPrefix(n.plainID(), "ns=") { // The standard fixes namespace 0, which plainID leaves out.
+		needs = append(needs, Need{"a server that numbers its namespaces anew makes ns= another variable", "nsu=URI in place of ns=NUMBER", FixedNamespaces})
+	}
+	return needs
+}
+
+func (o Object) needs(wire.Spec) []Need {
+	if o.Habits.Proves {
+		return nil
+	}
+	return []Need{{"an RTU's old reply to another master may pass for the station's", "proof=required", SoleMaster}}
+}

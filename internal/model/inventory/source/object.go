@@ -31,11 +31,13 @@ type Habits struct {
 	Restarts bool
 	// QueuesRefusals says that a refusal comes only after the replies to all earlier requests.
 	QueuesRefusals bool
+	// Proves says that it serves group 16 or gives back originator addresses, so that no reply is to be taken without either.
+	Proves bool
 }
 
 // Or is what either declares.
 func (h Habits) Or(other Habits) Habits {
-	return Habits{h.Restarts || other.Restarts, h.QueuesRefusals || other.QueuesRefusals}
+	return Habits{h.Restarts || other.Restarts, h.QueuesRefusals || other.QueuesRefusals, h.Proves || other.Proves}
 }
 
 func (o Object) batch() batch {
@@ -48,13 +50,13 @@ func (o Object) batch() batch {
 }
 
 func parseObject(u *url.URL, o options) (Source, error) {
-	if err := o.allow("ask", "group", "bit", "overlap", "refusals", "scale", "offset"); err != nil {
+	if err := o.allow("ask", "group", "bit", "overlap", "refusals", "proof", "scale", "offset"); err != nil {
 		return nil, err
 	}
 	object := Object{Bit: absent}
 	common, address, _ := strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
-	var errs [9]error
-	var ask, overlap, refusals int
+	var errs [10]error
+	var ask, overlap, refusals, proof int
 	// The highest common address is a broadcast, which several stations would answer.
 	object.Common, errs[0] = parseWhole("common address", common, 1, 1<<16-2)
 	object.Address, errs[1] = parseWhole("object address", address, 1, 1<<24-1)
@@ -65,7 +67,8 @@ func parseObject(u *url.URL, o options) (Source, error) {
 	object.Scaling, errs[5] = o.scaling()
 	overlap, errs[7] = o.choice("overlap", "queue", "restart")
 	refusals, errs[8] = o.choice("refusals", "early", "queued")
-	object.Habits = Habits{Restarts: overlap == 1, QueuesRefusals: refusals == 1}
+	proof, errs[9] = o.choice("proof", "optional", "required")
+	object.Habits = Habits{Restarts: overlap == 1, QueuesRefusals: refusals == 1, Proves: proof == 1}
 	if o["bit"] != "" {
 		object.Bit, errs[6] = parseWhole("bit", o["bit"], 0, 31)
 	}

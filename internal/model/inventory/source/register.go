@@ -85,7 +85,10 @@ type Register struct {
 	Heartbeat Heartbeat
 	Path      Path
 	Facts     Facts
+	// Poll is the longest gap between a gateway's polls of it. It is 0 if none is given, or if it is polled with each beat.
+	Poll time.Duration
 
+	givesPoll            bool
 	scaling              Scaling
 	kind                 numberType
 	swapWords, swapBytes bool
@@ -195,7 +198,7 @@ func parseRegister(u *url.URL, o options) (Source, error) {
 	if r.Table = tables[table]; r.Table == 0 {
 		return nil, fmt.Errorf("table %q is not one of holding, input, coil, discrete", table)
 	}
-	allowed := []string{"unit", "scale", "offset", "framing", "retries", "masters", "max_read", "heartbeat", "heartbeat_ms", "heartbeat_kind"}
+	allowed := []string{"unit", "scale", "offset", "framing", "retries", "masters", "max_read", "heartbeat", "heartbeat_ms", "heartbeat_kind", "poll_ms"}
 	if !r.Table.HoldsBits() {
 		allowed = append(allowed, "type", "order", "nodata", "bit", "scale_register")
 	}
@@ -207,8 +210,8 @@ func parseRegister(u *url.URL, o options) (Source, error) {
 			return nil, err
 		}
 	}
-	var errs [8]error
-	var unit, framing int
+	var errs [9]error
+	var unit, framing, poll int
 	r.First, errs[0] = parseWhole("address", address, 0, 1<<16-r.kind.bits/16)
 	unit, errs[1] = o.whole("unit", 0, 255, 1)
 	framing, errs[2] = o.choice("framing", "tcp", "rtu")
@@ -217,6 +220,8 @@ func parseRegister(u *url.URL, o options) (Source, error) {
 	r.scaling, errs[5] = o.scaling()
 	r.Heartbeat, errs[6] = parseHeartbeat(o)
 	r.Path, errs[7] = parsePath(o, framing == 1)
+	poll, errs[8] = o.whole("poll_ms", 0, 3_600_000, 0)
+	r.Poll, r.givesPoll = time.Duration(poll)*time.Millisecond, o["poll_ms"] != ""
 	r.Unit, r.Gateway = uint8(unit), Gateway{strings.ToLower(r.Gateway.Address), framing == 1}
 	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, err
