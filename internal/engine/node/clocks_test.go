@@ -12,10 +12,11 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
-	stopSeeds     = flag.Uint64("seeds", 60, "how many seeds to run with a field clock that stands still")
+	stopSeeds     = flag.Uint64("seeds", testtool.Sample(60), "how many seeds to run with a field clock that stands still")
 	firstStopSeed = flag.Uint64("seed", 0, "the first of them")
 )
 

@@ -24,7 +24,7 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-var twinSeeds = flag.Uint64("twins", 8, "how many fields the reader is compared with its slow twin on")
+var twinSeeds = flag.Uint64("twins", testtool.Sample(8), "how many fields the reader is compared with its slow twin on")
 
 // slowRead is the reader's twin. It asks the store about each sensor in turn, and keeps nothing.
 func slowRead(store *evidence.Store, now clock.Time, r *round, members []int32) (total partTally, unsettled []int32) {

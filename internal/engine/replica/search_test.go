@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
 	deep      = flag.Bool("deep", false, "also search the bounds that take minutes")
-	walks     = flag.Int("walks", 300, "how many random walks to take within each of the wide bounds")
+	walks     = flag.Uint64("walks", testtool.Sample(300), "how many random walks to take within each of the wide bounds")
 	firstWalk = flag.Uint64("seed", 0, "the seed of the first walk")
 )
 
@@ -130,7 +132,7 @@ func TestRandomWalksKeepTheInvariant(t *testing.T) {
 	for _, b := range wideBounds {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := *firstWalk; seed < *firstWalk+uint64(*walks); seed++ {
+			for seed := *firstWalk; seed < *firstWalk+*walks; seed++ {
 				if way, err := walk(b, seed); err != nil {
 					t.Fatalf("seed %d: %v after %v", seed, err, way.shortened(b, err))
 				}

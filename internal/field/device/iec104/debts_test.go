@@ -18,7 +18,7 @@ import (
 
 // The search covers the decisions. This covers their timers and files, with the library at both ends.
 func TestRTUThatIsLateAndLosesRepliesGivesNoOldValueToAnyProcess(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range testtool.Sample(24) {
 		object := "/1/1?ask=" + []string{"interrogation", "read"}[seed%2]
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withRTUGateway(t, func(t *testing.T, g *rtuGateway) {

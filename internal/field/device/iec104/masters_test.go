@@ -165,7 +165,7 @@ func TestRTUThatConfirmsMoreInterrogationsThanItEndsIsRead(t *testing.T) {
 }
 
 func TestGatewayThatQueuesAndSometimesLosesInterrogationsGivesNoOldValue(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range testtool.Sample(60) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
 		r := sharedRTU{habit: "queues", numbers: int(seed % 3), delay: upTo(3 * time.Second), jitter: upTo(1500 * time.Millisecond)}
@@ -428,7 +428,7 @@ func TestNumberThatComesTwiceWhileTheStationListensEndsNoDebt(t *testing.T) {
 
 func TestGatewayThatStampsTheLatestNumberGivesNoOldValue(t *testing.T) {
 	seeds := []uint64{930257, 930329, 930497, 930559, 930737, 931455, 931611} // These once failed.
-	for seed := range uint64(60) {
+	for seed := range testtool.Sample(60) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/field/device/ledger"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
@@ -200,6 +201,9 @@ func TestNoHistoryOfAnRTUGivesAnOldValue(t *testing.T) {
 			faults := *mostFaults
 			onceFailed := k.asked == wholeStation && k.confirmsAtOnce &&
 				slices.Contains([]string{"control refuses", "latest refuses", "latest queues"}, k.numbers+" "+k.groups)
+			if !onceFailed && !testtool.Sampled(k) {
+				t.Skip("left to the full search")
+			}
 			if (k.numbers == "none" || onceFailed) && k.overlap == "queues" && k.asked != groupOf(3) { // With no numbers there is the least to go by.
 				faults = max(faults, 2)
 			}

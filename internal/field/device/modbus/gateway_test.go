@@ -125,7 +125,7 @@ func TestUnitThatIsLateSeveralTimesCrossesNoValues(t *testing.T) {
 }
 
 func TestNoMixOfDelaysBehindAGatewayGivesAnotherRequestsReply(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range testtool.Sample(10) {
 		eachSerialUnit(t, func(t *testing.T, g *gateway, u *serialUnit) {
 			random, troubled := rand.New(rand.NewPCG(seed, 1)), 0
 			u.takes = func(query) time.Duration {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // retrying makes the gateway send a request again, up to three times, before it tells of a timeout.
@@ -47,7 +48,7 @@ func TestStallBehindAGatewayThatRetriesCrossesNoValues(t *testing.T) {
 }
 
 func TestNoMixOfDelaysAndRestartsBehindAGatewayThatRetriesCrossesAValue(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range testtool.Sample(10) {
 		eachSerialUnit(t, func(t *testing.T, g *gateway, u *serialUnit) {
 			random, troubled := rand.New(rand.NewPCG(seed, 2)), 0
 			u.takes = func(query) time.Duration {

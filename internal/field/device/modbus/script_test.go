@@ -161,6 +161,9 @@ func TestNoScriptOfFaultsAndRestartsCrossesAReply(t *testing.T) {
 			t.Run(kind+", markers "+markers, func(t *testing.T) {
 				t.Parallel()
 				eachScript(nil, *scriptDepth, func(script []string) {
+					if !testtool.Sampled(kind, markers, script) {
+						return
+					}
 					t.Run(fmt.Sprint(script), func(t *testing.T) {
 						withGateway(t, func(t *testing.T, g *gateway) {
 							s := &scripted{gateway: g, t: t, relabels: kind == "relabelling gateway", markers: markers}

@@ -10,6 +10,7 @@ import (
 
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func withSerialServer(t *testing.T, test func(*testing.T, *gateway)) {
@@ -98,7 +99,7 @@ func TestUnitThatIgnoresOtherTablesIsRead(t *testing.T) {
 }
 
 func TestNoMixOfFaultsOnASerialLineGivesAnotherRequestsReply(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range testtool.Sample(30) {
 		if known := readFaultyLine(t, seed); known < 400 {
 			t.Errorf("seed %d: only %d of 800 reads gave a value", seed, known)
 		}

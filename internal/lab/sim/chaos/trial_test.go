@@ -135,7 +135,7 @@ func TestCopyOfASilentStationDoesNotRestartItsSilence(t *testing.T) {
 }
 
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range testtool.Sample(10) {
 		var first, second strings.Builder
 		_, _ = Trial(seed, Seams{}, &first)
 		_, _ = Trial(seed, Seams{}, &second)
