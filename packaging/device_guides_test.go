@@ -18,7 +18,7 @@ import (
 // followDeviceGuide runs a protocol's page, with the values that a reader would give its variables.
 func followDeviceGuide(t *testing.T, page, prelude string, variables map[string]string) string {
 	t.Helper()
-	port, bin := testtool.Ports(t), t.TempDir()
+	port := testtool.Ports(t)
 	script := strings.Join(blocksOf(t, page), "")
 	for _, offset := range []int{0, 20, 40} {
 		script = strings.ReplaceAll(script, fmt.Sprint(":", 7400+offset), fmt.Sprint(":", port+offset))

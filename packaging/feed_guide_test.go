@@ -20,7 +20,7 @@ sleep() {
 
 func TestFeedGuide(t *testing.T) {
 	testtool.Program(t, "python3")
-	port, bin := testtool.Ports(t), t.TempDir()
+	port := testtool.Ports(t)
 	script := guideBlocks(t)[0] + `cd "$EMPTY"` + patiently + strings.Join(blocksOf(t, "feed.md"), "")
 	for _, offset := range []int{0, 20, 40} {
 		script = strings.ReplaceAll(script, fmt.Sprint(":", 7400+offset), fmt.Sprint(":", port+offset))

@@ -29,7 +29,7 @@ func blocksOf(t *testing.T, name string) (blocks []string) {
 // follow installs as the site guide says, and runs the manual's commands in an empty folder, on free ports.
 func follow(t *testing.T, script string) string {
 	t.Helper()
-	port, bin := testtool.Ports(t), t.TempDir()
+	port := testtool.Ports(t)
 	offsets := map[string]int{"7400": 0, "7420": 20, "7421": 21, "7440": 40, "7502": 52, "7503": 53}
 	script = regexp.MustCompile(`\b7[45]\d\d\b`).ReplaceAllStringFunc(script, func(written string) string {
 		offset, known := offsets[written]

@@ -27,7 +27,7 @@ sleep() {
 
 func TestMQTTGuide(t *testing.T) {
 	testtool.Program(t, "mosquitto")
-	port, bin, edge := testtool.Ports(t), t.TempDir(), testtool.NodePackage(t, "../cmd/bracket/testdata/edgenode")
+	port, edge := testtool.Ports(t), testtool.NodePackage(t, "../cmd/bracket/testdata/edgenode")
 	script := guideBlocks(t)[0] + `cd "$EMPTY"` + withoutDownloads + strings.Join(blocksOf(t, "mqtt.md"), "")
 	for _, offset := range []int{0, 20, 40, 83} {
 		script = strings.ReplaceAll(script, fmt.Sprint(7400+offset), fmt.Sprint(port+offset))

@@ -22,7 +22,7 @@ sleep() {
 `
 
 func TestSensorLinkGuide(t *testing.T) {
-	port, bin := testtool.Ports(t), t.TempDir()
+	port := testtool.Ports(t)
 	script := guideBlocks(t)[0] + `cd "$EMPTY"` + untilItShows + strings.Join(blocksOf(t, "sensor-link.md"), "")
 	for _, offset := range []int{0, 20, 21, 40} {
 		script = strings.ReplaceAll(script, fmt.Sprint(":", 7400+offset), fmt.Sprint(":", port+offset))
