@@ -2,32 +2,61 @@ OUT ?= dist
 ARCH ?= $(shell go env GOARCH)
 VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)
 
-# Two packages at a time, because many tests run real processes against real deadlines.
-# No cached results, because the cache cannot see what those processes were built from.
-.PHONY: test
-test:
-	go test -p 2 -count=1 -timeout 60m ./...
-	go test -race -count=1 -run BesideThePlanner ./internal/engine/node
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-# Fails unless the tests catch every planted bug. It fills every core, so run nothing timed beside it.
+# These packages never wait for a real clock, so they need only the processor time that the others leave.
+# The tests of all the others are timed: they run real processes or sockets against real deadlines.
+SIMULATED = internal/(model|engine|server/standing|field/(feed|hub|mqtt|sensor|station)|lab/(check|estimate|workload|sim/(chaos|feeding|planted|replay)))
+packages = $(shell go list ./... | grep $(1) -E '/$(SIMULATED)(/|$$)')
+SIMULATED_PACKAGES = $(call packages)
+TIMED_PACKAGES = $(call packages,-v)
+
+# A command that makes its arguments give way to the timed tests.
+YIELD ?= nice -n 19
+# Simulations make much garbage and keep little.
+SIMULATE = GOGC=400 $(YIELD)
+# No cached results, because the cache cannot see what a test's processes were built from. The linter runs vet.
+GO_TEST = go test -count=1 -vet=off -timeout 80m
+# Timed tests must not crowd each other.
+FEW_AT_ONCE = -p $$(($(CORES) < 16 ? 2 : 4)) -parallel $$(($(CORES) < 8 ? $(CORES) : 8))
+
+# Runs every scenario and named seed, and a tenth of each search. SEARCH=full runs all of each.
+SEARCH ?= tenth
+.PHONY: test test-timed test-simulated
+test:
+	@BRACKET_SEARCH=$(SEARCH) $(MAKE) --no-print-directory --keep-going -j 2 test-timed test-simulated
+
+# The longest begin first.
+test-timed:
+	@$(GO_TEST) $(FEW_AT_ONCE) ./internal/server ./cmd/bracket ./packaging $(TIMED_PACKAGES)
+
+test-simulated:
+	@$(SIMULATE) $(GO_TEST) -p 2 -exec '"$(CURDIR)/internal/testkit/spread.sh"' $(SIMULATED_PACKAGES)
+
+# Fails unless the tests catch every planted bug.
 .PHONY: planted
 planted:
-	go test -count=1 -timeout 60m ./internal/lab/sim/planted -plant
+	$(SIMULATE) $(GO_TEST) ./internal/lab/sim/planted -plant
 
-# Runs the packages whose tests are short under the race detector. It slows them past their deadlines,
-# so only a race or a broken build fails here, and the test target judges the rest.
-# The detector's pointer checks would stop bbolt on the files that tests damage on purpose.
-LONG_TESTS = clients/python|cmd/bracket|packaging|replica|server|server/(console|standing)|sim/(chaos|feeding|replay)|node|cluster|span|iec104|modbus|opcua|estimate
-RACE_PACKAGES ?= $(shell go list ./... | grep -vE '/($(LONG_TESTS))$$')
+# These take too long under the race detector. The simulations among them have no threads to race.
+NOT_RACED = clients/python|cmd/bracket|packaging|server/(console|standing)|sim/(chaos|feeding|replay)|cluster|iec104|modbus|opcua|estimate
+raced = $(shell printf '%s\n' $(1) | grep -vE '/($(NOT_RACED))$$')
 # These wait for promtool, and would use up their package's time.
 ALERT_HISTORIES = ^Test(AlertRulesFollow|AlertFollows|AlertFires|KnownBugAlert|AlarmStaysEnded)
-RACE_TEST = go test -race -gcflags=go.etcd.io/bbolt/...=-d=checkptr=0 -vet=off -count=1 -timeout 2m -skip '$(ALERT_HISTORIES)'
-.PHONY: race
-race:
-	mkdir -p $(OUT)
-	@$(RACE_TEST) -exec true $(RACE_PACKAGES) >/dev/null
-	@$(RACE_TEST) $(RACE_PACKAGES) 2>&1 | tee $(OUT)/race.log
-	! grep 'WARNING: DATA RACE' $(OUT)/race.log
+.PHONY: race race-timed race-simulated
+race: race-timed race-simulated
+
+# The detector slows these tests past their deadlines, so only a race or a broken build fails here.
+# Its pointer checks would stop bbolt on the files that tests damage on purpose.
+race-timed:
+	@mkdir -p $(OUT)
+	@$(GO_TEST) -race -gcflags=go.etcd.io/bbolt/...=-d=checkptr=0 -skip '$(ALERT_HISTORIES)' -timeout 10m \
+		$(FEW_AT_ONCE) ./internal/server $(call raced,$(TIMED_PACKAGES)) >$(OUT)/race.log 2>&1 || true
+	@sed -nE 's/^(ok|FAIL)[[:space:]]+halden/raced halden/p' $(OUT)/race.log
+	@! grep -A 60 -E 'WARNING: DATA RACE|^# halden|\[(build|setup) failed\]' $(OUT)/race.log
+
+race-simulated:
+	@BRACKET_SEARCH=tenth $(YIELD) $(GO_TEST) -race $(call raced,$(SIMULATED_PACKAGES))
 
 .PHONY: build
 build:

@@ -54,7 +54,7 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("cases", type=Path, nargs="*", default=sorted(HERE.glob("*.case")))
     parser.add_argument("--port", type=int, default=19000, help=f"the first; each case takes {PORTS_EACH}")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    parser.add_argument("--jobs", type=int, default=max(3, len(os.sched_getaffinity(0)) // 4), help="cases mostly wait")
     args = parser.parse_intermixed_args()
     with ThreadPoolExecutor(args.jobs) as pool:
         runs = [

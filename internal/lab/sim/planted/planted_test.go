@@ -54,7 +54,7 @@ func (b *bug) overlay(t *testing.T) string {
 
 // run returns the line in which the tests failed as they must, if any, and all that they printed.
 func (c catcher) run(t *testing.T, overlay string, flags ...string) (line string, output []byte) {
-	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-run", c.tests, internal + c.pkg}, flags...)
+	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-timeout=0", "-run", c.tests, internal + c.pkg}, flags...)
 	test := exec.CommandContext(t.Context(), "go", args...)
 	test.Env = append(os.Environ(), "GOMAXPROCS=1") // A search then takes its seeds in order, and always stops at the same one.
 	output, err := test.CombinedOutput()
