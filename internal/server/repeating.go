@@ -20,6 +20,7 @@ func (s *server) repeatQuestions(ctx context.Context) {
 	defer asking.Wait()
 	ticks := time.NewTicker(standing.TickEvery)
 	defer ticks.Stop()
+	var leads recentLeads
 	for {
 		select {
 		case <-ctx.Done():
@@ -28,7 +29,7 @@ func (s *server) repeatQuestions(ctx context.Context) {
 		}
 		s.standing.Use(func() []api.Standing { return s.registry.State().Questions })
 		s.standing.NoteClocks(s.clocks)
-		began := clock.Now()
+		began, lead := clock.Now(), leads.least(wallLead())
 		work := s.standing.Tick(began, s.condition())
 		if work.AskField {
 			s.engine.Offer((*node.Node).RenewReadings)
@@ -40,6 +41,7 @@ func (s *server) repeatQuestions(ctx context.Context) {
 			asking.Go(func() {
 				reply, record, err := s.handler.Queries.AskStanding(ctx, &round.Question)
 				ended := clock.Now()
+				round.Instant = latestInstant(reply, lead)
 				s.awaitCheck(ctx, began, round, reply)
 				s.standing.Finish(ended, round, reply, record, err)
 			})

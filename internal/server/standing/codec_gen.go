@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt(o, z.Server)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendInt64(o, z.Asked)
@@ -45,6 +45,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Recorded)
 	o = msgp.AppendBool(o, z.Agreed)
 	o = msgp.AppendDuration(o, z.Window)
+	o = msgp.AppendDuration(o, z.Clear)
 	return
 }
 
@@ -215,6 +216,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Clear, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clear")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -248,7 +257,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0003 := range z.Uncleared {
 		s += msgp.StringPrefixSize + len(z.Uncleared[za0003])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
+	s += msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

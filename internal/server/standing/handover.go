@@ -206,7 +206,7 @@ func (b *Scheduler) endUnagreedRuns() {
 	for _, e := range b.entries {
 		if e.latest != nil && !e.latest.Agreed {
 			ended := *e.latest
-			ended.Runs = maps.Clone(ended.Runs)
+			ended.Runs, ended.Clear = maps.Clone(ended.Runs), 0
 			for group, run := range ended.Runs {
 				ended.Runs[group] = min(run, -ended.Window)
 			}

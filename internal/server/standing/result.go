@@ -38,9 +38,9 @@ func (r *result) since(earlier *result) time.Duration {
 // isAfter is false both ways for two rounds whose order cannot be told.
 func (r *result) isAfter(other *result) bool { return other == nil || r.since(other) > 0 }
 
-// cutTo returns r with no run that began before it did in an earlier result, or before that round ended if it was not yes.
+// cutTo returns r with no run that began before it did in an earlier result, or before that reply's instant if it was not yes.
 // Between two clocks, it takes off an unseen stop, which would make r seem later than it was.
-// Every no until then had ended by that round's deadline, so a yes that ended later still, as after a pause, cuts no further.
+// An earlier yes that was slow, as after a pause, cuts only as far as the last no before it, which had ended by its deadline.
 func (r *result) cutTo(earlier *result, unseenStop, deadline time.Duration) *result {
 	cut := *r
 	if earlier != nil {
@@ -53,7 +53,14 @@ func (r *result) cutTo(earlier *result, unseenStop, deadline time.Duration) *res
 			if !yes {
 				before = -earlier.Window
 			}
-			if most := max(before, -deadline) + since; run > most {
+			if yes && earlier.Clear > 0 && !r.sameRound(earlier) {
+				before = max(before, earlier.Clear-earlier.Window)
+			}
+			most := max(before, -deadline) + since
+			if !r.sameRound(earlier) {
+				cut.Clear = min(cut.Clear, max(0, most+r.Window))
+			}
+			if run > most {
 				if !cloned {
 					cut.Runs, cloned = maps.Clone(r.Runs), true
 				}
@@ -68,7 +75,7 @@ func (r *result) cutTo(earlier *result, unseenStop, deadline time.Duration) *res
 func (r *result) with(same *result) *result {
 	both := r.cutTo(same, 0, math.MaxInt64)
 	both.Holders, both.asked, both.askedBy = union(r.Holders, same.Holders), max(r.asked, same.asked), min(r.askedBy, same.askedBy)
-	both.Recorded, both.Agreed = r.Recorded || same.Recorded, r.Agreed || same.Agreed
+	both.Recorded, both.Agreed, both.Clear = r.Recorded || same.Recorded, r.Agreed || same.Agreed, min(r.Clear, same.Clear)
 	return both
 }
 

@@ -45,8 +45,10 @@ var errTooManyGroups = fmt.Errorf("the standing questions have come to have over
 // Round is one asking of a question. Its outcome goes to Scheduler.Finish.
 type Round struct {
 	Question api.Standing
-	entry    *entry
-	asked    clock.Time
+	// Instant is the latest that the reply can speak of. The caller sets it before Finish, if it can tell.
+	Instant clock.Time
+	entry   *entry
+	asked   clock.Time
 	// start and resumedAt are as they were then. An absence that begins during a round casts no doubt on what came before.
 	start     uint64
 	resumedAt clock.Time
@@ -186,7 +188,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	for _, e := range b.entries {
 		if e.own && now >= b.askFrom && !e.begun && !e.awaitsHolders(now, b.asking) && (e.due(now) || e.newestAt < b.backAt) {
 			e.begun = true
-			work.Rounds = append(work.Rounds, Round{e.question, e, now, b.start, b.resumedAt})
+			work.Rounds = append(work.Rounds, Round{e.question, clock.Never, e, now, b.start, b.resumedAt})
 		}
 	}
 	if len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
@@ -252,6 +254,10 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	}
 	took := ended.Sub(r.asked)
 	made.Window = min(took, e.deadline())
+	if r.Instant >= r.asked && r.Instant < ended { // A pause after that instant must not make a no seem to have lasted.
+		made.Window = min(made.Window, r.Instant.Sub(r.asked))
+	}
+	made.Clear = made.Window // Each holder cuts that, as it does the runs.
 	made.countOn(e.latest, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took, e.alarmsOn(e.latest))
 	b.take(e, made, b.self)
 }

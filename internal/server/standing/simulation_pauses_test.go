@@ -1,7 +1,6 @@
 package standing
 
 import (
-	"strings"
 	"testing"
 	"time"
 )
@@ -41,13 +40,15 @@ func TestNoAlarmDropsWhileServersPauseInTurn(t *testing.T) {
 	}
 }
 
-// The first yes after a no ends after the pause, and cuts the others' run to that time, since a no could have lasted as long.
-func TestKnownBugPauseWithinALongDeadlineShortensARunOfYes(t *testing.T) {
-	w := newWorld(53000014, troubles{})
-	for i := range w.questions {
-		w.questions[i].DeadlineMs = 5000
-	}
-	if err := w.playPauses(); err == nil || !strings.Contains(err.Error(), "has dropped the alarm") {
-		t.Errorf("the seed no longer shows the bug: %v", err)
+func TestPauseWithinALongDeadlineShortensNoRunOfYes(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := newWorld(seed, troubles{})
+		for i := range w.questions {
+			w.questions[i].DeadlineMs = 5000
+		}
+		if err := w.playPauses(); err != nil {
+			t.Errorf("-run %s -seed %d -seeds 1: %v", t.Name(), seed, err)
+		}
 	}
 }

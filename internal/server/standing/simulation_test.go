@@ -286,6 +286,11 @@ func (w *world) finishRounds(m *machine) (rounds int) {
 	m.running = slices.DeleteFunc(m.running, func(r running) bool {
 		if w.now >= r.endsAt {
 			w.checkClock(m, r.Round)
+			if round := w.roundOf(r.reply); !round.no && round.at%(2*step) == 0 {
+				r.Instant = w.clock(m) // A pause came before its evidence.
+			} else {
+				r.Instant = w.clock(m).Add(-time.Duration((1 - maxDrift) * float64(max(0, w.now-round.endsAt-m.lost))))
+			}
 			m.Finish(w.clock(m), r.Round, r.reply, func() { w.record(w.now, r.reply) }, nil)
 			rounds++
 		}

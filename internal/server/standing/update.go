@@ -83,8 +83,10 @@ type Outcome struct {
 	Recorded bool
 	// Agreed says that some server has found Holders to be a majority. That stays so when the members change.
 	Agreed bool
-	// Window is how long after Asked the round ended, or reached its deadline.
+	// Window is the longest after Asked that the reply's instant can be.
 	Window time.Duration
+	// Clear is how long before the end of that window the groups of Runs were last anything but yes, at the least. Zero says nothing.
+	Clear time.Duration
 }
 
 // A reply has one encoding, that of the HTTP interface, and keeps it inside an update.
