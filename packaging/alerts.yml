@@ -1,4 +1,5 @@
 # Prometheus alert rules. They expect every server in one scrape job named "bracket".
+# To watch several sites, give each site's targets the label "site".
 groups:
   - name: bracket
     rules:
@@ -15,26 +16,32 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up, or does not hear a majority."
       - alert: BracketNoServerReady
-        expr: absent(bracket_ready == 1)
+        expr: (group by (site) (up{job="bracket"}) or absent(up{job="bracket"})) unless on (site) bracket_ready == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: No server is ready, so every query is refused.
       - alert: BracketNoLeader
-        expr: absent(bracket_leading == 1)
+        expr: (group by (site) (up{job="bracket"}) or absent(up{job="bracket"})) unless on (site) bracket_leading == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: No server leads the registry, so nothing can be changed and no server can rejoin.
+      - alert: BracketSitesAreMixed
+        expr: sum by (site) (bracket_leading) > 1
+        for: 6m
+        labels: {severity: critical}
+        annotations:
+          summary: Several sites are scraped as one, so their alarms are confused. Give each site's targets the label `site`.
       - alert: BracketLeaderKeepsChanging
-        expr: max(changes(bracket_epoch[15m])) > 6
+        expr: max by (site) (changes(bracket_epoch[15m])) > 6
         labels: {severity: warning}
         annotations:
           summary: The lead keeps moving. Check the servers' network and load.
       - alert: BracketManyRefusals
         expr: >-
-          sum(rate(bracket_refusals_total[5m]))
-          / (sum(rate(bracket_refusals_total[5m])) + sum(rate(bracket_answers_total[5m]))) > 0.05
+          sum by (site) (rate(bracket_refusals_total[5m]))
+          / (sum by (site) (rate(bracket_refusals_total[5m])) + sum by (site) (rate(bracket_answers_total[5m]))) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -56,19 +63,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not record some replies. Its disk may be full or too slow."
       - alert: BracketPartitionLost
-        expr: max(bracket_partitions_lost) > 0
+        expr: max by (site) (bracket_partitions_lost) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions have lost most of their servers, so their sensors stand at their limits. Run `bracket status`."
       - alert: BracketStationsMissing
-        expr: max(bracket_stations - bracket_stations_synced) > 0
+        expr: max by (site) (bracket_stations - bracket_stations_synced) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} stations are not being heard."
       - alert: BracketSensorsUnreachable
-        expr: max(bracket_sensors_unreachable) > 0
+        expr: max by (site) (bracket_sensors_unreachable) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -76,19 +83,19 @@ groups:
       # Only a ready server with an inventory can end these two alerts. Losing the servers must not look like an all-clear.
       - record: bracket:sensors_out_of_range
         expr: >-
-          max(bracket_sensors_out_of_range > 0 or bracket_sensors_out_of_range unless on (job, instance) (bracket_ready == 0 or bracket_inventory_version == 0))
-          or last_over_time(bracket:sensors_out_of_range[1d])
-      - record: bracket:sensors_broken_rate
-        expr: >-
-          max(bracket_sensors_broken_rate > 0 or bracket_sensors_broken_rate unless on (job, instance) (bracket_ready == 0 or bracket_inventory_version == 0))
-          or last_over_time(bracket:sensors_broken_rate[1d])
+          max by (site) (bracket_sensors_out_of_range > 0 or bracket_sensors_out_of_range unless on (job, instance) (bracket_ready == 0 or bracket_inventory_version == 0))
+          or last_over_time(bracket:sensors_out_of_range[1d]) and on (site) (group by (site) (up{job="bracket"}) or absent(up{job="bracket"}))
       - alert: BracketSensorsOutOfRange
-        expr: bracket:sensors_out_of_range > 0
+        expr: (max by (site) (bracket_sensors_out_of_range > 0) or bracket:sensors_out_of_range) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} sensors read outside their limits, which may be wrong. `bracket status` lists them."
+      - record: bracket:sensors_broken_rate
+        expr: >-
+          max by (site) (bracket_sensors_broken_rate > 0 or bracket_sensors_broken_rate unless on (job, instance) (bracket_ready == 0 or bracket_inventory_version == 0))
+          or last_over_time(bracket:sensors_broken_rate[1d]) and on (site) (group by (site) (up{job="bracket"}) or absent(up{job="bracket"}))
       - alert: BracketBrokenRates
-        expr: bracket:sensors_broken_rate > 0
+        expr: (max by (site) (bracket_sensors_broken_rate > 0) or bracket:sensors_broken_rate) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} sensors have changed faster than their max_rate. `bracket status` lists them: correct their rows."
@@ -97,82 +104,35 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A sensor broke what the inventory declares. The log of {{ $labels.instance }} names it."
+  # An alarm's count of transitions only rises, and is odd while it is on. So the greatest that any server has given is the latest.
+  # The alerts read the servers' own series. Records only remember, so they may come late.
   - name: bracket-questions
     rules:
-      # One rule reads all that the servers say, so that no scrape can land between two readings.
-      # Servers are scraped at different times, so each gauge that ends in _at is the time of an event, on Prometheus's clock.
-      # A slow scrape can make that too early, but never too late. The last minute is read too, for a server that has just been lost.
-      # To save work, that is read only every fifth second, and just before a scrape that failed.
-      # A server that is yet to be upgraded gives no ages, and its scrape's time stands in.
-      # timestamp() is slow, so series that every group has take their time from bracket_ready, which comes in the same scrape.
-      - record: bracket:question:scraped
-        expr: >-
-          label_replace(max by (question, group, exported_group) (
-          timestamp(bracket_question_held_age_seconds) - bracket_question_held_age_seconds
-          or max by (job, instance) (timestamp(bracket_ready)) * on (job, instance) group_right () (bracket_question_holds == 1)
-          or max_over_time(((min by (job, instance) (timestamp(bracket_ready offset 1s)) and on (job, instance) (up{job="bracket"} == 0 or bracket_ready offset 1s * 0 + 1 == time() % 5))
-          - on (job, instance) group_right () bracket_question_held_age_seconds offset 1s)[1m:1s])
-          ), "gauge", "held_at", "", "")
-          or label_replace(max by (question, group, exported_group) (
-          min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () bracket_question_cleared_age_seconds
-          or min by (job, instance) (timestamp(bracket_ready)) - on (job, instance) group_right () (bracket_question_yes == 0)
-          or max_over_time(((min by (job, instance) (timestamp(bracket_ready offset 1s)) and on (job, instance) (up{job="bracket"} == 0 or bracket_ready offset 1s * 0 + 1 == time() % 5))
-          - on (job, instance) group_right () bracket_question_cleared_age_seconds offset 1s)[1m:1s])
-          ), "gauge", "cleared_at", "", "")
-          or label_replace(max by (question, group, exported_group) (bracket_question_answered unless on (job, instance) up == 0), "gauge", "answered", "", "")
-          or label_replace(max by (question, group, exported_group) (bracket_question_reachable_yes unless on (job, instance) up == 0), "gauge", "reachable_yes", "", "")
-          or label_replace(max by (group) (timestamp(bracket_ready) and bracket_ready == 1
-          unless on (job, instance) (up == 0 or bracket_inventory_version == 0)), "gauge", "ready_at", "", "")
-      # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
-      - record: bracket:question:max
-        expr: >-
-          max by (question, group, gauge) (
-          label_replace(max without (group) (bracket:question:scraped and on (group) last_over_time(bracket_ready{group!=""}[10m])), "group", "$1", "exported_group", "(?s)(.*)")
-          or bracket:question:scraped unless on (group) last_over_time(bracket_ready{group!=""}[10m]))
-      # ALERTS would forget in an outage of Prometheus itself.
-      - record: bracket:question:held_before
-        expr: last_over_time(bracket:question:held[1d]) == 1
-      # Prometheus remembers the last hold, since every server may be lost. An alert that the last release's rules raised counts from now.
-      - record: bracket:question:held_at
-        expr: >-
-          max by (question, group) (bracket:question:max{gauge="held_at"} or last_over_time(bracket:question:held_at[1d]))
-          and on (question, group) (bracket:question:max{gauge="held_at"} or bracket:question:held_before)
-          or bracket:question:held_before * time()
-      # No server has the question, though one was ready after its hold. One with no inventory does not count, since it may be waiting for a restore.
-      - record: bracket:question:removed_at
-        expr: >-
-          (last_over_time(bracket:question:held_at[2m]) unless on (question) bracket:question:max{gauge="answered"}) * 0
-          + on () group_left bracket:question:max{gauge="ready_at"} >= last_over_time(bracket:question:held_at[2m])
-      # This is remembered for as long as some server may yet tell of an earlier hold.
-      - record: bracket:question:cleared_at
-        expr: >-
-          max by (question, group) (bracket:question:max{gauge="cleared_at"} or label_replace(bracket:question:removed_at, "gauge", "removed_at", "", "")
-          or bracket:question:cleared_at > time() - 600 or bracket:question:cleared_at and bracket:question:held_at)
-      # Only a later no, or the question's going, ends this, with one 0. Losing its sensors or every server must not look like an all-clear.
-      - record: bracket:question:held
-        expr: >-
-          group by (question, group) (bracket:question:held_at unless bracket:question:held_at <= bracket:question:cleared_at)
-          or bracket:question:held_before * 0
-      # This is 1 for a hold that is over, and came after the alert was last raised or ended.
-      - record: bracket:question:held_unseen
-        expr: >-
-          group by (question, group) (bracket:question:held or bracket:question:removed_at) * 0
-          or group by (question, group) (bracket:question:held_at > scalar(min(min_over_time(timestamp(bracket_ready)[10m:1s])))
-          unless bracket:question:held_at <= last_over_time(bracket:question:told_at[1h]))
-      - record: bracket:question:told_at
-        expr: (bracket:question:held or bracket:question:held_unseen == 1) * 0 + time() or bracket:question:removed_at
+      # The first part is an alarm that is on. The second is a hold that came and went unseen, which fires until it is remembered.
+      # The third is for servers that have not been upgraded, and count nothing.
       - alert: BracketQuestionHolds
-        expr: bracket:question:held == 1 or last_over_time(bracket:question:held_unseen[2m]) == 1
+        expr: >-
+          group by (site, question, group) (label_replace(
+          max by (site, question, part) (max_over_time(bracket_question_transitions[2m])
+          or last_over_time(bracket:alarm:remembered[1d]) and on (site) (group by (site) (up{job="bracket"}) or absent(up{job="bracket"}))) % 2 == 1
+          or max by (site, question, part) (max_over_time(bracket_question_transitions[2m]))
+          unless max by (site, question, part) (max_over_time(bracket_question_transitions[2m])) <= max by (site, question, part) (
+          max_over_time(bracket:alarm:seen[10m] offset 1s) or ceil(max_over_time(bracket:alarm:remembered[2d] offset 2m) / 2) * 2),
+          "group", "$1", "part", "(?s)(.*)")
+          or label_replace(bracket_question_holds == 1 unless on (job, instance) bracket_question_transitions, "group", "$1", "exported_group", "(?s)(.+)"))
         labels: {severity: critical}
         annotations:
           summary: "The decision {{ $labels.question }} {{ $labels.group }} holds. `bracket question list` shows its interval."
-      # After all servers have restarted, only the alert above remembers a group that has lost its sensors.
+      # This is the count that will end a hold for which the alert is firing. The label keeps it apart from the other record.
+      - record: bracket:alarm:seen
+        expr: >-
+          label_replace(max by (site, question, part) (max_over_time(bracket_question_transitions[2m]) + 1
+          and max_over_time(bracket_question_transitions[2m]) % 2 == 1), "by", "alert", "", "")
+      # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
       - alert: BracketQuestionCannotTell
         expr: >-
-          max by (question, group) (bracket:question:max{gauge="answered"}) == 0
-          or max by (question, group) (bracket:question:held == 1)
-          unless on (question, group) bracket:question:max{gauge="answered"}
-          and on (question) bracket:question:max{gauge="answered"}
+          group by (site, question, group) (label_replace(max by (site, question, group, exported_group) (bracket_question_answered) == 0,
+          "group", "$1", "exported_group", "(?s)(.+)"))
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -180,9 +140,26 @@ groups:
       # The whole cannot be told, but the sensors that can be reached say yes. This neither raises nor ends BracketQuestionHolds.
       - alert: BracketQuestionYesWhereReachable
         expr: >-
-          max by (question, group) (bracket:question:max{gauge="reachable_yes"}) == 1
-          unless on (question, group) bracket:question:max{gauge="answered"} == 1
+          group by (site, question, group) (label_replace(
+          bracket_question_reachable_yes == 1 unless on (site, question, group, exported_group) bracket_question_answered == 1,
+          "group", "$1", "exported_group", "(?s)(.+)"))
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "The decision {{ $labels.question }} {{ $labels.group }} is yes for the sensors that can be reached. `bracket history --question {{ $labels.question }}` names the others."
+  # Losing every server, or rebuilding the site, must not look like an all-clear. So Prometheus remembers each alarm that is on.
+  - name: bracket-memory
+    interval: 1m
+    rules:
+      # An even count is kept for longer, to outlast a server that has not heard of it.
+      # Once no server has given an odd one for two minutes, any no or removal of the last minute is later than that hold. It leaves one 0.
+      - record: bracket:alarm:remembered
+        expr: >-
+          max by (site, question, part) (
+          max_over_time(bracket_question_transitions[2m]) or floor(max_over_time(bracket_question_transitions[10m]) / 2) * 2
+          or (last_over_time(bracket:alarm:remembered[1d]) % 2 > 0) * last_over_time(bracket:alarm:remembered[1d])
+          unless on (site, question) last_over_time(bracket_question_removed[1m])
+          unless on (site, question, part) (last_over_time(bracket_question_ended[1m])
+          or label_replace(min_over_time(bracket_question_yes[1m]) == 0, "part", "$1", "group", "(?s)(.*)")
+          or label_replace(min_over_time(bracket_question_yes{group!=""}[1m]) == 0, "part", "$1", "exported_group", "(?s)(.*)")))
+          or (last_over_time(bracket:alarm:remembered[1d]) % 2 > 0) * 0

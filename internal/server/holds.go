@@ -12,14 +12,14 @@ import (
 
 	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/server/standing/alarms"
 )
 
 func (c *Config) holdsPath() string { return filepath.Join(c.Data, "holds") }
 
 // loadHolds lets no damage stop a server, since only monitoring needs the file.
 func (s *server) loadHolds(path string) {
-	var saved []standing.SavedAlarm
+	var saved []alarms.Saved
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(text, &saved)
@@ -31,7 +31,7 @@ func (s *server) loadHolds(path string) {
 	}
 }
 
-// keepHolds saves the standing decisions' holds as they begin and end. No result waits for that, so a bad disk blinds no alarm.
+// keepHolds saves the transitions of alarms that the log lacks. No result waits for that, so a bad disk blinds no alarm.
 func (s *server) keepHolds(ctx context.Context, path string) {
 	// The rests bound what alarms that flap can ask of the disk.
 	const leastRest, restPerByte, retryAfter = 50 * time.Millisecond, time.Microsecond, 5 * time.Second
@@ -43,10 +43,9 @@ func (s *server) keepHolds(ctx context.Context, path string) {
 		case <-ctx.Done():
 			last = true
 		}
-		wall := time.Now() // It is read first, so that a delay here can only make a mark older.
-		saved := s.standing.Save(clock.Now(), wall)
-		if last && saved == nil {
-			return
+		saved := s.standing.Save(time.Now())
+		if _, err := os.Stat(path); saved == nil && err != nil {
+			continue
 		}
 		text, err := json.Marshal(saved)
 		if err == nil {

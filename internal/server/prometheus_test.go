@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -73,19 +74,20 @@ func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 	address := s.startPrometheus(freeAddresses(t, 1)[0])
 	// No field is running, so that alert must be on its way.
 	wanted := regexp.MustCompile(`bracket_\w+`).FindAllString(string(testtool.MustGet(os.ReadFile(alertRules))), -1)
+	wanted = slices.DeleteFunc(wanted, func(name string) bool { return name == "bracket_question_ended" }) // That takes ten minutes.
 	wanted = append(wanted, `ALERTS{alertname="BracketStationsMissing"}`)
 
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
 	testtool.Must(t, json.Unmarshal(testtool.MustGet(os.ReadFile("../../packaging/dashboard.json")), &dashboard))
-	variables := strings.NewReplacer("$question", "busy", "$group", ".*", "$__rate_interval", "1m")
+	variables := strings.NewReplacer("$site", "", "$question", "busy", "$group", ".*", "$__rate_interval", "1m")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			wanted = append(wanted, variables.Replace(target.Expr))
 		}
 	}
-	needsVerdicts := regexp.MustCompile(`^bracket_question_\w+_age_seconds$`)
+	needsVerdicts := regexp.MustCompile(`^bracket_question_(transitions|removed)$`)
 	await := func(withVerdicts bool) {
 		for _, series := range wanted {
 			if needsVerdicts.MatchString(series) == withVerdicts {
@@ -96,6 +98,7 @@ func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 	await(false)
 	s.startField()
 	s.do(1, "PUT /v1/questions/idle", `{"query": "sum(load) <= 10"}`, nil)
+	s.do(1, "DELETE /v1/questions/busy", "", nil)
 	await(true)
 }
 

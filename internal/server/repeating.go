@@ -7,15 +7,20 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/server/standing/alarms"
 	"halden.example/bracket/internal/transport/peer"
 )
 
 // repeatQuestions asks this server's share of the standing questions, and trades results with the other servers.
 func (s *server) repeatQuestions(ctx context.Context) {
 	post := peer.Typed(s.mesh, "standing", func(from int, b *standing.Update) { s.standing.Receive(clock.Now(), from, b) })
+	tellAlarms := s.tradeAlarms()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ticks := time.NewTicker(standing.TickEvery)
@@ -30,7 +35,11 @@ func (s *server) repeatQuestions(ctx context.Context) {
 		s.standing.Use(func() []api.Standing { return s.registry.State().Questions })
 		s.standing.NoteClocks(s.clocks)
 		began, lead := clock.Now(), leads.least(wallLead())
-		work := s.standing.Tick(began, s.condition())
+		condition := s.condition()
+		work := s.standing.Tick(began, condition)
+		if work.Alarms != nil {
+			tellAlarms(work.Alarms, condition)
+		}
 		if work.AskField {
 			s.engine.Offer((*node.Node).RenewReadings)
 		}
@@ -48,6 +57,20 @@ func (s *server) repeatQuestions(ctx context.Context) {
 		}
 		for server, update := range work.Posts {
 			post(server, update)
+		}
+	}
+}
+
+// tradeAlarms returns a function that tells transitions to the other servers, and to the log if this server leads.
+func (s *server) tradeAlarms() func(*alarms.Amendment, standing.Condition) {
+	const _ = uint(cluster.MaxAside - 2*alarms.MaxAmendment) // It must fit one entry.
+	post := peer.Typed(s.mesh, "alarms", func(_ int, a *alarms.Amendment) { s.standing.HearAlarms(clock.Now(), a) })
+	return func(a *alarms.Amendment, c standing.Condition) {
+		for _, server := range c.Others {
+			post(server, a)
+		}
+		if c.LogsAlarms {
+			go s.cluster.ProposeAside(registry.EncodeAlarms(a))
 		}
 	}
 }
@@ -94,7 +117,8 @@ func (s *server) others() (servers []int) {
 
 func (s *server) condition() standing.Condition {
 	c := standing.Condition{Ready: s.handler.Serving(), Sure: s.cluster.Ready()}
-	applied := s.cluster.Applied()
+	state, applied := s.registry.State(), s.cluster.Applied()
+	c.Alarms, c.LogsAlarms = state.Alarms, state.LevelInForce() >= wire.Level2
 	for _, member := range applied.Servers {
 		if member.Server != s.engine.self && member.Votes {
 			c.Others = append(c.Others, member.Server)

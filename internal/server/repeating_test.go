@@ -2,7 +2,10 @@ package server
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -43,7 +46,7 @@ func TestAStandingQuestionOutlivesTheServerThatAsksIt(t *testing.T) {
 
 	stopField()
 	s.awaitMetric(other, `bracket_question_answered{group="2",question="busy"} 0`)
-	s.awaitMetric(other, `bracket_question_holds{group="2",question="busy"} NaN`)
+	s.awaitMetric(other, `bracket_question_holds{group="2",question="busy",unknown="true"} NaN`)
 	for n := range s.configs {
 		s.stops[n]()
 	}
@@ -52,6 +55,41 @@ func TestAStandingQuestionOutlivesTheServerThatAsksIt(t *testing.T) {
 	}
 	s.awaitReady(1)
 	s.awaitMetric(1, `bracket_question_high{group="2",question="busy"} 10`)
+}
+
+func TestTheLogKeepsAnAlarmThroughTheRestartOfEveryServer(t *testing.T) {
+	s := newSite(t, 3, false)
+	stopField := s.startField()
+	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 2", "every_ms": 100}`, nil)
+	series, on := regexp.MustCompile(`bracket_question_transitions\{question="busy"\} (\S+)`), 0.0
+	count := func(n int) (count float64) {
+		if found := series.FindStringSubmatch(s.metrics(n)); found != nil {
+			count = testtool.MustGet(strconv.ParseFloat(found[1], 64))
+		}
+		return count
+	}
+	saved := func(n int) string {
+		c := s.configs[n]
+		text, _ := os.ReadFile(c.holdsPath())
+		return string(text)
+	}
+	s.awaitMetric(1, `bracket_question_holds{question="busy"} 1`)
+	stopField()
+	testtool.Eventually(t, "the hold is logged", func() bool {
+		on = count(1)
+		return on > 0 && count(2) == on && count(3) == on && saved(1) == "null"
+	})
+	for n, c := range s.configs {
+		s.stops[n]()
+		_ = os.Remove(c.holdsPath()) // It may have had nothing to save.
+	}
+	for n := range s.configs {
+		s.start(n)
+	}
+	s.awaitReady(1)
+	testtool.Eventually(t, "it is still on", func() bool { return count(1) == on })
+	s.do(1, "DELETE /v1/questions/busy", "", nil)
+	testtool.Eventually(t, "the removal ends it", func() bool { return count(1) == on+1 })
 }
 
 // keepsItsRun fails unless a run that began before a change goes on after it, at one server.

@@ -1,18 +1,12 @@
-# Feeder 17 holds, and from 20 s on says nothing. Feeder 18 says no throughout.
+# The search in internal/server/httpapi covers holds, scrapes, outages and rebuilds. These are the rest.
 rule_files: [../alerts.yml]
 evaluation_interval: 10s
 tests:
-  - name: a group vanishes, and later the question is removed
+  - name: the targets have a label named group, and the feeder holds and is then lost
     interval: 10s
     input_series:
-      - {series: 'up{instance="one"}', values: 1x12}
-      - {series: 'bracket_ready{instance="one"}', values: 1x12}
-      - {series: 'bracket_question_answered{instance="one", question="over", group="17"}', values: 1 1 stale}
-      - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: 1 1 stale}
-      - {series: 'bracket_question_holds{instance="one", question="over", group="17"}', values: 1 1 stale}
-      - {series: 'bracket_question_answered{instance="one", question="over", group="18"}', values: 1x9 stale}
-      - {series: 'bracket_question_yes{instance="one", question="over", group="18"}', values: 0x9 stale}
-      - {series: 'bracket_question_holds{instance="one", question="over", group="18"}', values: 0x9 stale}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="production", exported_group="17"}', values: 1 1 0x7}
+      - {series: 'bracket_question_transitions{instance="one", question="over", group="production", part="17"}', values: 1x9}
     alert_rule_test:
       - eval_time: 80s
         alertname: BracketQuestionHolds
@@ -24,72 +18,36 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, question: over, group: "17"}
             exp_annotations: {summary: "Bracket cannot tell over 17. `bracket history --question over` says why."}
-      - {eval_time: 120s, alertname: BracketQuestionHolds, exp_alerts: []}
-  - name: the targets have a label named group, and later the feeder says no
+  - name: Prometheus was away for hours, in which 17 stayed unknown, 18 ended, and a question was removed after a rebuild
+    interval: 1h
+    input_series:
+      - {series: 'bracket:alarm:remembered{question="over", part="17"}', values: 5}
+      - {series: 'bracket:alarm:remembered{question="over", part="18"}', values: 5}
+      - {series: 'bracket:alarm:remembered{question="old", part="17"}', values: 5}
+      - {series: 'bracket_question_ended{instance="one", question="over", part="18"}', values: _ 1}
+      - {series: 'bracket_question_removed{instance="one", question="old"}', values: _ 1}
+    alert_rule_test:
+      - eval_time: 70m
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: critical, question: over, group: "17"}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
+  - name: a server that has not been upgraded holds
     interval: 10s
     input_series:
-      - {series: 'up{instance="one", group="production"}', values: 1x12}
-      - {series: 'bracket_ready{instance="one", group="production"}', values: 1x12}
-      - {series: 'bracket_question_answered{instance="one", question="over", group="production", exported_group="17"}', values: 1 1 0x7 1x2}
-      - {series: 'bracket_question_yes{instance="one", question="over", group="production", exported_group="17"}', values: 1 1 NaN NaN NaN NaN NaN NaN NaN NaN 0x2}
-      - {series: 'bracket_question_holds{instance="one", question="over", group="production", exported_group="17"}', values: 1 1 NaN NaN NaN NaN NaN NaN NaN NaN 0x2}
-      - {series: 'bracket_question_answered{instance="one", question="over", group="production", exported_group="18"}', values: 1x12}
-      - {series: 'bracket_question_yes{instance="one", question="over", group="production", exported_group="18"}', values: 0x12}
-      - {series: 'bracket_question_holds{instance="one", question="over", group="production", exported_group="18"}', values: 0x12}
+      - {series: 'bracket_question_holds{instance="one", question="over", group="17"}', values: 1x3}
     alert_rule_test:
-      - eval_time: 80s
+      - eval_time: 20s
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
-      - eval_time: 80s
-        alertname: BracketQuestionCannotTell
-        exp_alerts:
-          - exp_labels: {severity: warning, question: over, group: "17"}
-            exp_annotations: {summary: "Bracket cannot tell over 17. `bracket history --question over` says why."}
-      - {eval_time: 120s, alertname: BracketQuestionHolds, exp_alerts: []}
-  - name: Prometheus was away while the meter was dead, and later the feeder says no and is lost again
-    interval: 10m
-    input_series:
-      - {series: 'bracket:question:held{question="over", group="17"}', values: 1}
-      - {series: 'bracket_ready{instance="one"}', values: 1x4}
-      - {series: 'bracket_question_answered{instance="one", question="over", group="17"}', values: 0 0 1 0 0}
-      - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: NaN NaN 0 NaN NaN}
-    alert_rule_test:
-      - eval_time: 11m
-        alertname: BracketQuestionHolds
-        exp_alerts:
-          - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
-      - {eval_time: 21m, alertname: BracketQuestionHolds, exp_alerts: []}
-      - {eval_time: 31m, alertname: BracketQuestionHolds, exp_alerts: []}
-  - name: feeder 17 holds only between two scrapes, and feeder 18 is seen to hold and to stop
-    interval: 1m
-    input_series:
-      - {series: 'bracket_ready{instance="one"}', values: 1x7}
-      - {series: 'bracket_question_answered{instance="one", question="over", group="17"}', values: 1x7}
-      - {series: 'bracket_question_answered{instance="one", question="over", group="18"}', values: 1x7}
-      - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: 0x7}
-      - {series: 'bracket_question_holds{instance="one", question="over", group="17"}', values: 0x7}
-      - {series: 'bracket_question_held_age_seconds{instance="one", question="over", group="17"}', values: _ _ 30+60x5}
-      - {series: 'bracket_question_yes{instance="one", question="over", group="18"}', values: 0 1 0x5}
-      - {series: 'bracket_question_holds{instance="one", question="over", group="18"}', values: 0 1 0x5}
-      - {series: 'bracket_question_held_age_seconds{instance="one", question="over", group="18"}', values: _ 0 30+60x5}
-    alert_rule_test:
-      - eval_time: 150s
-        alertname: BracketQuestionHolds
-        exp_alerts:
-          - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
-      - {eval_time: 6m, alertname: BracketQuestionHolds, exp_alerts: []}
   - name: feeders 17 and 18 each have a dead meter, the others of 17 say yes, and all of 19 does
     interval: 10s
     input_series:
-      - {series: 'bracket_ready{instance="one"}', values: 1x6}
       - {series: 'bracket_question_answered{instance="one", question="low", group="17"}', values: 0x6}
       - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="17"}', values: 1x6}
       - {series: 'bracket_question_answered{instance="one", question="low", group="18"}', values: 1 1 0x4}
-      - {series: 'bracket_question_holds{instance="one", question="low", group="18"}', values: 1 1 NaN NaN NaN NaN NaN}
       - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="18"}', values: 1 1 0x4}
       - {series: 'bracket_question_answered{instance="one", question="low", group="19"}', values: 1x6}
       - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="19"}', values: 1x6}
@@ -99,30 +57,36 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, question: low, group: "17"}
             exp_annotations: {summary: "The decision low 17 is yes for the sensors that can be reached. `bracket history --question low` names the others."}
-      - eval_time: 60s
-        alertname: BracketQuestionHolds
-        exp_alerts:
-          - exp_labels: {severity: critical, question: low, group: "18"}
-            exp_annotations: {summary: "The decision low 18 holds. `bracket question list` shows its interval."}
-  - name: a target gets a new label, and its old no lingers while the feeder holds and is then lost
-    interval: 10s
+  - name: the north holds and is then lost, while the south says no to a question of the same name
+    interval: 1m
     input_series:
-      - {series: 'bracket_ready{instance="one"}', values: 1 1}
-      - {series: 'bracket_question_cleared_age_seconds{instance="one", question="over", group="17"}', values: 0 0}
-      - {series: 'bracket_ready{instance="one", hall="a"}', values: _ _ 1x6}
-      - {series: 'bracket_question_answered{instance="one", hall="a", question="over", group="17"}', values: _ _ 1 0x5}
-      - {series: 'bracket_question_held_age_seconds{instance="one", hall="a", question="over", group="17"}', values: _ _ 0+10x6}
+      - {series: 'up{job="bracket", instance="one", site="north"}', values: 1 1 0x20}
+      - {series: 'bracket_ready{job="bracket", instance="one", site="north"}', values: 1 1 stale}
+      - {series: 'bracket_leading{job="bracket", instance="one", site="north"}', values: 1 1 stale}
+      - {series: 'bracket_sensors_out_of_range{job="bracket", instance="one", site="north"}', values: 1 1 stale}
+      - {series: 'bracket_question_transitions{job="bracket", instance="one", site="north", question="over"}', values: 1 1 stale}
+      - {series: 'up{job="bracket", instance="two", site="south"}', values: 1x22}
+      - {series: 'bracket_ready{job="bracket", instance="two", site="south"}', values: 1x22}
+      - {series: 'bracket_leading{job="bracket", instance="two", site="south"}', values: 1x22}
+      - {series: 'bracket_sensors_out_of_range{job="bracket", instance="two", site="south"}', values: 0x22}
+      - {series: 'bracket_question_transitions{job="bracket", instance="two", site="south", question="over"}', values: 8x22}
+      - {series: 'bracket_question_yes{job="bracket", instance="two", site="south", question="over"}', values: 0x22}
     promql_expr_test:
-      - {expr: 'sum(bracket:question:held)', eval_time: 80s, exp_samples: [{labels: '{}', value: 1}]}
-  - name: every disk is lost, and the new cluster is ready before its backup is restored
-    interval: 10s
+      - expr: count by (site, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{site="north", alertname="BracketQuestionHolds"}', value: 1}
+          - {labels: '{site="north", alertname="BracketSensorsOutOfRange"}', value: 1}
+          - {labels: '{site="north", alertname="BracketNoServerReady"}', value: 1}
+          - {labels: '{site="north", alertname="BracketNoLeader"}', value: 1}
+          - {labels: '{site="north", alertname="BracketServerDown"}', value: 1}
+  - name: two sites lack the label that tells them apart
+    interval: 1m
     input_series:
-      - {series: 'bracket_ready{instance="one"}', values: 1x8}
-      - {series: 'bracket_inventory_version{instance="one"}', values: 4 4 0 0 0 1x3}
-      - {series: 'bracket_question_answered{instance="one", question="over"}', values: 1 0 stale _ _ 0x3}
-      - {series: 'bracket_question_held_age_seconds{instance="one", question="over"}', values: 0 10 stale}
+      - {series: 'bracket_leading{instance="one"}', values: 1x8}
+      - {series: 'bracket_leading{instance="two"}', values: 1x8}
     promql_expr_test:
-      - {expr: 'sum(bracket:question:held)', eval_time: 80s, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="BracketSitesAreMixed", alertstate="firing"})', eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}
   - name: a server loses its majority and restarts, and only then are the sensors' rows corrected
     interval: 10s
     input_series:

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bufio"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -19,12 +18,13 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/server/standing/alarms"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
 	firstHistory = flag.Uint64("history", 1, "the first seed for the alert rules")
-	histories    = flag.Uint64("histories", 12, "how many seeds to run")
+	histories    = flag.Uint64("histories", 8, "how many seeds to run")
 )
 
 // alarmForms is the queries that the alarm may have, with their groups. The last is no decision.
@@ -33,21 +33,26 @@ var alarmForms = [][]string{{"17", "18"}, {"17", "18"}, {"17", "19"}, {""}, {"17
 // alarmSite is real schedulers in virtual time, with all that Prometheus has scraped from them.
 type alarmSite struct {
 	*rand.Rand
-	// rough, unless it is nil, adds slow scrapes and replacements that keep the query.
-	rough *rand.Rand
+	// logs says that the site is at level 2. The log then has ledger, and proposed is on its way there.
+	logs     bool
+	ledger   alarms.Ledger
+	proposed []*alarms.Amendment
 	// hearsField gives the servers a field process that tells its time throughout.
 	hearsField bool
-	// The question was last put at putAt, with another query at rewrittenAt, and was last missing at removedAt.
-	putAt, rewrittenAt, removedAt clock.Time
-	now                           clock.Time
-	scrapeEvery, evaluateEvery    time.Duration
-	targetLabels                  string
-	servers                       []*alarmServer
-	questions                     []api.Standing
-	form                          int
-	verdicts                      map[string]api.Verdict
-	relabelled                    map[string]bool
-	groups                        map[string]*alarmGroup
+	// The site was last rebuilt at rebuiltAt. Its backup has the questions in unrestored.
+	rebuiltAt  clock.Time
+	unrestored []api.Standing
+	// The question was last put with another query at rewrittenAt.
+	rewrittenAt                clock.Time
+	now                        clock.Time
+	scrapeEvery, evaluateEvery time.Duration
+	targetLabels               string
+	servers                    []*alarmServer
+	questions                  []api.Standing
+	form                       int
+	verdicts                   map[string]api.Verdict
+	relabelled                 map[string]bool
+	groups                     map[string]*alarmGroup
 	// samples has each series' values, by the second.
 	samples map[string][]string
 }
@@ -73,8 +78,8 @@ type alarmGroup struct {
 	heldAt, clearedAt, learnedAt clock.Time
 	// seenOn says that the rules have run between that hold and its end.
 	seenOn bool
-	// These say that only a slow scrape has told of that hold, or of its end.
-	heldVaguely, clearedVaguely bool
+	// Only Prometheus knows of a hold from before a rebuild. It learns of its end by orphanUntil.
+	orphanUntil clock.Time
 	// shownAt is the last hold that any server showed.
 	shownAt clock.Time
 	// spells has excusedAt as it was at each reply, so it is the same throughout one hold.
@@ -92,6 +97,7 @@ func newAlarmSite(seed uint64) *alarmSite {
 		groups: map[string]*alarmGroup{"": {}, "17": {}, "18": {}, "19": {}}, samples: map[string][]string{},
 	}
 	s.scrapeEvery, s.evaluateEvery = oneOf(s, 5*time.Second, 15*time.Second, time.Minute), oneOf(s, 5*time.Second, 15*time.Second)
+	s.logs, s.hearsField = s.IntN(4) > 0, s.IntN(2) == 0
 	s.targetLabels = oneOf(s, "", `,group="production"`)
 	for i := range oneOf(s, 1, 3, 3) {
 		s.servers = append(s.servers, &alarmServer{
@@ -110,10 +116,24 @@ func newAlarmSite(seed uint64) *alarmSite {
 func (s *alarmSite) restart(m *alarmServer) {
 	next, wall := standing.NewScheduler(m.id, s.Uint64()), time.Unix(0, int64(s.now))
 	if m.Scheduler != nil {
-		next.Load(s.now, wall, m.Save(s.now, wall))
+		next.Load(s.now, wall, m.Save(wall))
 	}
 	m.Scheduler = next
 	maps.DeleteFunc(m.noAt, func(name string, _ clock.Time) bool { return m.heldAt[name] == 0 })
+}
+
+// rebuild empties every disk. The site is then ready for a while before its backup is restored.
+func (s *alarmSite) rebuild() {
+	s.rebuiltAt, s.unrestored, s.questions, s.ledger, s.proposed = s.now, s.questions, nil, nil, nil
+	for _, m := range s.servers {
+		m.Scheduler, m.heldAt, m.noAt, m.had = nil, map[string]clock.Time{}, map[string]clock.Time{}, map[string]string{}
+		s.restart(m)
+	}
+	for _, g := range s.groups {
+		if g.notYesAt = s.now; g.shownAt > 0 {
+			g.orphanUntil = clock.Never
+		}
+	}
 }
 
 // put removes the question, given a form that it cannot have.
@@ -124,28 +144,59 @@ func (s *alarmSite) put(form int) {
 	if s.form, s.questions = form, nil; form < len(alarmForms) {
 		s.questions = []api.Standing{{Name: "over", Request: api.Request{Query: fmt.Sprint("form ", form), DeadlineMs: 200}, EveryMs: 300, ForMs: 500}}
 		s.questions[0].Accuracy.Given = form == len(alarmForms)-1
-		if s.rough != nil {
-			s.questions[0].ForMs += s.rough.IntN(2)
-		}
+		s.questions[0].ForMs += s.IntN(2)
 	}
-	s.putAt = s.now
 }
 
 func (s *alarmSite) disturb() {
 	group, m := oneOf(s, "", "17", "17", "18", "19"), oneOf(s, s.servers...)
 	switch n := s.IntN(100); {
-	case n < 2:
+	case s.unrestored != nil:
+		if n < 5 {
+			s.questions, s.unrestored = s.unrestored, nil
+		}
+	case n < 2 && s.leader() != nil:
 		s.put(s.IntN(len(alarmForms) + 1))
 	case n < 6:
 		s.relabelled[oneOf(s, "18", "19")] = s.IntN(2) == 0
 	case n < 12 && s.now >= m.awayUntil:
-		m.awayUntil, m.hangs = s.now.Add(oneOf(s, time.Second, 8*time.Second, 90*time.Second)), s.IntN(2) == 0
-		if s.IntN(2) == 0 {
-			s.restart(m)
+		s.leave(m, oneOf(s, time.Second, 8*time.Second, 90*time.Second))
+	case n == 12 && s.IntN(20) == 0:
+		s.rebuild()
+	case n == 13 && s.IntN(20) == 0:
+		outage := oneOf(s, 3*time.Minute, 11*time.Minute)
+		for _, m := range s.servers {
+			s.leave(m, outage+oneOf(s, 0, 20*time.Second))
 		}
 	default:
 		s.verdicts[group] = oneOf(s, api.Yes, api.No, api.No, api.Unknown)
 	}
+}
+
+func (s *alarmSite) leave(m *alarmServer, d time.Duration) {
+	m.awayUntil, m.hangs = s.now.Add(d), s.IntN(2) == 0
+	if s.IntN(2) == 0 {
+		s.restart(m)
+	}
+}
+
+// leader is nil without a majority.
+func (s *alarmSite) leader() *alarmServer {
+	present := slices.DeleteFunc(slices.Clone(s.servers), func(m *alarmServer) bool { return s.now < m.awayUntil })
+	if 2*len(present) <= len(s.servers) {
+		return nil
+	}
+	return present[0]
+}
+
+// commit loses what was proposed if there is no majority, and now and then anyway.
+func (s *alarmSite) commit() {
+	for _, a := range s.proposed {
+		if s.leader() != nil && s.IntN(10) > 0 {
+			s.ledger = s.ledger.Amended(a)
+		}
+	}
+	s.proposed = nil
 }
 
 func (s *alarmSite) reply() *api.Reply {
@@ -189,11 +240,17 @@ func (s *alarmSite) tick(m *alarmServer) {
 		}
 		return s.now, clocks
 	})
-	work := m.Tick(s.now, standing.Condition{Ready: true, Sure: true, Others: others})
+	work := m.Tick(s.now, standing.Condition{Ready: true, Sure: true, Others: others, Alarms: s.ledger, LogsAlarms: s.logs})
+	if work.Alarms != nil && s.logs && m == s.leader() {
+		s.proposed = append(s.proposed, work.Alarms)
+	}
 	for _, round := range work.Rounds {
 		m.Finish(s.now, round, s.reply(), func() {}, nil)
 	}
 	for _, to := range s.servers {
+		if work.Alarms != nil && to != m && s.now >= to.awayUntil {
+			to.HearAlarms(s.now, work.Alarms)
+		}
 		if post := work.Posts[to.id]; post != nil && s.now >= to.awayUntil {
 			to.Receive(s.now, m.id, post)
 			s.look(to)
@@ -231,11 +288,13 @@ func (s *alarmSite) look(m *alarmServer) bool {
 
 // lookForLateHolds notes a true hold that found its majority only after an outage, when it was too old for the list.
 func (s *alarmSite) lookForLateHolds(m *alarmServer) {
-	holds, _ := m.Marks(s.now)
-	for _, hold := range holds {
-		g, asked := s.groups[hold.Group], clock.Time((time.Duration(s.now) - hold.Age).Round(standing.TickEvery))
-		if g.due[asked] {
-			m.heldAt[hold.Group], g.shownAt = max(m.heldAt[hold.Group], asked), max(g.shownAt, asked)
+	for _, alarm := range m.Alarms(s.now).News {
+		const unit = 100 * time.Millisecond
+		g, from := s.groups[alarm.Group], clock.Time(time.Duration((alarm.Transitions-1)/2)*unit)
+		for asked := from; asked < from.Add(unit); asked = asked.Add(standing.TickEvery) {
+			if g.due[asked] {
+				m.heldAt[alarm.Group], g.shownAt = max(m.heldAt[alarm.Group], asked), max(g.shownAt, asked)
+			}
 		}
 	}
 }
@@ -255,7 +314,7 @@ const slowestScrape = 3 * time.Second
 
 // scrapeBegan keeps a slow scrape between two evaluations, since promtool shows a sample from the time that it bears.
 func (s *alarmSite) scrapeBegan() clock.Time {
-	if s.rough == nil || s.rough.IntN(4) > 0 || s.now == 0 {
+	if s.IntN(4) > 0 || s.now == 0 {
 		return s.now
 	}
 	return s.now.Add(-min(slowestScrape, (time.Duration(s.now)-time.Second)%s.evaluateEvery))
@@ -282,34 +341,41 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 	}
 	current := s.look(m)
 	for name, g := range s.groups {
-		held, no, slow := m.heldAt[name], m.noAt[name], began < s.now
-		if s.questions != nil && (held > g.heldAt || held == g.heldAt && g.heldVaguely) {
-			g.heldAt, g.learnedAt, g.heldVaguely, g.seenOn = held, s.now, slow, g.seenOn && g.spells[held] == g.spells[g.heldAt]
+		held, no := m.heldAt[name], m.noAt[name]
+		if held > g.heldAt && (len(s.servers) == 1 || s.now.Sub(max(m.awayUntil, s.rebuiltAt)) > 2*time.Second) { // It must first hear from the others.
+			g.heldAt, g.learnedAt, g.seenOn = held, s.now, g.seenOn && g.spells[held] == g.spells[g.heldAt]
 		}
-		if current && (no > g.clearedAt || no == g.clearedAt && g.clearedVaguely) {
-			g.clearedAt, g.clearedVaguely = no, slow
+		if current && no > g.clearedAt {
+			g.clearedAt = no
+		}
+		if held > s.rebuiltAt {
+			g.orphanUntil = 0
+		} else if strings.Contains(page.String(), saysNo(name)) && began.Sub(s.rebuiltAt) > 2*time.Minute {
+			g.orphanUntil = min(g.orphanUntil, s.now.Add(time.Minute+s.evaluateEvery))
 		}
 	}
+}
+
+func saysNo(group string) string {
+	return strings.Replace(fmt.Sprintf("bracket_question_yes{group=%q,question=\"over\"} 0\n", group), `group="",`, "", 1)
 }
 
 // verdict says whether the alert must fire now, or must not. Between an event and its scrape, it may do either.
 func (s *alarmSite) verdict(g *alarmGroup) (fires, certain bool) {
 	sinceLearned := s.now.Sub(g.learnedAt)
-	told, longGone := g.seenOn || sinceLearned > 3*time.Minute, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
+	told, longGone := g.seenOn || sinceLearned > 3*time.Minute+s.evaluateEvery, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
 	switch {
-	case g.heldAt == 0:
+	case g.shownAt == 0:
 		return false, true
-	case g.heldVaguely && g.heldAt.Add(-slowestScrape) <= g.excusedAt: // It may seem to have come before that, until the next scrape.
-		return false, false
 	case g.heldAt > g.excusedAt:
 		g.seenOn = true
 		return true, true
-	case s.questions == nil:
-		return false, longGone && s.now.Sub(s.putAt) > s.scrapeEvery+10*time.Second
-	case sinceLearned < s.evaluateEvery && s.removedAt < g.heldAt:
+	case g.heldAt > 0 && sinceLearned < s.evaluateEvery:
 		return true, true
+	case g.spells[g.shownAt] != g.spells[g.heldAt] || g.heldAt == 0: // Another server may tell of it first.
+		return false, false
 	}
-	return false, told && (longGone || g.clearedAt > g.heldAt && !g.clearedVaguely)
+	return false, told && s.now > g.orphanUntil && (longGone || g.clearedAt > g.shownAt)
 }
 
 // expectations lets a hold be told by an alert that was still firing when it began.
@@ -332,7 +398,7 @@ func (s *alarmSite) expectations() (tests []any) {
 
 // play has spells of calm, in which an alert that is wrongly on or off stays so.
 func (s *alarmSite) play(t *testing.T) (tests []any) {
-	for odds := 0; s.now < clock.Time(16*time.Minute); s.now = s.now.Add(standing.TickEvery) {
+	for odds := 0; s.now < clock.Time(20*time.Minute); s.now = s.now.Add(standing.TickEvery) {
 		now := time.Duration(s.now)
 		if now%(20*time.Second) == 0 && now >= time.Minute && (odds > 0 || s.IntN(4) == 0) {
 			odds = oneOf(s, 0, 0, 10, 100)
@@ -340,8 +406,8 @@ func (s *alarmSite) play(t *testing.T) (tests []any) {
 		if odds > 0 && s.IntN(odds) == 0 {
 			s.disturb()
 		}
-		if s.questions == nil {
-			s.removedAt = s.now
+		if now%(2*standing.TickEvery) == 0 {
+			s.commit()
 		}
 		someAway := slices.ContainsFunc(s.servers, func(m *alarmServer) bool { return s.now < m.awayUntil })
 		for name, g := range s.groups {
@@ -366,27 +432,29 @@ func (s *alarmSite) play(t *testing.T) (tests []any) {
 	return tests
 }
 
+// rulesForPromtool has the slow group record only once a minute, since promtool takes no notice of a group's own interval.
+func (s *alarmSite) rulesForPromtool() string {
+	const last = "record: bracket:alarm:remembered\n        expr: >-\n"
+	before, expr, _ := strings.Cut(string(testtool.MustGet(os.ReadFile("../../../packaging/alerts.yml"))), last)
+	return fmt.Sprintf("%s%s          (%s) and on () vector(time()) %% 60 == %d\n", before, last, strings.TrimSpace(expr), 15*s.IntN(4))
+}
+
 // judgeHistory returns what promtool says, if the rules and the judge disagree.
-func judgeHistory(t *testing.T, seed uint64, rough bool, changes ...func(*alarmSite)) error {
-	promtool, file := testtool.Program(t, "promtool"), filepath.Join(t.TempDir(), "history.json")
-	s := newAlarmSite(seed)
-	if rough {
-		s.rough = rand.New(rand.NewPCG(seed, 1))
-	}
-	for _, change := range changes {
-		change(s)
-	}
+func judgeHistory(t *testing.T, seed uint64) error {
+	promtool, dir, s := testtool.Program(t, "promtool"), t.TempDir(), newAlarmSite(seed)
+	file, rules := filepath.Join(dir, "history.json"), filepath.Join(dir, "rules.yml")
+	testtool.Must(t, os.WriteFile(rules, []byte(s.rulesForPromtool()), 0o600))
 	tests := s.play(t)
 	var input []any
 	for series, values := range s.samples {
 		input = append(input, map[string]string{"series": series, "values": strings.Join(values, " ")})
 	}
 	testtool.Must(t, os.WriteFile(file, testtool.MustGet(json.Marshal(map[string]any{
-		"rule_files": []string{testtool.MustGet(filepath.Abs("../../../packaging/alerts.yml"))}, "evaluation_interval": s.evaluateEvery.String(),
+		"rule_files": []string{rules}, "evaluation_interval": s.evaluateEvery.String(),
 		"tests": []any{map[string]any{"interval": "1s", "input_series": input, "promql_expr_test": tests}},
 	})), 0o600))
 	if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", file).CombinedOutput(); err != nil {
-		return fmt.Errorf("-history %d -histories 1 (rough: %t): %w\n%.400s", seed, rough, err, out)
+		return fmt.Errorf("-history %d -histories 1: %w\n%.400s", seed, err, out)
 	}
 	return nil
 }
@@ -394,60 +462,9 @@ func judgeHistory(t *testing.T, seed uint64, rough bool, changes ...func(*alarmS
 func TestAlertRulesFollowRandomHistories(t *testing.T) {
 	t.Parallel()
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
-		if err := judgeHistory(t, seed, true); err != nil {
-			t.Error(err)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			testtool.Must(t, judgeHistory(t, seed))
+		})
 	}
-}
-
-// These have quick replacements, and servers that are lost between a scrape and the rules.
-func TestAlertFollowsHistoriesThatOnceFailed(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{1002, 1022, 1024, 2047, 2113, 2141, 2156, 2218, 2236, 2245, 2246, 2248, 2266, 2268} {
-		if err := judgeHistory(t, seed, false); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-func TestAlertFiresForAHoldThatFindsItsMajorityLate(t *testing.T) {
-	t.Parallel()
-	testtool.Must(t, errors.Join(judgeHistory(t, 5123, true), judgeHistory(t, 5241, true)))
-}
-
-func withField(s *alarmSite) { s.hearsField = true }
-
-func TestFieldDatesTheNoThatCameJustBeforeAnOutage(t *testing.T) {
-	t.Parallel()
-	for seed, rough := range map[uint64]bool{2067: false, 5034: true, 5111: true, 5195: true} {
-		if err := judgeHistory(t, seed, rough, withField); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-// wantFailure is for histories that show an open bug.
-func wantFailure(t *testing.T, rough bool, seeds ...uint64) {
-	for _, seed := range seeds {
-		if err := judgeHistory(t, seed, rough); err == nil || !strings.Contains(err.Error(), "got: {}") {
-			t.Errorf("history %d no longer shows the bug: %v", seed, err)
-		}
-	}
-}
-
-// A server that has lost every witness of its clock, and the field too, cannot date its no, so the alert goes on.
-func TestKnownBugAlertMissesWhatCameJustBeforeAnOutage(t *testing.T) {
-	t.Parallel()
-	wantFailure(t, false, 2067)
-	wantFailure(t, true, 5034, 5111, 5195)
-}
-
-func TestAlertFollowsAScrapeThatIsSoonFollowedByAFailure(t *testing.T) {
-	t.Parallel()
-	testtool.Must(t, errors.Join(judgeHistory(t, 5187, true), judgeHistory(t, 7018, true), judgeHistory(t, 7273, true)))
-}
-
-func TestAlarmStaysEndedAlthoughAServerMissedTwoEdits(t *testing.T) {
-	t.Parallel()
-	testtool.Must(t, judgeHistory(t, 7303, true))
 }

@@ -63,8 +63,8 @@ func ifKnown(state api.State, condition bool) float64 {
 
 var labelEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 
-// questionMetric returns a function that writes one series. It gives the label group only to a group that has a name.
-func questionMetric(page *bufio.Writer, name, help string) func(question, group string, value float64) {
+// questionMetric returns a function that writes one series. It gives groupLabel only to a group that has a name.
+func questionMetric(page *bufio.Writer, name, groupLabel, help string) func(question, group string, value float64) {
 	name, kind := "bracket_question_"+name, "gauge"
 	if strings.HasSuffix(name, "_total") {
 		kind = "counter"
@@ -73,33 +73,43 @@ func questionMetric(page *bufio.Writer, name, help string) func(question, group 
 	return func(question, group string, value float64) {
 		labels := `question="` + question + `"`
 		if group != "" {
-			labels = `group="` + labelEscapes.Replace(group) + `",` + labels
+			labels = groupLabel + `="` + labelEscapes.Replace(group) + `",` + labels
+		}
+		// Some stores drop NaN, and would go on showing the last number. In a series of its own, it ends that one.
+		if math.IsNaN(value) {
+			labels += `,unknown="true"`
 		}
 		_, _ = page.WriteString(header + name + "{" + labels + "} " + strconv.FormatFloat(value, 'g', -1, 64) + "\n") // Flush gives the error.
 		header = ""
 	}
 }
 
-// writeQuestionMetrics reads everything before it writes, since the ages count from the start of the scrape.
 func writeQuestionMetrics(page *bufio.Writer, now clock.Time, questions *standing.Scheduler) error {
 	statuses := questions.Statuses(now)
-	holds, clearings := questions.Marks(now)
-	writeMarks(page, "held_age_seconds", "How long ago a decision last held, if that was lately or it has not said no since.", holds)
-	writeMarks(page, "cleared_age_seconds", "How long ago a group last said no, or an edit of its question ended its alarm, if that was lately.", clearings)
+	writeAlarms(page, questions.Alarms(now))
 	return writeQuestionGauges(page, statuses)
 }
 
-func writeMarks(page *bufio.Writer, name, help string, marks []standing.Mark) {
-	write := questionMetric(page, name, help)
-	for _, mark := range marks {
-		write(mark.Question, mark.Group, mark.Age.Seconds())
+// writeAlarms calls a group a part, since Prometheus renames a label that the target has too.
+func writeAlarms(page *bufio.Writer, report standing.AlarmReport) {
+	write := questionMetric(page, "transitions", "part", "Rises whenever an alarm goes on or off, and is odd while it is on. It is given until ten minutes after the end.")
+	for _, a := range report.News {
+		write(a.Question, a.Group, float64(a.Transitions))
+	}
+	write = questionMetric(page, "ended", "part", "1 for an alarm that ended over ten minutes ago, and under a day.")
+	for _, a := range report.Ended {
+		write(a.Question, a.Group, 1)
+	}
+	write = questionMetric(page, "removed", "", "1 for a decision that was removed in the last ten minutes.")
+	for _, question := range report.Removed {
+		write(question, "", 1)
 	}
 }
 
 func writeQuestionGauges(page *bufio.Writer, statuses []api.StandingStatus) error {
 	unbounded := standing.Groups(nil)
 	for _, gauge := range questionGauges {
-		write := questionMetric(page, gauge.name, gauge.help)
+		write := questionMetric(page, gauge.name, "group", gauge.help)
 		for _, s := range statuses {
 			if gauge.onlyDecision && s.Accuracy.Given { // Every other question needs one.
 				continue

@@ -16,6 +16,7 @@ import (
 	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/server/standing/alarms"
 	"halden.example/bracket/internal/server/trail"
 )
 
@@ -65,6 +66,8 @@ type State struct {
 	Removals []Removal
 	// Breaches has revisions of its own.
 	Breaches *breach.Ledger
+	// Alarms changes with no new revision.
+	Alarms alarms.Ledger
 	// Placement has its own too. It is never nil.
 	Placement *placement.Table
 	// Level is the highest that an operator has raised the site to, or zero.
@@ -164,6 +167,7 @@ type snapshot struct {
 	PartitionSize int
 	Placement     placement.Table
 	Trail         trail.Trail
+	Alarms        alarms.Ledger
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -241,7 +245,7 @@ func (r *Registry) Snapshot() []byte {
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Tokens: s.Tokens, History: s.History, Inherited: s.Inherited,
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
-		Trail: s.Trail,
+		Trail: s.Trail, Alarms: s.Alarms,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -285,6 +289,9 @@ func (s *State) after(data []byte) (State, error) {
 	}
 	if len(data) > 0 && data[0] == placementFormat {
 		return s.placed(data[1:])
+	}
+	if len(data) > 0 && data[0] == alarmsFormat {
+		return s.counted(data[1:])
 	}
 	if len(data) > 0 && data[0] == noteFormat {
 		return s.noted(data[1:])
@@ -353,7 +360,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
-		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail,
+		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms,
 	}, err
 }
 

@@ -33,7 +33,6 @@ type entry struct {
 	// timesHeld counts, for each group, the holds that this server has shown, up to the result counted.
 	timesHeld map[string]int
 	counted   *result
-	alarms    alarms
 	// inherited is the alarms that were on before an edit which kept the query.
 	inherited []string
 	// noesShown has, for each other server, the Asked of its last noes that were shown here, and may yet be unrecorded.
@@ -46,13 +45,13 @@ func newEntry(q api.Standing) *entry {
 	whole, _ := json.Marshal(q)
 	return &entry{
 		question: q, digest: xxhash.Sum64(whole), hash: xxhash.Sum64String(q.Query),
-		newestAt: -clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{}, alarms: alarms{},
+		newestAt: -clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{},
 	}
 }
 
 // succeed takes over the alarms of the question that this one replaces.
 func (e *entry) succeed(old *entry) {
-	if e.alarms = old.alarms; e.hash == old.hash && e.isDecision() {
+	if e.hash == old.hash && e.isDecision() {
 		e.inherited = old.alarmsOn(old.latest)
 	}
 }

@@ -57,7 +57,7 @@ func (b *Scheduler) show(e *entry, r *result) {
 		e.noesShown[r.Server] = appendRecent(e.noesShown[r.Server], r.Asked)
 	}
 	e.countHolds(r)
-	b.mark(e, r)
+	b.countTransitions(e, r)
 	e.passedOver = slices.DeleteFunc(e.passedOver, func(other *result) bool { return !other.isAfter(r) })
 	e.shown, e.newestAt = r, max(e.newestAt, r.asked)
 }

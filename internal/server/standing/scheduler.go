@@ -16,6 +16,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/standing/alarms"
 )
 
 const (
@@ -64,6 +65,9 @@ type Condition struct {
 	Newcomer bool
 	// TimesAlone counts the lists of members in which only this server had one. Such a list may not last until a tick.
 	TimesAlone int
+	// Alarms is those in its registry, and LogsAlarms says that the site's level lets the log take them.
+	Alarms     alarms.Ledger
+	LogsAlarms bool
 }
 
 // Work is what a tick leaves to its caller.
@@ -75,6 +79,8 @@ type Work struct {
 	Records []func()
 	// AskField says to ask the processes in Clocks.Field for their time.
 	AskField bool
+	// Alarms, unless nil, is for the other servers' HearAlarms, and for the log.
+	Alarms *alarms.Amendment
 }
 
 // Scheduler is one server's view of the standing questions. It is told the time, and is safe for concurrent use.
@@ -110,10 +116,7 @@ type Scheduler struct {
 	// groups is the number in all entries' latest results.
 	groups  int
 	records []func()
-	// unlisted has the alarms of questions that are not in the list, by name. They are next looked at by sweepAt.
-	unlisted map[string]alarms
-	sweepAt  clock.Time
-	unsaved  chan struct{}
+	counting
 }
 
 // NewScheduler takes a random number.
@@ -121,7 +124,7 @@ func NewScheduler(self int, start uint64) *Scheduler {
 	return &Scheduler{
 		self: self, portion: portion, start: start, peers: map[int]*peer{}, briefing: newBriefing(), witnesses: clock.NewWitnesses(),
 		readySince: clock.Never, readyAt: -clock.Never, postedAt: -clock.Never, sharedAt: -clock.Never,
-		unlisted: map[string]alarms{}, unsaved: make(chan struct{}, 1),
+		counting: newCounting(),
 		handover: handover{covered: clock.Instant{At: -clock.Never}, watch: clock.Watch{Vacant: true}, field: map[uint64]*fieldClock{}},
 	}
 }
@@ -146,18 +149,16 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 			e.own = first(e.hash, b.asking) == b.self
 			if old := before[q.Name]; old != nil {
 				e.succeed(old)
-			} else if kept := b.unlisted[q.Name]; kept != nil {
-				e.alarms = kept
-				delete(b.unlisted, q.Name)
 			}
+			delete(b.removed, q.Name)
 		}
 		b.entries[i], b.byName[q.Name], b.byDigest[e.digest] = e, e, e
 		b.list += e.digest
 		b.groups += e.latest.groups()
 	}
 	for name, old := range before {
-		if b.byName[name] == nil {
-			b.unlisted[name], b.sweepAt = old.alarms, -clock.Never
+		if b.byName[name] == nil && old.isDecision() {
+			b.removed[name] = b.tickedAt
 		}
 	}
 }
@@ -180,9 +181,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	if c.Ready {
 		b.noteReady(now)
 	}
-	if c.Ready && c.Sure {
-		b.markRemoved(now)
-	}
+	b.tendAlarms(now, c, &work)
 	b.checkBriefing(now, c)
 	b.share(now)
 	for _, e := range b.entries {
@@ -268,7 +267,7 @@ func (b *Scheduler) Statuses(now clock.Time) []api.StandingStatus {
 	defer b.mu.Unlock()
 	all := make([]api.StandingStatus, len(b.entries))
 	for i, e := range b.entries {
-		all[i] = e.status(now, b.current(now, e))
+		all[i] = b.status(now, e)
 	}
 	return all
 }
@@ -278,7 +277,7 @@ func (b *Scheduler) Status(now clock.Time, name string) (api.StandingStatus, boo
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if e := b.byName[name]; e != nil {
-		return e.status(now, b.current(now, e)), true
+		return b.status(now, e), true
 	}
 	return api.StandingStatus{}, false
 }

@@ -22,7 +22,8 @@ func Groups(r *api.Reply) []api.Group {
 }
 
 // status has a part for each of the reply's groups, in their order, and then one for each uncleared group that has gone.
-func (e *entry) status(now clock.Time, current bool) api.StandingStatus {
+func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
+	current := b.current(now, e)
 	s := api.StandingStatus{Standing: e.question, Problem: "this server knows of no recent result"}
 	r := cmp.Or(e.shown, new(result))
 	if current {
@@ -31,8 +32,8 @@ func (e *entry) status(now clock.Time, current bool) api.StandingStatus {
 	if s.Reply != nil {
 		s.AgeMs = max(0, now.Sub(r.asked).Milliseconds())
 	}
-	gone := map[string]bool{}
-	for _, group := range r.Uncleared {
+	gone, uncleared := map[string]bool{}, union(r.Uncleared, b.book.On(e.question.Name))
+	for _, group := range uncleared {
 		gone[group] = true
 	}
 	for _, group := range Groups(r.Reply) {
@@ -42,7 +43,7 @@ func (e *entry) status(now clock.Time, current bool) api.StandingStatus {
 		}
 		s.Parts = append(s.Parts, part)
 	}
-	for _, group := range r.Uncleared {
+	for _, group := range uncleared {
 		if gone[group] {
 			s.Parts = append(s.Parts, api.Part{Group: group, State: api.StateUnknown, TimesHeld: e.timesHeld[group]})
 		}

@@ -109,10 +109,6 @@ func (b *Scheduler) allowFor(loss clock.Loss) {
 	b.losses, b.readyAt = b.losses.With(loss), max(b.readyAt.Add(-loss.Most), -clock.Never)
 	for _, e := range b.entries {
 		e.latest, e.shown = e.latest.aged(loss.Most), e.shown.aged(loss.Most)
-		e.alarms.age(loss.Most)
-	}
-	for _, groups := range b.unlisted {
-		groups.age(loss.Most)
 	}
 }
 
@@ -143,8 +139,7 @@ func (b *Scheduler) startAfresh() {
 	b.forgetPeers()
 	for _, e := range b.entries {
 		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
-		e.alarms, e.inherited = alarms{}, nil
+		e.inherited = nil
 	}
-	clear(b.unlisted)
 	b.endGap(b.tickedAt)
 }

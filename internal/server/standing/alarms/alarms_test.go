@@ -1,0 +1,151 @@
+package alarms
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+func round(asked clock.Time) Round { return Round{Question: "q", Query: 1, Asked: asked} }
+
+func saysNo(string) (no, present bool) { return true, true }
+
+func lacks(string) (no, present bool) { return false, false }
+
+func news(b *Book) []Alarm {
+	all, _ := b.Report(-clock.Never)
+	return slices.SortedFunc(slices.Values(all), compare)
+}
+
+func TestLedgerKeepsTheGreatestCountWhateverTheOrder(t *testing.T) {
+	random, want := rand.New(rand.NewPCG(1, 0)), map[string]Alarm{}
+	var ledger Ledger
+	book := NewBook()
+	for range 500 {
+		a := new(Amendment)
+		for range random.IntN(6) {
+			told := Alarm{Question: "q", Group: fmt.Sprint(random.IntN(40)), Transitions: 1 + random.Uint64N(200)}
+			if a.Counted = append(a.Counted, told); told.Transitions > want[told.Group].Transitions {
+				want[told.Group] = told
+			}
+		}
+		ledger = ledger.Amended(a)
+		book.Use(0, ledger)
+		if sorted := slices.SortedFunc(maps.Values(want), compare); !slices.Equal(ledger, sorted) || !slices.Equal(news(book), sorted) {
+			t.Fatalf("the ledger has %v and the book %v, want %v", ledger, news(book), sorted)
+		}
+	}
+}
+
+func TestChatterIsToldAsOneCount(t *testing.T) {
+	b := NewBook()
+	for asked := range clock.Time(100) {
+		b.Hold(round(asked), "a", 0)
+		b.Review(round(asked), saysNo)
+	}
+	if told := b.Untold(true); len(told.Counted) != 1 || told.Counted[0].Transitions != 200 || b.Untold(true) != nil {
+		t.Errorf("it told %+v", told)
+	}
+}
+
+func TestAStormIsLoggedInEntriesOfBoundedSize(t *testing.T) {
+	const sensors = 48_000
+	b, entries := NewBook(), 0
+	for i := range sensors {
+		b.Hold(round(1), fmt.Sprint("transformer-", i), 1)
+	}
+	var ledger Ledger
+	for told := b.Untold(true); told != nil; told = b.Untold(true) {
+		if size := len(testtool.MustGet(told.MarshalMsg(nil))); size > MaxAmendment {
+			t.Fatalf("an entry takes %d bytes", size)
+		}
+		ledger, entries = ledger.Amended(told), entries+1
+		b.Use(2, ledger)
+		b.Serve(TellEvery)
+	}
+	if len(ledger) != sensors || entries > 25 || b.Save(time.Time{}) != nil {
+		t.Errorf("%d entries logged %d alarms", entries, len(ledger))
+	}
+}
+
+func TestANoFromBeforeALearnedHoldDoesNotEndIt(t *testing.T) {
+	b := NewBook()
+	b.Hear(10, &Amendment{Counted: []Alarm{{"q", "a", 7, 1}}})
+	for _, asked := range []clock.Time{9, 11} {
+		if b.Review(round(asked), saysNo); news(b)[0].IsOn() != (asked == 9) {
+			t.Errorf("after a no of %d, it is %+v", asked, news(b))
+		}
+	}
+}
+
+func TestOnlyAnotherQueryEndsTheAlarmOfAGroupWithNoSensors(t *testing.T) {
+	b := NewBook()
+	b.Hold(round(1), "a", 0)
+	if b.Review(round(2), lacks); len(b.On("q")) != 1 {
+		t.Error("losing its sensors ended it")
+	}
+	if b.Review(Round{"q", 2, 3}, lacks); b.On("q") != nil {
+		t.Error("another query left it on")
+	}
+}
+
+func TestAnEndIsNewsAndThenKeptForADayAndThenForgotten(t *testing.T) {
+	for _, logs := range []bool{false, true} {
+		b := NewBook()
+		var ledger Ledger
+		log := func(a *Amendment) {
+			if a != nil && logs {
+				ledger = ledger.Amended(a)
+				b.Use(0, ledger)
+			}
+		}
+		b.Hold(round(1), "ended", 0)
+		b.Review(round(2), saysNo)
+		b.Hold(round(3), "on", 0)
+		for i, step := range []time.Duration{newsLasts - 1, 1, endLasts - newsLasts - 1, 1} {
+			log(b.Untold(logs))
+			b.Serve(step)
+			log(b.Forget())
+			if news, ended := b.Report(-clock.Never); len(news) != []int{2, 1, 1, 1}[i] || len(ended) != []int{0, 1, 1, 0}[i] {
+				t.Errorf("logs: %t; after %v it reports %v and %v", logs, b.served, news, ended)
+			}
+		}
+	}
+}
+
+func TestEndedAlarmsDoNotPileUp(t *testing.T) {
+	b := NewBook()
+	for i := range crowded + 1000 {
+		b.Hold(round(1), fmt.Sprint(i), 0)
+	}
+	b.Review(round(2), saysNo)
+	b.Serve(newsLasts)
+	if b.Forget(); b.size != crowded {
+		t.Errorf("%d are kept", b.size)
+	}
+}
+
+func TestWhatTheLogLacksOutlastsARestart(t *testing.T) {
+	b, next, wall := NewBook(), NewBook(), time.Unix(1_800_000_000, 0)
+	b.Hold(round(1), "ended", wall.UnixMilli())
+	b.Review(round(2), saysNo)
+	b.Hold(round(3), "on", wall.UnixMilli())
+	if next.Load(0, wall, b.Save(wall)); len(news(b)) != 2 || !slices.Equal(news(next), news(b)) {
+		t.Errorf("%v came back as %v", news(b), news(next))
+	}
+}
+
+func TestAHoldThatTheLogHasLostIsToldAgain(t *testing.T) {
+	b, on := NewBook(), Alarm{"q", "a", 7, 1}
+	b.Use(0, Ledger{on})
+	b.Use(1, nil)
+	if told := b.Untold(true); told == nil || !slices.Equal(told.Counted, []Alarm{on}) {
+		t.Errorf("it told %+v", told)
+	}
+}

@@ -1,0 +1,175 @@
+package alarms
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+// A hold's count skips ahead to twice the time when it began, in these units of the wall clock. So counts also rise across a rebuild,
+// and after an alarm has been forgotten. No question is asked more often, and monitoring keeps twelve digits.
+const countEveryMs = 100
+
+// Book is one server's alarms: those of the log, and the later transitions that it has counted or been told of.
+// Nothing waits for the log, so an alarm needs neither a leader nor a disk.
+type Book struct {
+	byQuestion map[string]map[string]*page
+	// unlogged is the alarms of which the log has an earlier word, or none.
+	unlogged map[*page]bool
+	ledger   Ledger
+	size     int
+	// served is how long this server has been ready. An outage must not use up the time that monitoring has to learn of an end.
+	served  time.Duration
+	unsaved chan struct{}
+}
+
+type page struct {
+	Alarm
+	logged Alarm
+	// learnedAt is when this server last took a count from elsewhere. A round that was asked before then may be older than that count.
+	learnedAt clock.Time
+	// heldAt is when the last round was asked in which this server saw it hold.
+	heldAt clock.Time
+	// These are times of Book.served.
+	changedAt, tellAt time.Duration
+	// owed says that another server has told of an earlier count.
+	owed bool
+}
+
+// Round is the asking whose reply is being shown.
+type Round struct {
+	Question string
+	Query    uint64
+	// Asked is the earliest that it can have been.
+	Asked clock.Time
+}
+
+// NewBook returns an empty one.
+func NewBook() *Book {
+	return &Book{byQuestion: map[string]map[string]*page{}, unlogged: map[*page]bool{}, unsaved: make(chan struct{}, 1)}
+}
+
+func (b *Book) open(question, group string) *page {
+	p := b.byQuestion[question][group]
+	if p == nil {
+		if b.byQuestion[question] == nil {
+			b.byQuestion[question] = map[string]*page{}
+		}
+		p = &page{Alarm: Alarm{Question: question, Group: group}, learnedAt: -clock.Never, heldAt: -clock.Never}
+		b.byQuestion[question][group] = p
+		b.size++
+	}
+	return p
+}
+
+func (b *Book) drop(p *page) {
+	delete(b.unlogged, p)
+	if delete(b.byQuestion[p.Question], p.Group); len(b.byQuestion[p.Question]) == 0 {
+		delete(b.byQuestion, p.Question)
+	}
+	b.size--
+}
+
+func (b *Book) write(p *page, transitions, query uint64) {
+	if transitions != p.Transitions {
+		p.changedAt = b.served
+	} else if query == p.Query {
+		return
+	}
+	p.Transitions, p.Query, p.tellAt = transitions, query, b.served
+	b.compareWithLog(p)
+}
+
+func (b *Book) compareWithLog(p *page) {
+	if p.Alarm == p.logged {
+		delete(b.unlogged, p)
+	} else {
+		b.unlogged[p] = true
+	}
+	select {
+	case b.unsaved <- struct{}{}:
+	default:
+	}
+}
+
+func (b *Book) learn(now clock.Time, told Alarm) *page {
+	p := b.open(told.Question, told.Group)
+	if told.Transitions > p.Transitions {
+		p.learnedAt = now
+		b.write(p, told.Transitions, told.Query)
+	}
+	return p
+}
+
+// Hold turns an alarm on, unless it is. The time is on the wall clock.
+func (b *Book) Hold(r Round, group string, beganMs int64) {
+	p := b.open(r.Question, group)
+	if r.Asked <= p.learnedAt {
+		return
+	}
+	if p.heldAt = r.Asked; !p.IsOn() {
+		b.write(p, max(p.Transitions+1, countAt(beganMs)), r.Query)
+	}
+}
+
+func countAt(wallMs int64) uint64 { return 2*uint64(max(0, wallMs)/countEveryMs) + 1 }
+
+// Review ends the alarms whose groups say no, and those that a reply lacks if another query raised them.
+// A group that has only lost its sensors stays on, since that is no all-clear.
+func (b *Book) Review(r Round, verdict func(group string) (saysNo, present bool)) {
+	for group, p := range b.byQuestion[r.Question] {
+		if !p.IsOn() || r.Asked <= p.learnedAt {
+			continue
+		}
+		if saysNo, present := verdict(group); saysNo || !present && p.Query != r.Query {
+			b.write(p, p.Transitions+1, p.Query)
+		} else {
+			b.write(p, p.Transitions, r.Query)
+		}
+	}
+}
+
+// EndUnlisted ends the alarms of removed questions, apart from any that are news since the list was sure to be whole.
+func (b *Book) EndUnlisted(wholeAt clock.Time, isListed func(question string) bool) {
+	for question, pages := range b.byQuestion {
+		if isListed(question) {
+			continue
+		}
+		for _, p := range pages {
+			if p.IsOn() && p.learnedAt < wholeAt {
+				b.write(p, p.Transitions+1, p.Query)
+			}
+		}
+	}
+}
+
+// Use takes the log's ledger. What a log has lost is told to it again, unless it was an end.
+func (b *Book) Use(now clock.Time, ledger Ledger) {
+	if len(ledger) == len(b.ledger) && (len(ledger) == 0 || &ledger[0] == &b.ledger[0]) {
+		return
+	}
+	b.ledger.changes(ledger, func(logged Alarm) {
+		p := b.open(logged.Question, logged.Group)
+		if logged.Transitions == 0 && !p.IsOn() && !b.unlogged[p] {
+			b.drop(p)
+			return
+		}
+		if p.logged = logged; logged.Transitions == p.Transitions {
+			p.Query = logged.Query
+		}
+		b.compareWithLog(b.learn(now, logged))
+	})
+	b.ledger = ledger
+}
+
+// On gives the groups of a question whose alarms are on, sorted.
+func (b *Book) On(question string) (groups []string) {
+	for group, p := range b.byQuestion[question] {
+		if p.IsOn() {
+			groups = append(groups, group)
+		}
+	}
+	slices.Sort(groups)
+	return groups
+}

@@ -1,0 +1,43 @@
+package alarms
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+// Saved carries over a restart an alarm that the log lacks. A program of level 1 reads and writes it too, so the count is given as a time.
+type Saved struct {
+	Question string    `json:"question"`
+	Group    string    `json:"group,omitempty"`
+	Digest   uint64    `json:"digest"`
+	Held     time.Time `json:"held"`
+	Cleared  time.Time `json:"cleared,omitzero"`
+}
+
+// Unsaved signals that Save may have something new.
+func (b *Book) Unsaved() <-chan struct{} { return b.unsaved }
+
+// Save gives the alarms that the log lacks.
+func (b *Book) Save(wall time.Time) (saved []Saved) {
+	for p := range b.unlogged {
+		s := Saved{Question: p.Question, Group: p.Group, Digest: p.Query, Held: time.UnixMilli(int64(p.Transitions-1) / 2 * countEveryMs)}
+		if !p.IsOn() {
+			s.Cleared = wall.Add(p.changedAt - b.served)
+		}
+		saved = append(saved, s)
+	}
+	return saved
+}
+
+// Load takes what an earlier start saved.
+func (b *Book) Load(now clock.Time, wall time.Time, saved []Saved) {
+	for _, s := range saved {
+		a := Alarm{s.Question, s.Group, countAt(s.Held.UnixMilli()), s.Digest}
+		if s.Cleared.IsZero() {
+			b.learn(now, a)
+		} else if a.Transitions++; wall.Sub(s.Cleared) < endLasts {
+			b.learn(now, a)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package alarms
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+const (
+	// TellEvery is the least time between two amendments, however alarms chatter.
+	TellEvery = 500 * time.Millisecond
+	// MaxAmendment is about how many bytes one may take. The rest wait for the next.
+	MaxAmendment = 128 << 10
+	repeatAfter  = 2 * time.Second
+	// newsLasts is how long monitoring has to learn of a hold that is over.
+	newsLasts = 10 * time.Minute
+	// endLasts is how long it has to learn of an end. packaging/alerts.yml remembers an alarm through as long an outage.
+	endLasts = 24 * time.Hour
+	// Beyond crowded alarms, an end is kept only while it is news.
+	crowded = 200_000
+)
+
+// Serve adds to the time for which this server has been ready.
+func (b *Book) Serve(d time.Duration) { b.served += d }
+
+func (b *Book) isNews(p *page) bool { return p.IsOn() || b.served-p.changedAt < newsLasts }
+
+// Untold gives the transitions that are due to be told, or nil. They are repeated until the log has them.
+// Where the log takes none, they are repeated while they are news.
+func (b *Book) Untold(logs bool) *Amendment {
+	a, room := new(Amendment), MaxAmendment
+	for _, repeats := range []bool{false, true} { // A repeat must not hold up what has never been told.
+		for p := range b.unlogged {
+			if room > 0 && p.tellAt <= b.served && (logs || p.owed || b.isNews(p)) && repeats == (p.tellAt > p.changedAt) {
+				a.Counted, room = append(a.Counted, p.Alarm), room-p.Msgsize()
+				p.tellAt, p.owed = b.served+repeatAfter, false
+			}
+		}
+	}
+	if a.Counted == nil {
+		return nil
+	}
+	return a
+}
+
+// Hear takes another server's amendment. If that is behind, it will be told the later count.
+func (b *Book) Hear(now clock.Time, a *Amendment) {
+	for _, told := range a.Counted {
+		if told.Transitions > 0 {
+			p := b.learn(now, told)
+			p.owed = p.owed || p.Transitions > told.Transitions
+		}
+	}
+}
+
+// Forget drops the alarms that ended long ago. Those that the log has are returned for it to drop first.
+func (b *Book) Forget() (logged *Amendment) {
+	a, room := new(Amendment), MaxAmendment
+	for _, pages := range b.byQuestion {
+		for _, p := range pages {
+			switch {
+			case b.isNews(p) || b.served-p.changedAt < endLasts && b.size <= crowded:
+			case p.logged.Transitions == 0:
+				b.drop(p)
+			case room > 0:
+				a.Forgotten, room = append(a.Forgotten, p.Alarm), room-p.Msgsize()
+			}
+		}
+	}
+	if a.Forgotten == nil {
+		return nil
+	}
+	return a
+}
+
+// Report gives the alarms that are on or have ended lately, and those that ended before that.
+// It leaves out one that is on, unless this server saw it hold at heldSince or later.
+func (b *Book) Report(heldSince clock.Time) (news, ended []Alarm) {
+	for _, pages := range b.byQuestion {
+		for _, p := range pages {
+			if !b.isNews(p) {
+				ended = append(ended, p.Alarm)
+			} else if !p.IsOn() || p.heldAt >= heldSince {
+				news = append(news, p.Alarm)
+			}
+		}
+	}
+	return news, ended
+}

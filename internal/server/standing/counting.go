@@ -1,0 +1,140 @@
+package standing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/standing/alarms"
+)
+
+const (
+	// A server that returns needs catchUpFor to hear of the transitions that it missed.
+	catchUpFor = 2 * time.Second
+	// One that is no longer ready gives its counts for countsLast, since it may be the only one that can be scraped.
+	countsLast   = 2 * time.Minute
+	removalLasts = 10 * time.Minute
+	forgetEvery  = 10 * time.Second
+)
+
+// counting is how a scheduler keeps its book of alarms.
+type counting struct {
+	book *alarms.Book
+	// It was last ready, and had caught up, at caughtUpAt.
+	caughtUpAt, tellAt, forgetAt clock.Time
+	// removed is when each question went that this server has lately seen go.
+	removed map[string]clock.Time
+}
+
+func newCounting() counting {
+	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, map[string]clock.Time{}}
+}
+
+// countTransitions takes a result that is being shown.
+func (b *Scheduler) countTransitions(e *entry, r *result) {
+	round := alarms.Round{Question: e.question.Name, Query: e.hash, Asked: r.asked}
+	if !e.isDecision() {
+		b.book.Review(round, func(string) (saysNo, present bool) { return true, false })
+		return
+	}
+	if r.Reply == nil || r.Reply.Unbounded() { // It does not say which groups there are.
+		return
+	}
+	var verdicts map[string]api.Verdict
+	b.book.Review(round, func(group string) (saysNo, present bool) {
+		if verdicts == nil {
+			verdicts = map[string]api.Verdict{}
+			for _, g := range Groups(r.Reply) {
+				verdicts[g.Value] = g.Verdict
+			}
+		}
+		verdict, present := verdicts[group]
+		return verdict == api.No, present
+	})
+	for group, run := range r.Runs {
+		if !e.holds(r, group) {
+			continue
+		}
+		beganMs := r.Reply.InstantMs
+		if _, before := slices.BinarySearch(r.Uncleared, group); before { // A server that missed its beginning must not outcount those that saw it.
+			beganMs -= (run + 2*e.deadline() + grace).Milliseconds()
+		}
+		b.book.Hold(round, group, beganMs)
+	}
+}
+
+// tendAlarms is a tick's part in them.
+func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
+	b.book.Use(now, c.Alarms)
+	if !c.Ready {
+		return
+	}
+	b.book.Serve(TickEvery)
+	if len(c.Others) == 0 || now.Sub(b.readySince) >= catchUpFor || b.caughtUpAt >= now.Add(-countsLast) {
+		b.caughtUpAt = now
+	}
+	if now < b.tellAt {
+		return
+	}
+	if c.Sure { // Another server may tell of an alarm just before its question reaches this one.
+		b.book.EndUnlisted(now.Add(-grace), func(name string) bool { return b.byName[name] != nil })
+	}
+	if work.Alarms = b.book.Untold(c.LogsAlarms); work.Alarms == nil && now >= b.forgetAt {
+		b.forgetAt, work.Alarms = now.Add(forgetEvery), b.book.Forget()
+		maps.DeleteFunc(b.removed, func(_ string, at clock.Time) bool { return now.Sub(at) > removalLasts })
+	}
+	if b.tellAt = now.Add(postEvery); work.Alarms != nil {
+		b.tellAt = now.Add(alarms.TellEvery)
+	}
+}
+
+// HearAlarms takes another server's Work.Alarms.
+func (b *Scheduler) HearAlarms(now clock.Time, told *alarms.Amendment) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.book.Hear(now, told)
+}
+
+// AlarmReport is what monitoring is told.
+type AlarmReport struct {
+	// News is the alarms that are on, or have ended lately.
+	News []alarms.Alarm
+	// Ended is the alarms that ended before that, and Removed the questions that have gone lately.
+	// They have no counts to show how old they are, so only a ready server gives them.
+	Ended   []alarms.Alarm
+	Removed []string
+}
+
+// Alarms leaves out the holds that may have ended while this server was out of touch.
+func (b *Scheduler) Alarms(now clock.Time) AlarmReport {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	heldSince := now.Add(-countsLast)
+	if b.caughtUpAt >= heldSince {
+		heldSince = -clock.Never
+	}
+	news, ended := b.book.Report(heldSince)
+	if b.caughtUpAt < now.Add(-lostAfter) {
+		return AlarmReport{News: news}
+	}
+	return AlarmReport{news, ended, slices.Collect(maps.Keys(b.removed))}
+}
+
+// Unsaved signals that Save has something new.
+func (b *Scheduler) Unsaved() <-chan struct{} { return b.book.Unsaved() }
+
+// Save gives the alarms that the log lacks.
+func (b *Scheduler) Save(wall time.Time) []alarms.Saved {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.book.Save(wall)
+}
+
+// Load takes what an earlier start saved.
+func (b *Scheduler) Load(now clock.Time, wall time.Time, saved []alarms.Saved) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.book.Load(now, wall, saved)
+}
