@@ -11,7 +11,7 @@ func TestEveryPartOfTheStateIsAuditedOrIsBookkeeping(t *testing.T) {
 	described := []string{"Site", "PartitionSize", "Tokens", "Revoked", "Questions", "Level"}
 	bookkeeping := []string{
 		"Revision", "InventoryVersion", "LastChange", "EarlierChanges", "History", "Inherited", "NoneRevoked", "Removals", "Trail", // These follow from the changes.
-		"Breaches", "Placement", // The servers keep these by themselves.
+		"Breaches", "Alarms", "Placement", // The servers keep these by themselves.
 	}
 	for field := range reflect.TypeFor[State]().Fields() {
 		if field.IsExported() && !slices.Contains(described, field.Name) && !slices.Contains(bookkeeping, field.Name) {
