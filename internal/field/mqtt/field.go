@@ -28,13 +28,18 @@ type field struct {
 	// number is the last that was given to the sampler. It stands until a bad value follows. withdrawn says that one with this stamp was taken back.
 	number            float64
 	stands, withdrawn bool
-	// tied says that different numbers have had this stamp.
-	tied bool
+	tie               tie
 	// waits says that it has yet to be given its topic's suspect.
 	waits bool
 	pace  pace
 	// skipped is why the last message gave nothing, or nil.
 	skipped error
+}
+
+// tie has the numbers that came with one timestamp, whether or not they were used.
+type tie struct {
+	last         float64
+	some, differ bool
 }
 
 func (f *field) take(m *message, content *document) (skipped error) {
@@ -93,9 +98,15 @@ func (f *field) stampOf(m *message, when trail) (stamp time.Time, undated error)
 // takeValue takes a message with no usable timestamp for the newest, since it may be.
 func (f *field) takeValue(m *message, number float64, bad error, stamp time.Time) (skipped error) {
 	ties := !stamp.IsZero() && stamp.Equal(f.stamp)
-	switch {
-	case !stamp.IsZero() && stamp.Before(f.stamp):
+	if !stamp.IsZero() && stamp.Before(f.stamp) {
 		return errEarlier
+	} else if !stamp.IsZero() && !ties {
+		f.tie = tie{}
+	}
+	if !stamp.IsZero() && bad == nil {
+		f.tie = tie{last: number, some: true, differ: f.tie.differ || f.tie.some && number != f.tie.last}
+	}
+	switch {
 	case m.retained:
 		if f.stamp = later(f.stamp, stamp); f.stands && (bad != nil || number != f.number) {
 			f.withdraw(m.now, errMissed)
@@ -105,13 +116,13 @@ func (f *field) takeValue(m *message, number float64, bad error, stamp time.Time
 		f.withdraw(m.now, bad)
 	case bad == nil && f.withdrawn && ties:
 		return errReplaced
-	case bad == nil && f.stands && ties && (f.tied || number != f.number) && !f.Facts.Has(source.InOrder):
-		v := m.value(number, nil, stamp)
-		f.tied, v.Newest, v.Rival = true, false, true
-		f.config.Put(m.now, f.address, v)
+	case bad == nil && f.tie.differ && !f.Facts.Has(source.InOrder):
+		if v := m.value(number, nil, stamp); f.stands {
+			v.Newest, v.Rival = false, true
+			f.config.Put(m.now, f.address, v)
+		}
 		return errTied
 	default:
-		f.tied = false
 		f.stamp, f.number, f.stands, f.withdrawn = stamp, number, bad == nil, bad != nil && ties && (f.stands || f.withdrawn)
 		f.config.Put(m.now, f.address, m.value(number, bad, stamp))
 	}

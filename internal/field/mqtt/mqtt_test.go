@@ -186,12 +186,21 @@ func TestCopyOfAMessageDoesNotUndoWhatFollowedIt(t *testing.T) {
 		{will, retained("10", 5), "not a JSON"}, {will, live("10", 5), "not a JSON"}, {will, retained("20", 4), "not a JSON"},
 		{live("90", 5), retained("10", 5), "a doubt"}, {live("null", 5), retained("10", 5), "not a finite"},
 		{will, live("20", 4), "20 of 4s"}, {will, retained("20", -1), "not a JSON"}, {retained("20", 3), live("15", 4), "retained"},
+		{retained("20", 3), live("15", 3), "retained"}, {retained("10", 3), live("15", 3), "a doubt"},
 	} {
 		const text = "mqtt://b/t?json=v&time=t"
 		y := newYard(text)
 		if y.tell(Received, slices.Concat(live("10", 5), c.second, c.third)); !strings.Contains(y.shown(text), c.want) {
 			t.Errorf("case %d gave %s, want %s", i, y.shown(text), c.want)
 		}
+	}
+}
+
+func TestValueWithTheTimestampOfARetainedOneMayBeTheOlder(t *testing.T) {
+	const text = "mqtt://b/t?json=v&time=t"
+	y, retained := newYard(text), publication("t", []byte(`{"v": 20, "t": 1799999999}`))
+	if y.tell(Received, slices.Concat([]byte{0x31}, retained[1:], publication("t", []byte(`{"v": 10, "t": 1799999999}`)))); y.shown(text) != "nothing" {
+		t.Errorf("it gave %s", y.shown(text))
 	}
 }
 

@@ -280,3 +280,14 @@ func TestDataWithItsBirthsTimestampAwaitsALaterMessageInSequence(t *testing.T) {
 		}
 	}
 }
+
+// The lost birth may have given its alias to the sensor's metric.
+func TestChangeOfAnyAliasWhileABirthMayBeLostTakesAllValuesBack(t *testing.T) {
+	y := newYard(metricSource + "m")
+	birth := uptime("NBIRTH", 0, 8, sentAgo(8), int16Metric("m", 1, 10, stampedAgo(8)), int16Metric("other", 2, 1, stampedAgo(8)))
+	change := uptime("NDATA", 1, 2, sentAgo(2), int16Metric("", 2, 30, stampedAgo(2)))
+	y.tell(Received, slices.Concat(birth, publication("spBv1.0/g/NCMD/n", sparkplug.Rebirth(1)), change))
+	if got := y.shown(metricSource + "m"); got != errOwed.Error() {
+		t.Errorf("it gave %s", got)
+	}
+}

@@ -28,6 +28,8 @@ var onceFailed = map[string][]uint64{
 	"TestLinkedSensorsStayTrueWhenTheClockStopsJustBeforeASample": {2065},
 	"TestExactAgesKeepTheirOrderThroughRepeatedStops":             {8830092},
 	"TestSoundNodesAreAnsweredBesideAnotherStation":               {9800733},
+	"TestConformingNodesStayTrue":                                 {67200307},
+	"TestValuesWithOneTimestampNeverGoBackwards":                  {67200568},
 	"TestPaddedAgesDropNoNewerValue":                              {1100088},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068, 9400541, 9400629},
 	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
