@@ -1,6 +1,6 @@
 # A birth overtakes data within one tick of its node's clock
 
-This bug is open.
+This bug [was fixed later](../field/what-a-pushed-source-must-state.md), by the first rule below.
 
 **Found by** a search of new seeds: 43000402 of `TestConformingNodesWithCoarseClocksStayTrue`. It has not been tried with a real broker.
 
