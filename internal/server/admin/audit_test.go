@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -130,6 +131,26 @@ func TestTrailIsKeptForTheDaysThatWereLastGiven(t *testing.T) {
 			t.Errorf("the new term is not in %s", got)
 		}
 	})
+}
+
+func TestOneWrongClockErasesNoEntry(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for othersLag, entries := range map[time.Duration]int{year: 2, 0: 1} {
+		inTrouble(t, noTrouble, func(t *testing.T, a *Admin, _ *stubHost) {
+			a.CallPeer = func(ctx context.Context, _ int, call *rpc.Call) (*rpc.Outcome, error) {
+				if call.Operation == clockOperation {
+					return rpc.OutcomeOf(time.Now().Add(-othersLag).UnixMilli(), nil), nil
+				}
+				return a.Peers.Perform(ctx, call), nil
+			}
+			raiseToTwo(a)
+			mustPerform(t, a, PatchInventory, "", "id,feeder\na,17\n")
+			time.Sleep(year)
+			if mustPerform(t, a, PatchInventory, "", "id,feeder\na,18\n"); len(entriesOf(a)) != entries {
+				t.Errorf("with the other clocks %v behind, the entries are %+v", othersLag, entriesOf(a))
+			}
+		})
+	}
 }
 
 // BenchmarkAudit times the leader's edits with and without a trail. It takes -sensors, and -benchtime 1x or 3x.
