@@ -9,6 +9,7 @@ import (
 
 	"halden.example/bracket/internal/cluster/disk"
 	"halden.example/bracket/internal/cluster/lineage"
+	"halden.example/bracket/internal/model/clock"
 )
 
 // fieldProcess keeps a witness as a real one does. Beside it, it keeps what the check needs, in the ids of proposals.
@@ -86,6 +87,9 @@ func eachSeed(t *testing.T, run func(*testing.T, uint64)) {
 // that a station in its reach has seen. An operator may be needed only if no disk has all that the stations saw.
 func TestChaosWithWitnesses(t *testing.T) { eachSeed(t, runWitnesses) }
 
+// In this one the two servers are cut off from each other until just before the operator would look.
+func TestAdviceFollowsALongCut(t *testing.T) { runWitnesses(t, 44004584) }
+
 func runWitnesses(t *testing.T, seed uint64) {
 	w := newWorld(t, seed, []int{3, 1, 3, 5, 2}[seed%5])
 	w.settle(time.Second)
@@ -97,6 +101,7 @@ func runWitnesses(t *testing.T, seed uint64) {
 		p := w.addFieldProcess()
 		field, p.onlyConfirmed = append(field, p), confirms
 	}
+	var healedAt clock.Time
 	for round := range 12 {
 		forEach(w, func(h *host) { copies[h] = append(copies[h], h.disk.Copy()) })
 		if w.until(2*c.outage(), func() bool { return w.leader() != nil }) {
@@ -107,7 +112,9 @@ func runWitnesses(t *testing.T, seed uint64) {
 		switch h := c.victim(); w.random.IntN(6) {
 		case 0:
 			c.isolate(h, true, true)
-			w.after(2*c.outage(), func() { c.isolate(h, false, false) })
+			lasts := 2 * c.outage()
+			w.after(lasts, func() { c.isolate(h, false, false) })
+			healedAt = max(healedAt, w.now.Add(lasts))
 		case 1:
 			forEach(w, c.restart)
 		case 2, 3:
@@ -117,7 +124,8 @@ func runWitnesses(t *testing.T, seed uint64) {
 			c.spoilDisks(copies)
 		}
 		if round%4 == 3 {
-			w.run(25 * time.Second)
+			// Servers can give no advice until they have heard each other for a while.
+			w.run(max(25*time.Second, healedAt.Add(2*patience).Sub(w.now)))
 			c.endAsAnOperatorWould(field)
 			clear(copies)
 		}
