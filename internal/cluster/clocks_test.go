@@ -59,23 +59,32 @@ func TestRivalLogsWithOneBallotWaitToo(t *testing.T) {
 	w.expectEverywhere(later, 3*time.Second)
 }
 
-func TestRollbackEndsTheWaitOfRivalLogs(t *testing.T) {
-	for _, asked := range []int{0, 2} {
-		w, later := rivalLogs(t, 0)
-		check(w.call(15*time.Second, w.hosts[asked].member.AcceptRollback))
-		w.expectEverywhere(later, 3*time.Second)
+func TestRollbackKeepsTheLogOfTheServerThatIsAsked(t *testing.T) {
+	for _, clockError := range []time.Duration{time.Hour, 0} {
+		for _, asked := range []int{0, 2} {
+			w, later := rivalLogs(t, clockError)
+			check(w.call(15*time.Second, w.hosts[asked].member.AcceptRollback))
+			w.settle(3 * time.Second)
+			if w.run(time.Second); slices.Contains(w.leader().state, later) != (asked == 2) || w.hosts[2].hasKept(later) != (asked == 0) {
+				w.fail("server %d was asked, with a clock that erred by %v, and the state is %v", asked+1, clockError, w.leader().state)
+			}
+		}
 	}
 }
 
-func TestKnownBugClockChoosesBetweenLogsThatNoMajorityHolds(t *testing.T) {
+func TestLogsThatNoMajorityHoldsAwaitAnOperator(t *testing.T) {
 	w, later := rivalLogs(t, time.Hour)
-	w.hosts[1].disk = disk.NewMemory()
-	w.hosts[1].start()
-	if w.settle(10 * time.Second); slices.Contains(w.leader().state, later) {
-		t.Error("the later change won, so update docs/known-issues.md")
-	} else if w.run(time.Second); !w.hosts[2].hasKept(later) {
-		w.fail("the later change was not even set aside")
+	empty := w.hosts[1]
+	empty.disk = disk.NewMemory()
+	empty.start()
+	for range 2 {
+		if w.run(15 * time.Second); w.leader() != nil || !strings.Contains(empty.member.Status().Conflict, "on whichever of servers [1 3]") {
+			w.fail("a clock has chosen, or the server does not say what to do")
+		}
+		empty.member.AcceptRollback(nil) // It has neither log, so that chooses nothing.
 	}
+	check(w.call(15*time.Second, w.hosts[2].member.AcceptRollback))
+	w.expectEverywhere(later, 3*time.Second)
 }
 
 // servesBesideARestore restarts a cluster after its backup was made, and shows it the witness of the cluster that took that backup.

@@ -27,28 +27,39 @@ func (m *Member) conflict() string {
 		return fmt.Sprintf("server %d has an empty --data folder, and waits to hear from its cluster. If the site has one, check that the right folder is mounted, "+
 			"and start the other servers. For a new site, or to restore one that has lost every disk, run `bracket found --data DIR` on one server", m.config.Self)
 	}
+	if choice := m.undecided(); choice != "" {
+		return choice
+	}
 	if m.mayBelongElsewhere() && m.now.Sub(m.leaderAt) > 2*waitForMissing {
 		return fmt.Sprintf("server %d is empty, and founds no cluster while server %d has a log. Start the rest of that cluster, "+
 			"or else save it with `bracket backup --allow-stale`, empty every --data folder and restore", m.config.Self, m.view().Claimant())
 	}
-	return cmp.Or(m.lostChanges(), m.rivalry(), m.undecided(), m.twins())
+	return cmp.Or(m.lostChanges(), m.rivalry(), m.twins())
 }
 
-// undecided tells an operator that a founding waits for a missing disk to choose between two logs, or returns "".
+// undecided tells an operator that a founding waits for a choice between two logs, or returns "".
 func (m *Member) undecided() string {
 	if m.hasLeader() || m.gatheredAt > m.now.Add(-waitForMissing) {
 		return ""
 	}
 	voters := m.knownMemberList().Voters()
-	seeks := m.seeksOf(voters)
-	for _, seek := range seeks {
-		if seek.Disk.Voter && m.awaitsDecidingDisk(&seek.Disk, seeks) {
-			missing := slices.DeleteFunc(voters, func(server int) bool { _, present := seeks[server]; return present })
-			return fmt.Sprintf("two logs each have changes that the other lacks, and only the disks of servers %v can show which were in force last. "+
-				"Start those servers. If they are lost, run `bracket rollback --data DIR` on one server, and one of the logs is set aside", missing)
+	present := disksOf(m.seeksOf(voters))
+	var rivals []int
+	for server, log := range present {
+		if others := log.Rivals(present); log.Voter && len(others) > 0 {
+			rivals = append(append(rivals, others...), server)
 		}
 	}
-	return ""
+	if rivals == nil {
+		return ""
+	}
+	advice := "no disk can show which were in force last. Save each with `bracket backup --allow-stale`. Then"
+	if missing := slices.DeleteFunc(voters, func(server int) bool { return present[server] != nil }); len(missing) > 0 {
+		advice = fmt.Sprintf("only the disks of servers %v can show which were in force last. Start those servers. If they are lost,", missing)
+	}
+	slices.Sort(rivals)
+	return fmt.Sprintf("two logs each have changes that the other lacks, and %s run `bracket rollback --data DIR` "+
+		"on whichever of servers %v has the log to keep. The other is set aside", advice, slices.Compact(rivals))
 }
 
 // lostChanges tells an operator that enough servers are there to found a group, and all are behind, or returns "".

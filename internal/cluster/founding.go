@@ -124,7 +124,7 @@ func (m *Member) considerFounding() {
 	maps.DeleteFunc(invitees, func(_ int, s lineage.Seek) bool {
 		return !s.Free || !s.Disk.Voter && !s.Disk.Behind && !own.Beats(&s.Disk)
 	})
-	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < m.foundingWait() || m.awaitsDecidingDisk(own, invitees) {
+	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < m.foundingWait() || len(own.Rivals(disksOf(invitees))) > 0 {
 		return
 	}
 	var promised uint64
@@ -145,13 +145,12 @@ func (m *Member) considerFounding() {
 	}
 }
 
-// awaitsDecidingDisk keeps a wall clock from choosing between two logs while a missing disk could. A rollback gives that disk up.
-func (m *Member) awaitsDecidingDisk(founder *lineage.Summary, seeks map[int]lineage.Seek) bool {
-	present := map[int]*lineage.Summary{}
+func disksOf(seeks map[int]lineage.Seek) map[int]*lineage.Summary {
+	disks := map[int]*lineage.Summary{}
 	for server, seek := range seeks {
-		present[server] = &seek.Disk
+		disks[server] = &seek.Disk
 	}
-	return m.rolledBack <= founder.History.RolledBack && founder.MayYetBeDisplaced(present)
+	return disks
 }
 
 // anyMissing counts the configured servers too: a disk from before the cluster grew has never listed them.

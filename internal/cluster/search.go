@@ -194,6 +194,7 @@ func (m *Member) ownSummary() *lineage.Summary {
 		m.summary = &lineage.Summary{
 			Cluster: m.stored.Identity(), Log: m.stored.Stamp(), History: m.stored.History(), Servers: r.Servers(), Voters: r.Voters(),
 			Voter: r[m.config.Self].Voter != 0 && m.stored.Barred == "", Barred: m.stored.Barred != "", Reached: m.stored.Reached, ReachedTerm: m.stored.ReachedTerm,
+			Chosen: m.chosen,
 		}
 		if m.stored.Snapshot != nil {
 			m.summary.Group, m.summary.Behind = m.stored.Snapshot.Group, m.contradicted(m.summary)

@@ -28,6 +28,7 @@ type witnessed struct {
 	// rolledBack is the highest history.RolledBack that an operator has asked for. rollback is this server's own request.
 	rolledBack        uint64
 	rollback          *rollback
+	chosen            uint64 // as in lineage.Summary
 	rolledBackAtStart uint64
 	epochAtStart      uint64
 }
@@ -183,6 +184,7 @@ func (m *Member) runRollback() {
 		for _, w := range m.witnesses {
 			m.voidWitnessesBelow(w.Epoch + 1)
 		}
+		m.chosen = m.rolledBack
 	case m.Witness() != lineage.Witness{} && m.seat.history.RolledBack >= m.rolledBack:
 		m.rollback = nil
 		m.finish(r.done, nil)

@@ -718,8 +718,8 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Group)
 	// array header, size 3
@@ -745,6 +745,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Behind)
 	o = msgp.AppendUint64(o, z.Reached)
 	o = msgp.AppendUint64(o, z.ReachedTerm)
+	o = msgp.AppendUint64(o, z.Chosen)
 	return
 }
 
@@ -905,6 +906,14 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Chosen, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chosen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -919,7 +928,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

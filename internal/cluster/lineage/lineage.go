@@ -49,6 +49,8 @@ type Summary struct {
 	Reached uint64 // an index past the end of Log, if it has done without some entries
 	// ReachedTerm is the term there, which the next founding must pass.
 	ReachedTerm uint64
+	// Chosen numbers the last rollback that an operator has asked of this very server.
+	Chosen uint64
 }
 
 // History is what a log has been through. The methods are in history.go.

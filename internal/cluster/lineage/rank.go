@@ -24,38 +24,49 @@ func (a *Summary) Outranks(b *Summary) bool {
 //
 // Ballots put groups in order only while disks keep their promises. After that they compare two wall clocks.
 // It has no cycles, since a has the later rollback, or more of what a majority holds, or as much and more besides.
+// An operator chooses only where none of those holds.
 func (a *Summary) displaces(b *Summary, present map[int]*Summary) bool {
 	ours, theirs := &a.History, &b.History
 	later := cmp.Compare(ours.RolledBack, theirs.RolledBack)
 	if a.Group == b.Group || !slices.Equal(a.Voters, b.Voters) || later < 0 || later == 0 && !theirs.Lacks(ours.Last()) {
 		return false
 	}
-	holders, _ := a.holders(present)
-	return 2*holders > len(a.Voters) || b.leaptOver(a) && (later > 0 || ours.Has(theirs.Last()))
+	return a.isOnAMajority(present) || b.leaptOver(a) && (later > 0 || ours.Has(theirs.Last())) || later == 0 && a.isChosenOver(b, present)
 }
 
-// holders counts a's voters whose disks have its last change, and those whose disks are not present.
-func (a *Summary) holders(present map[int]*Summary) (known, missing int) {
+// isOnAMajority reports whether most of a's voters are present with disks that have its last change.
+func (a *Summary) isOnAMajority(present map[int]*Summary) bool {
+	holders := 0
 	for _, server := range a.Voters {
-		if disk := present[server]; disk == nil {
-			missing++
-		} else if disk.History.RolledBack == a.History.RolledBack && disk.History.Has(a.History.Last()) {
-			known++
+		if disk := present[server]; disk != nil && disk.History.RolledBack == a.History.RolledBack && disk.History.Has(a.History.Last()) {
+			holders++
 		}
 	}
-	return known, missing
+	return 2*holders > len(a.Voters)
 }
 
-// MayYetBeDisplaced reports whether only a wall clock puts a before a log with other changes, which the missing disks may show to be on a majority.
-func (a *Summary) MayYetBeDisplaced(present map[int]*Summary) bool {
-	for _, b := range present {
-		rival := b.Voter && a.leaptOver(b) && slices.Equal(a.Voters, b.Voters) && a.History.RolledBack == b.History.RolledBack &&
-			a.History.Lacks(b.History.Last()) && !a.Outranks(b) && !b.Outranks(a) && !b.displaces(a, present)
-		if known, missing := b.holders(present); rival && 2*(known+missing) > len(b.Voters) {
-			return true
+// isChosenOver reports whether only a clock orders the two, and only a has the changes of the server that was last asked for a rollback.
+func (a *Summary) isChosenOver(b *Summary, present map[int]*Summary) bool {
+	chosen := new(Summary)
+	for _, server := range a.Voters {
+		if disk := present[server]; disk != nil && disk.Chosen > max(chosen.Chosen, a.History.RolledBack) {
+			chosen = disk
 		}
 	}
-	return false
+	wanted := chosen.History.Last()
+	return (a.leaptOver(b) || b.leaptOver(a)) && a.History.Has(wanted) && b.History.Lacks(wanted) && !b.isOnAMajority(present)
+}
+
+// Rivals returns the servers whose logs have other changes, and come after a only by a wall clock. A missing disk, or else an operator, must choose.
+func (a *Summary) Rivals(present map[int]*Summary) (servers []int) {
+	for server, b := range present {
+		if b.Voter && a.leaptOver(b) && slices.Equal(a.Voters, b.Voters) && a.History.RolledBack == b.History.RolledBack &&
+			a.History.Lacks(b.History.Last()) && !a.Outranks(b) && !b.Outranks(a) && !b.displaces(a, present) && !a.displaces(b, present) {
+			servers = append(servers, server)
+		}
+	}
+	slices.Sort(servers)
+	return servers
 }
 
 // leaptOver proves that a's higher ballot came from a wall clock, and from founders that knew nothing of b's group.

@@ -19,7 +19,7 @@ func (c *foundCommand) Run() error {
 }
 
 type rollbackCommand struct {
-	Data string `required:"" placeholder:"DIR" help:"The folder of any one of the servers that were put back, which may be running."`
+	Data string `required:"" placeholder:"DIR" help:"The folder of any one of the servers that were put back, which may be running. If two logs conflict, this server's is kept."`
 }
 
 func (c *rollbackCommand) Run() error {
