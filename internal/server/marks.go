@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -23,14 +24,33 @@ const (
 	stretchMark = markPrefix + "%x,low=%g,high=%g,at=%x-%x-%x-%x-%x"
 	rateMark    = markPrefix + "%x,rate=%g,period=%d"
 	blankMark   = "unlogged"
+	spareFile   = "unlogged.spare"
+	// mostSlots take 32 MiB.
+	mostSlots = 1 << 17
 )
 
-// marks keeps breaches in the names of empty files, which most full disks still take.
+// marks keeps breaches in the names of empty files, which most full disks still take a few of. The rest go in a spare file.
+// Names come first, since earlier releases read only those, and a disk that copies on write may refuse the file.
 type marks struct {
-	dir string
+	dir   string
+	spare spare
+	// spilt has this process's marks in that file.
+	spilt map[markKey]spiltMark
 	// latest has the names that this process has made, so that a growing excursion renames its own.
 	latest map[markKey]string
 }
+
+type spiltMark struct {
+	slot int64
+	text string // empty until it has been written
+}
+
+func marksIn(dir string) marks {
+	return marks{dir: dir, spare: spare{path: filepath.Join(dir, spareFile)}}
+}
+
+// slotsFor allows each sensor a reading and a rate.
+func slotsFor(site *inventory.Site) int { return min(2*site.Size(), mostSlots) }
 
 type markKey struct {
 	format string
@@ -51,21 +71,25 @@ func (m *marks) reserve() {
 
 func (m *marks) add(breaches []breach.Breach) (err error) {
 	var last string
+	spilling, texts := map[markKey]int64{}, map[int64]string{}
 	put := func(format string, key breach.Key, values ...any) {
 		at := markKey{format, hashOf(key)}
-		path, earlier := filepath.Join(m.dir, fmt.Sprintf(format, append([]any{at.sensor}, values...)...)), m.latest[at]
-		if path == earlier {
+		name := fmt.Sprintf(format, append([]any{at.sensor}, values...)...)
+		path, earlier := filepath.Join(m.dir, name), m.latest[at]
+		if path == earlier || name == m.spilt[at].text {
 			return
 		}
 		// A folder with no room for one name may have it for another.
-		if failure := m.name(path, earlier); failure != nil {
-			err = failure
-		} else {
+		if failure := m.name(path, earlier); failure == nil {
 			m.latest[at], last = path, path
+		} else if slot, full := m.slotOf(at); full == nil {
+			spilling[at], texts[slot] = slot, name
+		} else {
+			err = errors.Join(failure, full)
 		}
 	}
 	if m.latest == nil {
-		m.latest = map[markKey]string{}
+		m.latest, m.spilt = map[markKey]string{}, map[markKey]spiltMark{}
 	}
 	for _, b := range breaches {
 		if s := b.Stretch; s != nil {
@@ -75,10 +99,26 @@ func (m *marks) add(breaches []breach.Breach) (err error) {
 			put(rateMark, b.Key, b.Rate.MaxRate, b.Rate.Period)
 		}
 	}
-	if last == "" {
-		return err
+	if last != "" {
+		err = errors.Join(err, durable.SyncName(last))
 	}
-	return errors.Join(err, durable.SyncName(last))
+	if failure := m.spare.write(texts); failure != nil {
+		return errors.Join(err, failure)
+	}
+	for at, slot := range spilling {
+		m.spilt[at] = spiltMark{slot, texts[slot]}
+	}
+	return err
+}
+
+func (m *marks) slotOf(at markKey) (slot int64, err error) {
+	if mark, has := m.spilt[at]; has {
+		return mark.slot, nil
+	}
+	if slot, err = m.spare.take(); err == nil {
+		m.spilt[at] = spiltMark{slot: slot}
+	}
+	return slot, err
 }
 
 // name makes a mark, in place of the earlier one unless that is empty.
@@ -98,6 +138,10 @@ func (m *marks) endStretch(key breach.Key) {
 	if path, marked := m.latest[at]; marked && os.Remove(path) == nil {
 		delete(m.latest, at)
 	}
+	if mark, has := m.spilt[at]; has {
+		m.spare.release(mark.slot)
+		delete(m.spilt, at)
+	}
 }
 
 func (m *marks) names() []string {
@@ -109,7 +153,7 @@ func (m *marks) names() []string {
 func (m *marks) read(site *inventory.Site) *breach.Amendment {
 	marked, all := map[uint64][]breach.Breach{}, new(breach.Amendment)
 	stationNamed := stationsByHash(site)
-	for _, name := range m.names() {
+	for _, name := range slices.DeleteFunc(append(m.names(), m.spare.all()...), func(name string) bool { return name == "" }) {
 		sensor, stretch, rate := uint64(0), new(breach.Stretch), new(breach.Rate)
 		station, at := uint64(0), &stretch.At
 		const withNoPlace = 3
@@ -155,7 +199,8 @@ func stationsByHash(site *inventory.Site) func(uint64) string {
 }
 
 func (m *marks) drop() {
-	m.latest = nil
+	m.latest, m.spilt = nil, nil
+	m.spare.clear()
 	for _, name := range m.names() {
 		_ = os.Remove(filepath.Join(m.dir, name)) // One that stays can only widen a reply.
 	}

@@ -155,6 +155,23 @@ func (s *server) watchUnlogged(ctx context.Context) {
 	}
 }
 
+// keepSpareRoom grows the spare file with the site, while the disk has room.
+func (s *server) keepSpareRoom(ctx context.Context) {
+	const retryAfter = time.Minute
+	for slots := 0; clock.Sleep(ctx, recallEvery); {
+		wanted := slotsFor(s.registry.State().Site)
+		if wanted <= slots || s.cluster.Status().DiskFault != "" {
+			continue
+		}
+		if err := growSpare(s.recalled.marks.spare.path, wanted); err != nil {
+			slog.Warn("cannot keep room for the readings outside the limits, in case the disk fills up", "cause", err)
+			clock.Sleep(ctx, retryAfter)
+		} else {
+			slots = wanted
+		}
+	}
+}
+
 // dropIf deletes the file if it has served, and nothing was added while that was being found out.
 func (r *recalled) dropIf(served func() bool) (dropped bool) {
 	r.mutex.Lock()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -123,4 +124,47 @@ func TestMarkThatFailsDoesNotHoldUpTheOthers(t *testing.T) {
 	if got := m.read(site).Breaches; !reflect.DeepEqual(got, []breach.Breach{overRange}) {
 		t.Errorf("the marks have %+v", got)
 	}
+}
+
+func TestBreachesOutlastARestartOnADiskThatTakesNoName(t *testing.T) {
+	site, dir := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(sensorsCSV)))), t.TempDir()
+	restart := func() *marks {
+		return &marks{dir: filepath.Join(dir, "takes no name"), spare: spare{path: filepath.Join(dir, spareFile)}}
+	}
+	expect := func(want ...breach.Breach) {
+		t.Helper()
+		if got := restart().read(site).Breaches; !reflect.DeepEqual(got, want) {
+			t.Errorf("the marks have %+v for %+v", got, want)
+		}
+	}
+	m := restart()
+	testtool.Must(t, growSpare(m.spare.path, 2))
+	longest := breach.Place{Station: site.Sensor("a").Station, Inventory: 1 << 63, Incarnation: 1 << 63, Process: 1 << 63, Frame: 1 << 31}
+	other := breach.Breach{Key: breach.Key{ID: "a"}, Stretch: &breach.Stretch{Low: -math.MaxFloat64, At: longest}}
+	testtool.Must(t, m.add([]breach.Breach{overRange}))
+	m = restart()
+	for _, high := range []float64{200, 300, math.MaxFloat64} {
+		other.Stretch.High = high
+		testtool.Must(t, m.add([]breach.Breach{other}))
+	}
+	expect(other, overRange)
+	third := breach.Breach{Key: breach.Key{ID: "b"}, Stretch: overRange.Stretch}
+	if m.add([]breach.Breach{third}) == nil {
+		t.Error("a third mark is said to fit")
+	}
+	m.endStretch(other.Key)
+	testtool.Must(t, m.add([]breach.Breach{third}))
+	expect(third, overRange)
+	m.drop()
+	expect()
+	testtool.Must(t, m.add([]breach.Breach{other, third}))
+	expect(other, third)
+}
+
+func TestServerKeepsRoomForTheBreachesOfItsSensors(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	testtool.Eventually(t, "the file has a slot for each", func() bool {
+		return len((&spare{path: filepath.Join(s.configs[1].Data, spareFile)}).all()) >= strings.Count(sensorsCSV, "\n")
+	})
 }

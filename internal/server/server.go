@@ -202,7 +202,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, guards.field), newPeers(s.mesh, s.host)
 	s.coordinators = s.openFront(ctx)
-	s.recalled = &recalled{path: c.recalledFile(), marks: marks{dir: c.Data}}
+	s.recalled = &recalled{path: c.recalledFile(), marks: marksIn(c.Data)}
 	preview := func(replay func(cluster.LogReader)) error {
 		replay(registry.RevocationReader(guards.revoke))
 		return s.recall(c, replay)
@@ -263,6 +263,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.tendRecalled(ctx, c) })
 	parts.Go(func() { s.watchUnlogged(ctx) })
+	parts.Go(func() { s.keepSpareRoom(ctx) })
 	starts := s.record.Starts(c.ID)
 	parts.Go(func() { s.shareStarts(ctx, starts) })
 	parts.Go(func() { s.keepRecord(ctx) })
