@@ -37,8 +37,9 @@ type Status struct {
 	Conflict string `json:"-"`
 	// Witness is for the field to keep. It is zero unless this server is ready.
 	Witness lineage.Witness `json:"-"`
-	// PutBack says that the field has shown that the servers ran on other disks since this one was last used.
-	PutBack bool `json:"-"`
+	// Witnesses are those that the field has shown. Skipped is for this start, and is zero unless the server is ready.
+	Witnesses []lineage.Witness `json:"-"`
+	Skipped   lineage.Skipped   `json:"-"`
 	// DiskFault, unless empty, is why this server's log cannot be written.
 	DiskFault string `json:"-"`
 }
@@ -80,7 +81,8 @@ func (m *Member) Ready() bool { return m.announced != 0 && !m.lagging() }
 
 // Status returns this server's view.
 func (m *Member) Status() Status {
-	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Witness: m.Witness(), PutBack: m.missedAGroup()}
+	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Witness: m.Witness()}
+	status.Witnesses, status.Skipped = slices.Clone(m.witnesses), m.skipped()
 	status.Cluster, status.Group, status.Conflict = m.stored.Identity(), m.ownSummary().Group, m.conflict()
 	var h *lineage.History
 	if s := m.seat; s != nil && s.applied > 0 {

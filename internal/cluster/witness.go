@@ -97,12 +97,14 @@ func (m *Member) hearWitnessed(msg *lineage.Seek) {
 	}
 }
 
-// missedAGroup reports whether a witness shows that the cluster ran in a group which neither this disk nor this group's founders knew of.
-func (m *Member) missedAGroup() bool {
-	s := m.seat
-	return m.Ready() && s.history.FoundedAbove != 0 && slices.ContainsFunc(m.witnesses, func(w lineage.Witness) bool {
-		return w.Cluster == m.stored.Identity() && w.Group != s.group && w.Epoch > max(m.epochAtStart, s.history.FoundedAbove) && w.Epoch < s.renewal.Epoch
-	})
+func (m *Member) skipped() (skipped lineage.Skipped) {
+	if s := m.seat; m.Ready() {
+		skipped.Cluster, skipped.Group = m.stored.Identity(), s.group
+		if s.history.FoundedAbove != 0 {
+			skipped.Epochs = lineage.Range{Above: max(m.epochAtStart, s.history.FoundedAbove), Below: s.renewal.Epoch}
+		}
+	}
+	return skipped
 }
 
 func (m *Member) contradicted(disk *lineage.Summary) bool {

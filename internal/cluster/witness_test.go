@@ -141,24 +141,26 @@ func TestPartialFoundingWaitsLongerOnlyWhileNoStationIsHeard(t *testing.T) {
 	}
 }
 
-// The record of replies learns of a snapshot only from Status.PutBack.
-func TestKnownBugSnapshotGoesUnnoticedIfServersRestartBeforeAStationIsHeard(t *testing.T) {
-	noticed := func(starts int) bool {
-		w := quietWorld(t, 3)
-		old := copyDisks(w.hosts...)
+// The record of replies learns of a snapshot only from Status.Skipped.
+func TestOnlyTheStartAfterASnapshotSkipsItsEpochs(t *testing.T) {
+	w := quietWorld(t, 3)
+	var seen []lineage.Witness
+	var skipped []lineage.Skipped
+	restart := func() {
 		w.startOnly(0, w.hosts...)
-		seen := w.leader().member.Witness()
-		putBack(old, w.hosts...)
-		for range starts {
-			w.startOnly(0, w.hosts...)
+		seen, skipped = append(seen, w.leader().member.Witness()), append(skipped, w.follower().member.Status().Skipped)
+	}
+	restart()
+	old := copyDisks(w.hosts...)
+	restart()
+	putBack(old, w.hosts...)
+	restart()
+	restart()
+	for i, witness := range seen {
+		for _, start := range []int{0, 2, 3} {
+			if skipped[start].Has(witness) != (i == 1 && start == 2) {
+				t.Errorf("start %d has skipped %+v, and start %d was witnessed as %+v", start, skipped[start], i, witness)
+			}
 		}
-		w.leader().member.HearWitness(seen)
-		return w.leader().member.Status().PutBack
-	}
-	if !noticed(1) {
-		t.Error("it goes unnoticed even at the first start")
-	}
-	if noticed(2) {
-		t.Error("it is noticed, so update docs/known-issues.md")
 	}
 }

@@ -266,6 +266,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(func() { s.keepSpareRoom(ctx) })
 	starts := s.record.Starts(c.ID)
 	parts.Go(func() { s.shareStarts(ctx, starts) })
+	parts.Go(func() { s.watchStops(ctx) })
 	parts.Go(func() { s.keepRecord(ctx) })
 	parts.Go(func() { s.handler.Admin.KeepSplit(ctx) })
 	parts.Go(func() { s.repeatQuestions(ctx) })

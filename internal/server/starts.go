@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/record"
@@ -53,5 +56,23 @@ func (s *server) shareStarts(ctx context.Context, starts *record.Starts) {
 			}
 			due.Reset(min(max(clock.Now().Sub(began)/10, 100*time.Millisecond), 10*time.Second))
 		}
+	}
+}
+
+// watchStops has the field witness the starts that no server's disk has.
+func (s *server) watchStops(ctx context.Context) {
+	stops, saves := s.record.Stops(), rate.Sometimes{Interval: time.Second}
+	complain := rate.Sometimes{Interval: time.Minute}
+	save := func() {
+		if err := stops.Save(); err != nil {
+			complain.Do(func() { slog.Warn("cannot write the record of replies", "cause", err) })
+		}
+	}
+	defer save()
+	for running := true; running; {
+		running = clock.Sleep(ctx, offerEvery)
+		status := s.cluster.Status()
+		stops.Hear(status.Skipped, status.Witnesses)
+		saves.Do(save)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -48,11 +47,7 @@ func (s *server) offerWitnesses(ctx context.Context, guards security) {
 	var signed *fieldlink.Witness
 	sound := func(w *fieldlink.Witness) bool { _, err := guards.openWitness(w); return err == nil }
 	doubts := rate.Sometimes{Interval: doubtEvery}
-	admitGap := sync.OnceFunc(s.record.AdmitMissedStart)
 	for clock.Sleep(ctx, offerEvery) {
-		if s.cluster.Status().PutBack {
-			admitGap()
-		}
 		doubts.Do(func() {
 			if s.hub.Doubt(sound); signed != nil && !sound(signed) {
 				told, signed = lineage.Witness{}, nil

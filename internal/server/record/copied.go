@@ -63,10 +63,3 @@ func (l *Log) AdmitMove(at time.Time) {
 		warnOf(l.noteGap(between(l.stoppedMs, max(at.UnixMilli(), l.start.wallMs))))
 	}
 }
-
-// AdmitMissedStart makes a gap of the last stop, since the server is known to have run meanwhile without this folder.
-func (l *Log) AdmitMissedStart() {
-	if l.stoppedMs != 0 {
-		l.miss(between(l.stoppedMs, l.start.byTheClockMs()))
-	}
-}
