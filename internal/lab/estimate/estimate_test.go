@@ -3,6 +3,7 @@ package estimate
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -195,6 +196,25 @@ func TestRareQuestionIsCostedOverTheWholeReplay(t *testing.T) {
 		r := testtool.MustGet(Run(t.Context(), site, export, []Question{asked}, Options{Deadband: 0.01}))
 		if each := r.Bracket.Contacts * every.Seconds(); each < 0.8 || each > 1.2 {
 			t.Errorf("every %v, a question that needs one contact is given %.2f", every, each)
+		}
+	}
+}
+
+func TestHourThatComesTwiceIsNoticed(t *testing.T) {
+	for _, c := range []struct {
+		zones       [2]string
+		newestFirst bool
+		want        int
+	}{{want: 1}, {newestFirst: true, want: 1}, {zones: [2]string{"+02:00", "+01:00"}}, {zones: [2]string{"+02:00", "+01:00"}, newestFirst: true}} {
+		var rows []string
+		for minute := range 120 {
+			rows = append(rows, fmt.Sprintf("2026-10-25 02:%02d:00.%03d%s,%d\n", minute%60, minute, c.zones[minute/60], minute))
+		}
+		if c.newestFirst {
+			slices.Reverse(rows)
+		}
+		if got := testtool.MustGet(ReadExport(strings.NewReader("time,a\n"+strings.Join(rows, "")), site)).Repeating; got != c.want {
+			t.Errorf("%+v: %d sensors repeat an hour", c, got)
 		}
 	}
 }

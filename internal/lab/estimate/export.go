@@ -33,6 +33,8 @@ type Export struct {
 	FirstBad string
 	// Overlaid counts the readings that another of the same sensor and time, with another value, replaces.
 	Overlaid int
+	// Repeating counts the sensors whose times step back by about an hour, as when summer time ends.
+	Repeating int
 	// Silence is the longest time with no row, if that is far longer than usual, and an hour or a tenth of the export.
 	Silence time.Duration
 	// Strangers is the file's names that the inventory lacks.
@@ -205,6 +207,9 @@ func (r *exportReader) finish() error {
 		for i := range readings {
 			readings[i].at = offsets[readings[i].at]
 		}
+		if repeatsAnHour(readings) {
+			r.Repeating++
+		}
 		slices.SortStableFunc(readings, func(a, b reading) int { return cmp.Compare(a.at, b.at) })
 		for i := 1; i < len(readings); i++ {
 			if readings[i].at == readings[i-1].at && cmp.Compare(readings[i].value, readings[i-1].value) != 0 {
@@ -215,6 +220,23 @@ func (r *exportReader) finish() error {
 	r.findSpan(offsets)
 	r.Unread = r.unread(r.filled)
 	return nil
+}
+
+// repeatsAnHour takes one sensor's readings in the file's order, which may be from the newest.
+func repeatsAnHour(readings []reading) bool {
+	var forward, back []time.Duration
+	for i := 1; i < len(readings); i++ {
+		if step := readings[i].at - readings[i-1].at; step > 0 {
+			forward = append(forward, step)
+		} else if step < 0 {
+			back = append(back, -step)
+		}
+	}
+	if len(back) > len(forward) {
+		forward, back = back, forward
+	}
+	// The step is an hour less the time between two readings. A file that is in no order steps back all the time.
+	return 4*len(back) <= len(forward) && slices.ContainsFunc(back, func(step time.Duration) bool { return 20*time.Minute <= step && step <= time.Hour })
 }
 
 // findSpan begins the export where its readings do. A historian adds each sensor's last value from before the time that was

@@ -98,6 +98,10 @@ func printCaveats(sensors int, export *estimate.Export, r *estimate.Result) {
 	if export.Overlaid > 0 {
 		fmt.Printf("%d readings have the same sensor and time as another, and only the last is used. Have the times lost their seconds, or does summer time end?\n", export.Overlaid)
 	}
+	if export.Repeating > 0 {
+		fmt.Printf("The times of %d sensors step back by about an hour. If summer time ends there, two hours are shuffled together, "+
+			"so the cost is too high and sound rates look broken. Export the times in UTC, or with offsets.\n", export.Repeating)
+	}
 	if export.Silence > 0 {
 		fmt.Printf("The export has no row for %v, in which every value is taken to stand still. Is a part missing, or does summer time begin?\n", export.Silence)
 	}
