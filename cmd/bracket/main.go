@@ -46,11 +46,11 @@ func newParser(ctx context.Context, args ...string) *kong.Kong {
 	if len(args) > 0 && args[0] == "query" {
 		grammar = &askingCommands{}
 	}
-	return kong.Must(grammar,
+	return kong.Must(grammar, append(cli.Paths(),
 		kong.Name("bracket"),
 		kong.Description("Bounded answers, on time, over sensors that are costly to contact."),
 		kong.Vars{"version": version()},
-		kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.BindTo(ctx, (*context.Context)(nil)))...)
 }
 
 func run(args []string) cli.ExitStatus {

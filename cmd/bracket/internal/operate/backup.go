@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -16,7 +17,7 @@ import (
 type backupCommand struct {
 	cli.ConnectionFlags
 	staleFlag
-	File string `arg:"" help:"An earlier file of this name is replaced only once the new one is whole."`
+	File string `arg:"" placeholder:"FILE" stdout:"" help:"An earlier file of this name is replaced only once the new one is whole. A dash is standard output."`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
@@ -27,13 +28,20 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if _, err := registry.ReadBackup(saved); err != nil {
 		return fmt.Errorf("%s was not written: %w", c.File, err)
 	}
-	if err := durable.WriteFile(c.File, saved); err != nil {
+	report := os.Stdout
+	if c.File == cli.Dash {
+		c.File, report = "standard output", os.Stderr
+		_, err = os.Stdout.Write(saved)
+	} else {
+		err = durable.WriteFile(c.File, saved)
+	}
+	if err != nil {
 		return err
 	}
 	if len(saved) > registry.MaxBackup {
 		return fmt.Errorf("%s was written, but is over the %d MiB that can be restored: make the inventory smaller", c.File, registry.MaxBackup>>20)
 	}
-	fmt.Printf("Saved the inventory, the standing questions and the tokens to %s.\n", c.File)
+	_, _ = fmt.Fprintf(report, "Saved the inventory, the standing questions and the tokens to %s.\n", c.File)
 	return nil
 }
 
