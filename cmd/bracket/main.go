@@ -36,7 +36,7 @@ type commands struct {
 	Version versionCommand   `cmd:"" help:"Print the version of this program."`
 }
 
-// services are the commands that must go on whatever becomes of their log.
+// services are the commands that must go on whatever becomes of their log or their terminal. A hangup stops the others in order.
 var services = []string{"server", "station", "sensor run", "simulate"}
 
 func main() { os.Exit(int(run(os.Args[1:]))) }
@@ -63,7 +63,10 @@ func run(args []string) cli.ExitStatus {
 		return cli.Misused
 	}
 	report := func(err error) { parser.Errorf("%s", err) }
-	if slices.Contains(services, parsed.Command()) {
+	if !slices.Contains(services, parsed.Command()) {
+		onHangup(stop)
+	} else {
+		onHangup(func() { slog.Info("ignored SIGHUP: credentials are reread without it, and SIGTERM stops this program") })
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Otherwise a log collector that exits ends the program.
 		queue := cli.NewLogQueue(os.Stderr)
 		defer queue.Close()
@@ -83,4 +86,17 @@ func run(args []string) cli.ExitStatus {
 		return cli.Failed
 	}
 	return 0
+}
+
+func onHangup(react func()) {
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup
+		return
+	}
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			react()
+		}
+	}()
 }

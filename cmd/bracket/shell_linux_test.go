@@ -2,10 +2,13 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"halden.example/bracket/internal/testkit/testtool"
@@ -21,6 +24,26 @@ func loneServer(t *testing.T) (server *exec.Cmd, http, field string) {
 	t.Cleanup(func() { _ = server.Wait() })
 	testtool.Eventually(t, "the server is ready", func() bool { return program(t, "inventory", "export", "--server", address(0)).Run() == nil })
 	return server, address(0), address(1)
+}
+
+func TestServicesOutliveAHangup(t *testing.T) {
+	t.Parallel()
+	server, _, field := loneServer(t)
+	station, log := program(t, "station", "--server", field, "--station", "default"), filepath.Join(t.TempDir(), "log")
+	file := testtool.MustGet(os.Create(log))
+	station.Stderr = file
+	testtool.Must(t, errors.Join(station.Start(), file.Close()))
+	logged := func(text string) func() bool {
+		return func() bool { return strings.Contains(string(testtool.MustGet(os.ReadFile(log))), text) }
+	}
+	testtool.Eventually(t, "the station runs", logged("\n"))
+	for _, service := range []*exec.Cmd{station, server} {
+		testtool.Must(t, service.Process.Signal(syscall.SIGHUP))
+	}
+	testtool.Eventually(t, "the station goes on", logged("SIGHUP"))
+	for _, service := range []*exec.Cmd{station, server} {
+		testtool.Must(t, errors.Join(service.Process.Signal(syscall.SIGTERM), service.Wait()))
+	}
 }
 
 func TestBackupPassesThroughAPipe(t *testing.T) {
