@@ -1,9 +1,11 @@
 package memory
 
 import (
+	"context"
 	"math"
 	"os"
 	"runtime/debug"
+	"time"
 )
 
 // Limit is the most that this process can have, or zero if that is not known. GOMEMLIMIT overrides it.
@@ -14,9 +16,27 @@ func Limit() uint64 {
 	return systemLimit()
 }
 
-// CollectNearLimit has garbage collected sooner than usual where it would otherwise fill the memory.
-func CollectNearLimit() {
-	if limit := systemLimit(); limit > 0 && os.Getenv("GOMEMLIMIT") == "" {
+// CollectNearLimit has garbage collected sooner than usual where it would otherwise fill the memory. It follows the limit until ctx ends.
+func CollectNearLimit(ctx context.Context) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		collectNear(systemLimit())
+		go followLimit(ctx, systemLimit, 10*time.Second)
+	}
+}
+
+func followLimit(ctx context.Context, limit func() uint64, every time.Duration) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(every):
+			collectNear(limit())
+		}
+	}
+}
+
+func collectNear(limit uint64) {
+	if limit > 0 {
 		debug.SetMemoryLimit(int64(min(limit-limit/8, math.MaxInt64)))
 	}
 }

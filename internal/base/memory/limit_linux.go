@@ -1,6 +1,12 @@
 package memory
 
 import (
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 )
@@ -21,5 +27,30 @@ func systemLimit() uint64 {
 	if data := new(unix.Rlimit); unix.Getrlimit(unix.RLIMIT_DATA, data) == nil {
 		size = min(size, data.Cur)
 	}
-	return size
+	return min(size, softLimit("/proc/self"))
+}
+
+// softLimit is the least memory.high of a process's control group and those above it. The kernel stalls a process that is beyond it.
+func softLimit(process string) uint64 {
+	read := func(path ...string) string {
+		text, _ := os.ReadFile(filepath.Join(path...)) // One that is missing sets no limit.
+		return string(text)
+	}
+	least := uint64(math.MaxUint64)
+	_, group, _ := strings.Cut("\n"+read(process, "cgroup"), "\n0::")
+	group, _, _ = strings.Cut(group, "\n")
+	for mount := range strings.Lines(read(process, "mountinfo")) {
+		const root, mountPoint = 3, 4
+		fields := strings.Fields(mount)
+		if !strings.Contains(mount, " - cgroup2 ") || len(fields) <= mountPoint {
+			continue
+		}
+		dir, _ := filepath.Rel(fields[root], group) // It is then empty, and not local.
+		for above := true; above && filepath.IsLocal(dir); above, dir = dir != ".", filepath.Dir(dir) {
+			if high, err := strconv.ParseUint(strings.TrimSpace(read(fields[mountPoint], dir, "memory.high")), 10, 64); err == nil {
+				least = min(least, high)
+			}
+		}
+	}
+	return least
 }

@@ -44,7 +44,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--audit-days must be from 1 to %d, not %d", trail.MaxKeepDays, *days)
 	}
 	memory.UseHugePages()
-	memory.CollectNearLimit()
+	memory.CollectNearLimit(ctx)
 	interrupted, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
 	defer stop()
 	c.Hurry = interrupted.Done()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/field/feedsocket"
@@ -42,6 +43,7 @@ type stationCommand struct {
 }
 
 func (c *stationCommand) Run(ctx context.Context) error {
+	memory.CollectNearLimit(ctx)
 	identity, err := c.openCredentials(ctx)
 	if err != nil {
 		return err
