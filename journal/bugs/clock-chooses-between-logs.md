@@ -1,0 +1,19 @@
+# A clock chose between two logs
+
+**Problem.** Two logs can each have unconfirmed changes, after a folder was put back. The servers waited only while a missing disk could put one log on a majority. With every disk present, or after `bracket rollback`, the higher ballot won, and that is a wall clock. `TestKnownBugClockChoosesBetweenLogsThatNoMajorityHolds` showed the later change being set aside.
+
+**Options.**
+
+| option | result |
+| --- | --- |
+| Always wait, and let any rollback end the wait. This was the trial. | The clock still chose after the rollback. With a clock an hour ahead, a rollback on server 3 kept the log of server 1. |
+| Lift the wait only on the server that was asked, with no new message. | Not built. With five servers, the asked one defers to a longer log of its own branch, which goes on waiting. |
+| The asked server says so in its seek, as `Summary.Chosen`. Any log that has its last change displaces one that lacks it. | Chosen. The latest request counts, so two requests make no cycle. |
+
+A rollback on a server that has neither log chooses nothing, and the wait goes on. A majority of disks still beats the operator's choice. The field needs no level: a server of d92c87f0 skips it, and goes by the clock as it did.
+
+## Seed 44004584, and a wrong guess
+
+That seed of `TestChaosWithWitnesses` ended with two servers that gave no advice. The trial blamed a lapse in the advice after lost seeks, and let the judge wait 2 s more in every run. I believed that, and first made the advice outlast lapses of 0.3 s and then of 1 s. The seed still failed.
+
+A trace showed no lapse at all. The two servers had been cut off from each other until 23.7 s into the judge's 25 s, and advice takes a second of hearing each other. So I took that change out again. The judge now looks at 25 s as before, or 2 s after the last cut if that is later, which is at 26 s at most.
