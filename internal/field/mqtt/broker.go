@@ -36,10 +36,11 @@ const (
 
 var (
 	// ErrRenamed says why a source has no value although its broker works.
-	ErrRenamed = errors.New("the broker delivers messages under topics that were not asked for, so it may be renaming this one")
-	errSilent  = errors.New("the broker does not answer")
-	errRefused = errors.New("the broker refuses the subscription; let this user read the topic")
-	errNotMQTT = errors.New("what the broker sent is not MQTT 3.1.1")
+	ErrRenamed      = errors.New("the broker delivers messages under topics that were not asked for, so it may be renaming this one")
+	errMayBeMounted = errors.New("its topic ends with another source's, and may be that one behind a mount point; it counts once any other topic has had a message")
+	errSilent       = errors.New("the broker does not answer")
+	errRefused      = errors.New("the broker refuses the subscription; let this user read the topic")
+	errNotMQTT      = errors.New("what the broker sent is not MQTT 3.1.1")
 )
 
 // listener makes values of the messages that one filter matches.
@@ -66,6 +67,8 @@ type subscription struct {
 	grantedAt clock.Time
 	// suspect says that it must pass a trial before it is asked for.
 	suspect bool
+	// mayBeAnothers says that its last message was dropped for its name.
+	mayBeAnothers bool
 	// digest is that of its last message.
 	digest uint32
 }
@@ -263,15 +266,24 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 	case *packets.PublishPacket:
 		filter, m := b.messageOf(now, e, p, whole)
 		isBridges := b.bridges.note(now, p)
-		if to := b.subscriptions[filter]; to != nil && b.isTrueName(m.topic) {
-			to.take(m)
-			b.lookout.follow(filter, to, m)
+		if to := b.subscriptions[filter]; to != nil {
+			b.deliver(filter, to, m)
 		} else if len(b.left) == 0 && !isBridges {
 			b.strays = true
 			b.config.Unused(m.topic, ErrRenamed)
 		}
 	}
 	return nil
+}
+
+// deliver lets any retained message pass, since that gives no value.
+func (b *broker) deliver(filter string, to *subscription, m *message) {
+	if to.mayBeAnothers = !b.isTrueName(m.topic) && !m.retained; to.mayBeAnothers {
+		b.config.Unused(m.topic, errMayBeMounted)
+		return
+	}
+	to.take(m)
+	b.lookout.follow(filter, to, m)
 }
 
 func (b *broker) arrivalOf(now clock.Time, e *Event) arrival {
