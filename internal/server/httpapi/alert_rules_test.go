@@ -343,7 +343,7 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 	for name, g := range s.groups {
 		held, no := m.heldAt[name], m.noAt[name]
 		if held > g.heldAt && (len(s.servers) == 1 || s.now.Sub(max(m.awayUntil, s.rebuiltAt)) > 2*time.Second) { // It must first hear from the others.
-			g.heldAt, g.learnedAt, g.seenOn = held, s.now, g.seenOn && g.spells[held] == g.spells[g.heldAt]
+			g.heldAt, g.learnedAt, g.seenOn = held, s.now, g.seenOn && g.spells[held] == g.spells[g.heldAt] && g.heldAt > s.rebuiltAt
 		}
 		if current && no > g.clearedAt {
 			g.clearedAt = no
