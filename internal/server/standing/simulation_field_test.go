@@ -80,3 +80,32 @@ func (w *world) stopAtHandover(m *machine) {
 func TestNoOldResultLooksNewBetweenOneServerAndTwo(t *testing.T) {
 	playSeeds(t, troubles{harsh: true, members: true, clocks: true, handovers: true})
 }
+
+func TestOnlyAFieldProcessElsewhereDatesANoAmongStrangers(t *testing.T) {
+	for _, local := range []bool{false, true} {
+		r := newRoom(t, 1)
+		hearField := func() {
+			ours := r.clock(1)
+			reading := clock.Reading{Process: 1, Local: local, Trip: clock.Trip{Sent: ours, Heard: r.now, Spoke: r.now, Back: ours}}
+			if local {
+				reading.Heard, reading.Spoke = ours, ours
+			}
+			r.schedulers[1].NoteClocks(func() (clock.Time, Clocks) { return ours, Clocks{Field: []clock.Reading{reading}} })
+		}
+		r.reply = no
+		r.run(4*time.Second, hearField)
+		lastNo := r.now
+		r.reply, r.now, r.lost[1] = unsure, r.now.Add(time.Minute), time.Minute
+		r.start(2)
+		r.start(3)
+		var age time.Duration
+		r.run(5*time.Second, hearField, func() {
+			if shown := r.schedulers[1].entries[0].shown; shown.Reply == no {
+				age = r.clock(1).Sub(shown.asked) - r.now.Sub(lastNo)
+			}
+		})
+		if age < 0 || (age > 2*time.Second) != local {
+			t.Errorf("local: %t; the no is taken for %v older than it is", local, age)
+		}
+	}
+}
