@@ -5,7 +5,7 @@ func changes(says string) catcher { return catcher{"lab/sim/changing", "ExactlyO
 var auditBugs = []bug{
 	{
 		"a snapshot leaves out the audit trail",
-		[]edit{{"server/registry/registry.go", "\t\tTrail: s.Trail,\n", ""}},
+		[]edit{{"server/registry/registry.go", "\t\tTrail: s.Trail,", ""}},
 		changes("has 0 entries for a confirmed change"),
 	},
 	{
