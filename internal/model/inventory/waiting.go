@@ -29,6 +29,12 @@ func fieldsInUse(all ...*Inventory) []*Field {
 // HasFacts reports whether any is in force.
 func (v *Inventory) HasFacts() bool { return len(v.assumed.ends) > 0 }
 
+// HasLabelAssume reports whether some sensor has a label of that name, which may be older than the field.
+func (s *Site) HasLabelAssume() bool {
+	c := s.Column(FieldAssume)
+	return c != nil && c.Any(func(value string) bool { return value != "" })
+}
+
 // Stated is the cell of assume, whether its facts wait or are in force.
 func (r Row) Stated() string { return cmp.Or(r.Assume, r.In.labelOrBlank(WaitingFacts).Of(r.Index)) }
 

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"fmt"
+
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/lack"
 	"halden.example/bracket/internal/model/wire"
@@ -16,7 +18,11 @@ func (a *Admin) checkProved(r *replacement, old *inventory.Site) error {
 	if r.Lacks = lack.InChanges(old, r.next, r.Changes); len(r.Lacks) == 0 || !a.host.Secured() {
 		return nil
 	}
-	return rpc.Mistake("bad_inventory", "some sources prove too little, so replies could be wrong. Nothing was changed. Give each what it needs, and try again.\n%v", r.Lacks)
+	heading := ""
+	if old.HasLabelAssume() {
+		heading = fmt.Sprintf(" This site has a label named %s, so head the column of facts %s.", inventory.FieldAssume, inventory.WaitingFacts)
+	}
+	return rpc.Mistake("bad_inventory", "some sources prove too little, so replies could be wrong. Nothing was changed. Give each what it needs, and try again.%s\n%v", heading, r.Lacks)
 }
 
 // levelAfter is the level that a change other than a restore leaves the site at.

@@ -39,7 +39,7 @@ func (c *levelShowCommand) Run(ctx context.Context) error {
 		fmt.Printf("Absent stations, whose levels are unknown: %d\n", absent)
 	}
 	if len(site.Lacks) > 0 {
-		fmt.Printf("\nSome stored sources prove too little. A site with credentials cannot be raised to level 2 until they have what they need.\n%v%s", site.Lacks, site.Lacks.Command())
+		fmt.Printf("\nSome stored sources prove too little. They work, but replies could be wrong. At level 1, a site with credentials cannot be raised until they have what they need.\n%v%s", site.Lacks, site.Lacks.Command())
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func InChanges(old, next *inventory.Site, changes inventory.Changes) (l List) {
 	}
 	for _, edit := range changes.Edited {
 		was, is := stated(old.Row(edit.ID)), stated(next.Row(edit.ID))
-		if is == was || is.Source == "" {
+		if is.Source == "" || onlyGainsFacts(was, is) {
 			continue
 		}
 		if needs := source.NeedsOf(is); is.Source != was.Source || len(needs) > 0 && !within(needs, source.NeedsOf(was)) {
@@ -71,6 +71,14 @@ func InChanges(old, next *inventory.Site, changes inventory.Changes) (l List) {
 		}
 	}
 	return l.sorted()
+}
+
+// onlyGainsFacts saves parsing the source.
+func onlyGainsFacts(was, is wire.Spec) bool {
+	before, _ := source.ParseFacts(was.Assume, was.Source)
+	after, _ := source.ParseFacts(is.Assume, is.Source)
+	was.Assume = is.Assume
+	return was == is && after.Has(before)
 }
 
 func within(needs, earlier []source.Need) bool {
@@ -140,5 +148,5 @@ func (l List) Command() string {
 	if i < 0 {
 		return ""
 	}
-	return fmt.Sprintf("\nTo state a fact for many sensors at once: bracket inventory set '{source=~\"%s://.*\"}' assume+=%s\n", l[i].Scheme, l[i].Word)
+	return fmt.Sprintf("\nTo state a fact for all the sensors that it is true of, narrow this command: bracket inventory set '{source=~\"%s://.*\"}' assume+=%s\n", l[i].Scheme, l[i].Word)
 }

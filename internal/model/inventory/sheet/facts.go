@@ -22,10 +22,7 @@ func checkFacts(s *inventory.Sensor) error {
 // keepLabelAssume lets a site that has a label named assume go on using its files. It states facts under the other heading,
 // or under this one once its label is marked as such.
 func (h *header) keepLabelAssume(stored *inventory.Site) {
-	if stored == nil || slices.Contains(h.columns, heading{name: inventory.FieldAssume, marked: true}) {
-		return
-	}
-	if c := stored.Column(inventory.FieldAssume); c == nil || !c.Any(func(value string) bool { return value != "" }) {
+	if stored == nil || !stored.HasLabelAssume() || slices.Contains(h.columns, heading{name: inventory.FieldAssume, marked: true}) {
 		return
 	}
 	for i, c := range h.columns {

@@ -69,6 +69,13 @@ func TestAddedWordGoesOnlyToTheSourcesThatItSuits(t *testing.T) {
 	}
 }
 
+func TestFactCanBeStatedOfASourceThatTodaysRulesRefuse(t *testing.T) {
+	twins := testtool.MustGet(ReadSaved(strings.NewReader(factsHead + meterRow + "\nn" + meterRow + "\n")))
+	if _, _, err := Assign(inventory.SiteOf(twins), []string{"m", "nm"}, nil, "sole_master"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestStoredLabelNamedAssumeStaysALabel(t *testing.T) {
 	const ownFile = factsHead + meterRow + "Smith\n"
 	v := mustRead(t, strings.Replace(ownFile, "assume", "label:assume", 1))

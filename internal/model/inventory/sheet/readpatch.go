@@ -120,10 +120,16 @@ func checkNewLabel(v *inventory.Site, name string) error {
 // reviewPatch judges only what the patch changes, since the rest is stored.
 func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading, lines map[string]int) error {
 	r := newReview(labels, old)
+	// Stating a fact does not put a stored source under today's rules, or one odd row would hold up all the others.
 	changed := func(s *inventory.Sensor) bool {
-		_, listed := lines[s.ID]
-		return listed && !inventory.DiffersOnlyInMark(*old.Sensor(s.ID), *s)
+		if _, listed := lines[s.ID]; !listed {
+			return false
+		}
+		was := old.Row(s.ID).Sensor
+		was.Assume = s.Assume
+		return !inventory.DiffersOnlyInMark(was, *s)
 	}
+	setsFacts := slices.Contains(p.Fields, inventory.FieldNamed(inventory.FieldAssume))
 	if slices.ContainsFunc(p.Sensors, func(s inventory.Sensor) bool { return changed(next.Sensor(s.ID)) }) {
 		for _, v := range next.ChangedSince(old) { // Sources can clash only within a station.
 			for i := range int32(v.Len()) {
@@ -149,6 +155,8 @@ func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading
 		err := r.options(s, cells)
 		if err == nil && changed(s) {
 			err = cmp.Or(r.source(s), checkStoredOptions(old.Row(s.ID), s, stored))
+		} else if err == nil && setsFacts {
+			err = checkFacts(s)
 		}
 		if err != nil {
 			return atLine(lines[s.ID], err)
