@@ -1,12 +1,14 @@
 package layers
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
 )
 
 func TestEachRefusalReasonHasItsSection(t *testing.T) {
@@ -33,5 +35,14 @@ func TestTableOfColumnsMatchesTheInventory(t *testing.T) {
 	}
 	if listed != len(inventory.Fields) {
 		t.Errorf("docs/inventory.md lists %d of the %d columns", listed, len(inventory.Fields))
+	}
+}
+
+func TestTableOfFactsHasEachWordWithItsMeaning(t *testing.T) {
+	page := read("docs/inventory.md")
+	for _, w := range source.Words {
+		if row := fmt.Sprintf("| `%s` | `%s` | %s |", w.Name, strings.Join(w.Schemes, "`, `"), w.Meaning); !strings.Contains(page, row) {
+			t.Errorf("docs/inventory.md lacks the row\n%s", row)
+		}
 	}
 }
