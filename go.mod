@@ -2,6 +2,9 @@ module halden.example/bracket
 
 go 1.26.0
 
+// Many devices and brokers make their own certificates, with a random serial number that may be negative.
+godebug x509negativeserial=1
+
 tool github.com/tinylib/msgp
 
 require (
