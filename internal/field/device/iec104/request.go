@@ -37,6 +37,7 @@ type exchange struct {
 	repeated, rested bool
 	data             []*asdu.ASDU
 	last             *asdu.ASDU
+	arrived          arrived
 	// markerTook is zero until a marker of a group has ended. crowded says that other replies came while one was awaited.
 	markerTook time.Duration
 	crowded    bool
@@ -232,6 +233,9 @@ func (x *exchange) hear(a arrival) {
 	}
 	x.data = x.data[len(x.data)-r.kept:]
 	f, _ := frameOf(a.ASDU)
+	if a.CommonAddr == x.rtu.common && f.subject == r.subject && !r.byRead {
+		x.arrived[f.role] = true
+	}
 	x.confirmed = x.confirmed || a.CommonAddr == x.rtu.common && f.subject == r.last.subject
 	if x.confirmed && r.interrogates() && a.CommonAddr == x.rtu.common && (f.role == confirmation || f.role == refusal) {
 		x.rtu.pace.answeredAfter(x.idle)
@@ -267,7 +271,7 @@ func (x *exchange) outcome() (reply, error) {
 	case refused:
 		return reply{}, &iec104.NegativeError{ASDU: x.last}
 	case silent:
-		return reply{}, line.ErrLate
+		return reply{}, x.arrived.late()
 	case sharedPoint:
 		return reply{}, errSharedPoint
 	case tooManyOwed:
