@@ -132,6 +132,7 @@ func TestARunOutlivesTheArrivalOfASecondServer(t *testing.T) {
 		s.start(2)
 		s.admin = s.connect("")
 		s.awaitReady(2)
+		s.awaitReady(1) // Its majority now needs a beat from the newcomer.
 	})
 }
 
