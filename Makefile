@@ -28,7 +28,7 @@ test:
 
 # The longest begin first.
 test-timed:
-	@$(GO_TEST) $(FEW_AT_ONCE) ./internal/server ./cmd/bracket ./packaging $(TIMED_PACKAGES)
+	@$(GO_TEST) $(FEW_AT_ONCE) ./internal/server ./cmd/bracket ./internal/server/console ./packaging $(TIMED_PACKAGES)
 
 test-simulated:
 	@$(SIMULATE) $(GO_TEST) -p 2 -exec '"$(CURDIR)/internal/testkit/spread.sh"' $(SIMULATED_PACKAGES)
@@ -56,7 +56,7 @@ race-timed:
 	@! grep -A 60 -E 'WARNING: DATA RACE|^# halden|\[(build|setup) failed\]' $(OUT)/race.log
 
 race-simulated:
-	@BRACKET_SEARCH=tenth $(YIELD) $(GO_TEST) -race $(call raced,$(SIMULATED_PACKAGES))
+	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race $(call raced,$(SIMULATED_PACKAGES))
 
 .PHONY: build
 build:
