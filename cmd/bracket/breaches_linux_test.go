@@ -44,7 +44,7 @@ func newMeterSite(t *testing.T, servers int, value int32) *meterSite {
 			go s.answerReads(conn)
 		}
 	}()
-	csv := fmt.Sprintf("id,quantity,min,max,period_ms,source\nm,load,0,100,200,modbus://%s/holding/0?type=uint16\n", meter.Addr())
+	csv := fmt.Sprintf("id,quantity,min,max,period_ms,source,assume\nm,load,0,100,200,modbus://%s/holding/0?type=uint16,reports_loss sole_master\n", meter.Addr())
 	testtool.Must(t, os.WriteFile(filepath.Join(s.dir, "sensors.csv"), []byte(csv), 0o600))
 	for i := range servers {
 		s.startServer(i)
