@@ -64,9 +64,9 @@ func gridPoints(n int) (quantities []string, read func(point int) float64) {
 func (s *site) enrolMeters(quantities []string, periodMs int, read func(point int) float64) {
 	var csv strings.Builder
 	address := meters(s.t, read)
-	csv.WriteString("id,station,quantity,min,max,period_ms,feeder,source\n")
+	csv.WriteString("id,station,quantity,min,max,period_ms,feeder,source,assume\n")
 	for point, quantity := range quantities {
-		fmt.Fprintf(&csv, "%s-%d,north,%[1]s,0,300,%[3]d,%d,modbus://%s/holding/%d?type=float32&order=abcd\n", quantity, point, periodMs, point%4, address, 2*point)
+		fmt.Fprintf(&csv, "%s-%d,north,%[1]s,0,300,%[3]d,%d,modbus://%s/holding/%d?type=float32&order=abcd,reports_loss sole_master\n", quantity, point, periodMs, point%4, address, 2*point)
 	}
 	s.do(1, "PUT /v1/inventory?if_version=1&retire=3", csv.String(), nil)
 }

@@ -29,3 +29,16 @@ So the leader logs them again under the new key, in the way that a backup's trav
 
 **Files.** The guess that a last cell with no line break had been cut refused sound files, such as a patch from 100 to 10, and is gone. Such a cut now applies, as a cut between rows always did.
 The guess that a file with exactly the first release's columns holds decimals read 1255 as 1.255, and is gone too.
+
+**Cost.** One real server with credentials and Modbus rows, in seconds of its CPU. Each is one run on a very busy machine, so they show only the scale.
+
+| | 100,000 rows | 1,000,000 rows |
+| --- | --- | --- |
+| First apply at d92c87f0, with no column | 1.6 | 19 |
+| First apply with the column, and an audit entry | 3.5 | 30 |
+| Refusing the bare file, in under 1,000 bytes | 1.7 | 21 |
+| `set assume+=` on every row at level 1 (before the mend above: 2.5 and 33) | 1.3 | 15 |
+| `bracket level` | 0.5 | 6 |
+| The raise | 1.3 | 20 |
+
+Finding the needs parses each new source a second time, at about 6 µs. A third of that goes on a scale and an offset that most sources do not give.
