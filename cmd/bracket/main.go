@@ -36,8 +36,11 @@ type commands struct {
 	Version versionCommand   `cmd:"" help:"Print the version of this program."`
 }
 
-// services are the commands that must go on whatever becomes of their log or their terminal. A hangup stops the others in order.
+// services are the commands that must go on whatever becomes of their log or their terminal.
 var services = []string{"server", "station", "sensor run", "simulate"}
+
+// launchers start services, which a hangup would leave behind.
+var launchers = []string{"up", "bench", "hosts run"}
 
 func main() { os.Exit(int(run(os.Args[1:]))) }
 
@@ -63,9 +66,9 @@ func run(args []string) cli.ExitStatus {
 		return cli.Misused
 	}
 	report := func(err error) { parser.Errorf("%s", err) }
-	if !slices.Contains(services, parsed.Command()) {
+	if slices.Contains(launchers, parsed.Selected().Path()) {
 		onHangup(stop)
-	} else {
+	} else if slices.Contains(services, parsed.Selected().Path()) {
 		onHangup(func() { slog.Info("ignored SIGHUP: credentials are reread without it, and SIGTERM stops this program") })
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Otherwise a log collector that exits ends the program.
 		queue := cli.NewLogQueue(os.Stderr)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,5 +22,17 @@ func TestQueryPreparesFewCommandsAndKeepsEveryFlag(t *testing.T) {
 	few, all := newParser(t.Context(), "query").Model.Leaves(false), newParser(t.Context()).Model.Leaves(false)
 	if 4*len(few) > len(all) {
 		t.Errorf("a query prepares %d of the %d commands", len(few), len(all))
+	}
+}
+
+func TestEveryServiceAndLauncherIsACommand(t *testing.T) {
+	var all []string
+	for _, leaf := range newParser(t.Context()).Model.Leaves(false) {
+		all = append(all, leaf.Path())
+	}
+	for _, name := range slices.Concat(services, launchers) {
+		if !slices.Contains(all, name) {
+			t.Errorf("there is no command %q among %q", name, all)
+		}
 	}
 }
