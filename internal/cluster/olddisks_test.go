@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -450,6 +452,45 @@ func TestChaosWithOldDisks(t *testing.T) {
 	}
 }
 
+// These end with two logs that only a clock would put in order.
+func TestChaosThatEndsInAChoiceOfLogs(t *testing.T) {
+	for _, seed := range []uint64{93000203, 93000235} {
+		runOldDisks(t, seed)
+	}
+}
+
+var logsToChoose = regexp.MustCompile(`whichever of servers \[([\d ]+)\]`)
+
+// chooseALog follows the advice to choose, if a server gives it. The logs must truly conflict, and the chosen one must be kept.
+func (c *chaos) chooseALog() {
+	var named []string
+	for _, h := range c.hosts {
+		if match := logsToChoose.FindStringSubmatch(h.member.Status().Conflict); match != nil {
+			named = strings.Fields(match[1])
+		}
+	}
+	if named == nil {
+		return
+	}
+	chosen := c.hosts[must(strconv.Atoi(named[c.random.IntN(len(named))]))-1]
+	stateOf := func(h *host) []uint64 {
+		replayed := &host{w: c.world}
+		disk.Replay(h.disk.Stored.Clone(), replayed)
+		return replayed.state
+	}
+	wanted := stateOf(chosen)
+	if !slices.ContainsFunc(named, func(server string) bool {
+		other := stateOf(c.hosts[must(strconv.Atoi(server))-1])
+		shared := min(len(wanted), len(other))
+		return !slices.Equal(wanted[:shared], other[:shared])
+	}) {
+		c.fail("the servers wait for a choice, though the log of server %d conflicts with none", chosen.server)
+	}
+	c.t.Log("ended by a choice")
+	check(c.call(15*time.Second, chosen.member.AcceptRollback))
+	c.expectEverywhere(wanted[len(wanted)-1], 5*time.Second)
+}
+
 func runOldDisks(t *testing.T, seed uint64) {
 	w := newWorld(t, seed, 1+int(seed%3))
 	w.forked = true
@@ -502,6 +543,9 @@ func runOldDisks(t *testing.T, seed uint64) {
 				c.readmit(h)
 			}
 		}
+	}
+	if w.leader() == nil {
+		c.chooseALog()
 	}
 	w.settle(0)
 	w.expectEverywhere(w.change(w.leader(), true), time.Second)
