@@ -49,3 +49,15 @@ Waiting for a stray topic to show that would have left the first messages wrong.
 **One sample from one message.** Nothing was wrong. All the values of a message reach the sampler before it samples. 118 exact sums of four restless loads were all 1,000, at d92c87f0 too.
 
 **A find of the search.** At seed 67200307 of `TestConformingNodesStayTrue`, a birth was held up and its data came under new aliases. The station doubted that data, but let a metric's old value stand since no alias seemed to change it. Any change by alias now takes a doubted device's values back.
+
+## The searches
+
+All 21 searches of feeding ran the 2,000 seeds from 67200000, except that those of edits and jumps take a tenth and a third of them. The two finds above came from the first half of that range, and the searches with a broker were then run again from its start.
+
+| seeds | what they showed |
+| --- | --- |
+| 9 | A Sparkplug loss that left no gap, which cannot be seen. |
+| 67201476 | A copy of a birth in place of a lost one, which is of that kind. The judge does not name it so. It fails without these changes too. |
+| 67200584, 67200697, 67201306 | A refusal just after a birth. The first passes without these changes. |
+
+**A regression on the way.** The rule for mount points first dropped retained messages too, and blamed a renaming broker for every silent topic. A test of `bracket check` showed it, since its topic `kept` ends with its topic `t`.
