@@ -10,9 +10,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -23,6 +26,8 @@ const rereadEvery = time.Second
 type trust struct {
 	roots    *x509.CertPool // nil for the system's
 	sessions tls.ClientSessionCache
+	// ofSite says that the roots include a site's own authority.
+	ofSite bool
 	// revoked only grows, so a file that is old or half copied restores nothing.
 	revoked sync.Map
 }
@@ -46,6 +51,7 @@ func newTrust(ctx context.Context, caFile string) (*trust, error) {
 	if t.roots = x509.NewCertPool(); !t.roots.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
 	}
+	t.ofSite = hasSiteAuthority(text)
 	if err := t.learn(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", caFile, err)
 	}
@@ -57,6 +63,15 @@ func newTrust(ctx context.Context, caFile string) (*trust, error) {
 		}
 	}()
 	return t, nil
+}
+
+func hasSiteAuthority(text []byte) bool {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if c, err := x509.ParseCertificate(block.Bytes); err == nil && strings.HasPrefix(c.Subject.CommonName, api.SiteAuthorityPrefix) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *trust) learn(text []byte) error {
@@ -77,6 +92,9 @@ func (t *trust) learn(text []byte) error {
 
 // dial makes TLS connections that offer these protocols.
 func (t *trust) dial(dial dialer, protocols []string) dialer {
+	if t.ofSite {
+		protocols = append(slices.Clip(protocols), api.SiteTrustProtocol)
+	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ func secure(ctx context.Context, c *Config) (security, error) {
 		}
 	}
 	if c.Credentials == "" {
+		if c.HTTPCert != "" || c.HTTPKey != "" {
+			return security{}, errors.New("--http-cert and --http-key need --credentials, without which a server has no TLS")
+		}
 		return security{}, creds.RequireLoopback(addresses...)
 	}
 	identity, err := creds.Open(ctx, c.Credentials)
@@ -45,8 +49,12 @@ func secure(ctx context.Context, c *Config) (security, error) {
 	if !identity.Party().Server {
 		return security{}, fmt.Errorf("%s holds the credentials of a field process, not of a server", c.Credentials)
 	}
+	clients, err := withCompanyCertificate(ctx, c, identity.Listening(creds.Clients, "h2", "http/1.1"))
+	if err != nil {
+		return security{}, err
+	}
 	return security{
-		clients:     identity.Listening(creds.Clients, "h2", "http/1.1"),
+		clients:     clients,
 		fromPeers:   identity.Listening(creds.Servers),
 		toPeers:     identity.Dialing,
 		watchPeer:   identity.CloseWhenRevoked,
@@ -55,6 +63,23 @@ func secure(ctx context.Context, c *Config) (security, error) {
 		isRevoked:   identity.Revokes,
 		identity:    identity,
 	}, nil
+}
+
+func withCompanyCertificate(ctx context.Context, c *Config, site *tls.Config) (*tls.Config, error) {
+	if c.HTTPCert == "" && c.HTTPKey == "" {
+		return site, nil
+	}
+	if c.HTTPCert == "" || c.HTTPKey == "" {
+		return nil, errors.New("--http-cert and --http-key go together; if one file has both, give it twice")
+	}
+	company, err := creds.OpenCompany(ctx, c.HTTPCert, c.HTTPKey)
+	if err != nil {
+		return nil, fmt.Errorf("--http-cert: %w", err)
+	}
+	if host, _, err := net.SplitHostPort(c.httpForOthers()); err == nil && !company.Covers(host) {
+		slog.Warn("a console that loses its server looks for this one at a name that --http-cert lacks: give --http a name from the certificate", "name", host)
+	}
+	return company.Beside(site), nil
 }
 
 // revoke takes the revocations in the replicated log, which outlast any older copy of the credentials folder.

@@ -49,6 +49,8 @@ type Config struct {
 	PartitionSize uint32
 	Policy        string
 	Credentials   string
+	HTTPCert      string
+	HTTPKey       string
 	RecordMiB     uint32
 	AuditDays     *int
 	StopNotice    time.Duration

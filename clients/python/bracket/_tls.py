@@ -9,6 +9,8 @@ from typing import Any
 
 from . import _forks, _sockets
 
+SITE_AUTHORITY = "Bracket site "
+
 
 class _Socket(ssl.SSLSocket):
     """Waits for the network outside the gate, so that a fork never does."""
@@ -45,6 +47,9 @@ class _Socket(ssl.SSLSocket):
 def new_context(ca: str | None) -> ssl.SSLContext:
     with _forks.held_off():
         context = ssl.create_default_context(cafile=ca)
+    if ca and any(SITE_AUTHORITY in str(authority["subject"]) for authority in context.get_ca_certs()):
+        # A server that also has the company's certificate then shows the site's.
+        context.set_alpn_protocols(["http/1.1", "bracket-site"])
     context.sslsocket_class = _Socket
     return context
 

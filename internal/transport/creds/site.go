@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/base/durable"
 )
 
@@ -51,7 +52,7 @@ func Create(dir string, parties ...Party) (*Site, error) {
 
 func (s *Site) populate(parties []Party) error {
 	identity, err := s.sign(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Bracket site " + rand.Text()[:8]},
+		Subject:               pkix.Name{CommonName: api.SiteAuthorityPrefix + rand.Text()[:8]},
 		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,

@@ -32,6 +32,8 @@ type serverFlags struct {
 	PartitionSize uint32          `placeholder:"SENSORS" help:"Divide a site of twice this many sensors, or more, into partitions of about this size. Give every server the same. By default, the servers divide a site of over 300,000."`
 	Policy        string          `placeholder:"NAME" help:"How the sensors' bands are shaped. Leave it out for the default."`
 	Credentials   string          `placeholder:"DIR" help:"This server's folder from 'bracket credentials'. Needed on any address but loopback."`
+	HTTPCert      string          `name:"http-cert" placeholder:"FILE" help:"The company's certificate for clients, in PEM, followed by its intermediates. It is reread when it changes."`
+	HTTPKey       string          `name:"http-key" placeholder:"FILE" help:"The key of --http-cert, in PEM."`
 	RecordMiB     uint32          `name:"record-mib" default:"2048" env:"BRACKET_RECORD_MIB" help:"The most disk that the record of replies takes. With 0 nothing is recorded."`
 	AuditDays     *int            `placeholder:"DAYS" env:"BRACKET_AUDIT_DAYS" help:"How long the site keeps its audit trail. Give every server the same. The default is what was last given, or 90."`
 	StopNotice    time.Duration   `default:"5s" help:"How long to go on answering after SIGTERM with /readyz failing, so that a load balancer can notice. Ctrl-C skips it."`
