@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"reflect"
 	"strings"
@@ -23,13 +24,24 @@ func DecodeJSON(body []byte, into any) (err error) {
 	if err != nil {
 		return err
 	}
+	err = decodeStrictly(body, into)
+	if _, wrongType := errors.AsType[*json.UnmarshalTypeError](err); wrongType {
+		err = decodeStrictly(stringOrNumber.ReplaceAllFunc(body, func(token []byte) []byte { return []byte(asInteger(string(token))) }), into)
+	}
+	if err != nil {
+		return explainJSONError(err, into)
+	}
+	return nil
+}
+
+func decodeStrictly(body []byte, into any) error {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
-		return explainJSONError(err, into)
+		return err
 	}
 	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return Mistake("bad_json", "the body goes on after its JSON object, at byte %d", decoder.InputOffset())
+		return &api.Error{Code: "bad_json", Message: fmt.Sprint("the body goes on after its JSON object, at byte ", decoder.InputOffset())}
 	}
 	return nil
 }
@@ -71,7 +83,7 @@ func typeInWords(t reflect.Type) string {
 	switch t.Kind() {
 	case reflect.Bool:
 		return "true or false"
-	case reflect.Int, reflect.Uint32, reflect.Uint64:
+	case reflect.Int, reflect.Int32, reflect.Int64, reflect.Uint32, reflect.Uint64:
 		return "a whole number"
 	case reflect.Float64:
 		return "a number"

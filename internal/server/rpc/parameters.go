@@ -47,9 +47,9 @@ func parseInto(target any, text string) (err error) {
 	case *bool:
 		*target, err = strconv.ParseBool(text)
 	case *int:
-		*target, err = strconv.Atoi(text)
+		*target, err = strconv.Atoi(asInteger(text))
 	case *int64:
-		*target, err = strconv.ParseInt(text, 10, 64)
+		*target, err = strconv.ParseInt(asInteger(text), 10, 64)
 	case *time.Duration:
 		*target, err = time.ParseDuration(text)
 	default:
