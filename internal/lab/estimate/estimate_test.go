@@ -40,6 +40,18 @@ func TestEveryFormOfAnExportReadsAlike(t *testing.T) {
 		"Kepware":          "id,_NAME,_VALUE,_TIMESTAMP,_QUALITY\n1,z,1,1799280001,192\n2,a,7,1799280001,0\n3,b,2,1799279999,192\n4,a,1.5,1799279999,192\n",
 		"id beside a name": "id,name,time,value\na,Pump,1799279999,1.5\nb,Fan,1799279999,2\na,Pump,1799280001,\nz,a,1799280001,1\n",
 		"numbered rows":    ",time,a,b,z\n0,1799279999,1.5,2\n1,1799280001,Bad,,1\n",
+		"SQL Server":       "time,a,b,z\n2027-01-06 23:59:59.0000000 +01:00,1.5,2\n2027-01-06 23:00:01.0000000 +00:00,Bad,,1\n",
+		"Go":               "time,a,b,z\n2027-01-06 23:59:59 +0100 CET,1.5,2\n2027-01-07 01:00:01 +0200 CEST,Bad,,1\n",
+		".NET":             "time,a,b,z\n1/13/2027 11:59:59 PM +01:00,1.5,2\n1/13/2027 11:00:01 PM +00:00,Bad,,1\n",
+		"Oracle":           "time,a,b,z\n06-JAN-27 11.59.59.000000 PM,1.5,2\n07-JAN-27 12.00.01.000000 AM,Bad,,1\n",
+		"compact":          "time,a,b,z\n20270106T235959Z,1.5,2\n20270107T000001Z,Bad,,1\n",
+		"microseconds":     "time,a,b,z\n1799279999001000,1.5,2\n1799280001001000,Bad,,1\n",
+		"nanoseconds":      "time,a,b,z\n1799279999001000000,1.5,2\n1799280001001000000,Bad,,1\n",
+		"local and UTC":    "Time (Local),Time (UTC),a,b,z\n2026-10-25 02:59:59,2026-10-25 00:59:59,1.5,2\n2026-10-25 02:00:01,2026-10-25 01:00:01,Bad,,1\n",
+		"local and plain":  "LocalTime,Timestamp,a,b,z\n2026-10-25 02:59:59,2026-10-25 00:59:59,1.5,2\n2026-10-25 02:00:01,2026-10-25 01:00:01,Bad,,1\n",
+		"local and Unix":   "Date,Time,ts,a,b,z\n2026-10-25,02:59:59,1799279999,1.5,2\n2026-10-25,02:00:01,1799280001,Bad,,1\n",
+		"two dates":        "Date,Time,Date (UTC),Time (UTC),a,b,z\n2026-10-25,02:59:59,2026-10-25,00:59:59,1.5,2\n2026-10-25,02:00:01,2026-10-25,01:00:01,Bad,,1\n",
+		"a time twice":     "Date,Time,Timestamp,a,b,z\n2027-01-06,23:59:59,2027-01-06T23:59:59,1.5,2\n2027-01-07,00:00:01,2027-01-07T00:00:01,Bad,,1\n",
 		"no heading":       ",a,b,z\n1799279999000,1.5,2\n1799280001000,Bad,,1\n",
 	} {
 		e, err := ReadExport(strings.NewReader(text), site)
@@ -63,6 +75,7 @@ func TestAnExportThatCouldBeMisreadIsRefused(t *testing.T) {
 		"time,a\n2027-01-06 03:12,5 kW\n2027-01-06 03:13,x\n":             `the first is "5 kW" on line 2`,
 		"time,a\n2026-03-29 01:59:59 CET,1\n2026-03-29 03:00:00 NZDT,1\n": "zones CET and NZDT",
 		"time,a\n": "no readings",
+		"EventTime,Timestamp,a\n2027-01-06 03:12,2027-01-06 03:15,1\n": `"EventTime" and "Timestamp" give different times`,
 	} {
 		if _, err := ReadExport(strings.NewReader(text), site); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: got %v, want %s", text, err, cause)

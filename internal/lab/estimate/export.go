@@ -108,10 +108,12 @@ func (r *exportReader) takeRow(line int, cells []string) error {
 		}
 		return sheet.Tidy(cells[column])
 	}
-	var when string
-	for _, column := range r.layout.times {
-		when = strings.TrimSpace(when + " " + cell(column)) // A date and a time may each have a column.
+	if len(r.times.texts) == 0 {
+		if err := r.chooseTimes(cell); err != nil {
+			return err
+		}
 	}
+	when := joined(r.layout.times, cell)
 	switch {
 	case strings.TrimSpace(strings.Join(cells, "")) == "":
 		return nil

@@ -3,6 +3,7 @@ package estimate
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,10 +31,11 @@ func (t *times) add(line int, text string) int {
 
 var (
 	dateLayouts = []string{
-		"2006-01-02T", "2006-01-02 ", "2006/1/2 ", "2.1.2006 ", "2-Jan-06 ", "2-Jan-2006 ", "2 Jan 2006 ", "Jan 2, 2006 ",
+		"2006-01-02T", "2006-01-02 ", "20060102T", "2006/1/2 ", "2.1.2006 ", "2-Jan-06 ", "2-Jan-2006 ", "2 Jan 2006 ", "Jan 2, 2006 ",
 		"1/2/2006 ", "2/1/2006 ", "1-2-2006 ", "2-1-2006 ",
 	}
-	clockLayouts = []string{"15:04:05", "15:04:05Z07:00", "15:04:05Z0700", "15:04:05Z07", "15:04:05 MST", "15:04", "3:04:05 PM", "3:04 PM"}
+	clockLayouts = []string{"15:04:05", "15:04", "3:04:05 PM", "3:04 PM", "3.04.05 PM", "150405"}
+	zoneLayouts  = []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z07", " MST", " Z0700 MST"}
 )
 
 type timeReader func(text string) (time.Time, error)
@@ -42,20 +44,32 @@ func timeReaders() []timeReader {
 	readers := []timeReader{unixTime}
 	for _, date := range dateLayouts {
 		for _, clock := range clockLayouts {
-			readers = append(readers, func(text string) (time.Time, error) { return time.Parse(date+clock, text) })
+			for _, zone := range zoneLayouts {
+				readers = append(readers, layoutReader(date+clock+zone))
+			}
 		}
 	}
 	return readers
 }
 
-// unixTime takes seconds or milliseconds since 2001. A smaller number may be a spreadsheet's days, or anything.
+func layoutReader(layout string) timeReader {
+	hasOffset := strings.Contains(layout, "Z07")
+	return func(text string) (time.Time, error) {
+		at, err := time.Parse(layout, text)
+		if hasOffset { // Any name of its zone adds nothing.
+			at = at.UTC()
+		}
+		return at, err
+	}
+}
+
+// unixTime takes seconds, ms, µs or ns since 2001. A smaller number may be a spreadsheet's days, or anything.
 func unixTime(text string) (time.Time, error) {
 	n, err := strconv.ParseFloat(text, 64)
-	switch {
-	case err == nil && 1e9 <= n && n < 1e10:
-		return time.UnixMicro(int64(n * 1e6)), nil
-	case err == nil && 1e12 <= n && n < 1e13:
-		return time.UnixMicro(int64(n * 1e3)), nil
+	for _, perSecond := range []float64{1, 1e3, 1e6, 1e9} {
+		if err == nil && 1e9*perSecond <= n && n < 1e10*perSecond {
+			return time.UnixMicro(int64(math.Round(n * (1e6 / perSecond)))), nil
+		}
 	}
 	return time.Time{}, errors.New("not a Unix time")
 }
