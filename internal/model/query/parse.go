@@ -98,7 +98,7 @@ func parse(text string) (_ *statement, err error) {
 	p.decision = p.comparison()
 	p.refuseRankDecision(at)
 	if p.readBy(); strings.HasPrefix(p.rest(), "/") {
-		p.failAt(p.mark(), "to divide, write a factor, as in 0.001 * sum(load)")
+		p.refuseDivision()
 	} else if p.decision != nil && strings.HasPrefix(p.rest(), "*") {
 		p.failAt(p.mark(), compareByDifference)
 	}
@@ -109,6 +109,19 @@ func parse(text string) (_ *statement, err error) {
 		p.failAt(0, "only sums can be added, subtracted and scaled")
 	}
 	return &p.statement, p.err
+}
+
+func (p *parser) refuseDivision() {
+	at := p.mark()
+	if p.accept("/"); p.atNumber() {
+		p.failAt(at, "to divide, write a factor, as in 0.001 * sum(load)")
+	}
+	p.failAt(at, "a ratio cannot be asked; ask for each part, or compare it with a limit by subtracting, as in sum(load) - 0.9 * sum(head) > 0")
+}
+
+func (p *parser) atNumber() bool {
+	word := p.peekWord()
+	return word != "" && strings.ContainsAny(word[:1], "+-.0123456789")
 }
 
 func (p *parser) sign(otherwise float64) float64 {
@@ -127,7 +140,7 @@ func (p *parser) readOperand(sign float64) {
 		p.failAt(at, "a query takes at most %d sums", maxOperands)
 	}
 	p.operand, p.ownBy = operand{factor: sign}, nil
-	if word := p.peekWord(); word != "" && strings.ContainsAny(word[:1], "+-.0123456789") {
+	if p.atNumber() {
 		p.readFactor()
 		p.require("*")
 	}
