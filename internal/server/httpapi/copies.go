@@ -57,7 +57,8 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 	if err != nil {
 		return err
 	}
-	if sheet.Export(startDownload(w, "text/csv; charset=utf-8"), state.Site, state.Point(h.Cluster.Status().Cluster)) != nil {
+	file := startDownload(w, "text/csv; charset=utf-8")
+	if r.Method != http.MethodHead && sheet.Export(file, state.Site, state.Point(h.Cluster.Status().Cluster)) != nil {
 		panic(http.ErrAbortHandler) // A cut-off file must not look whole.
 	}
 	return nil
@@ -91,6 +92,8 @@ func (h *Handler) backUp(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 		return err
 	}
 	w.Header().Set("Content-Length", strconv.Itoa(saved.Size))
-	_ = saved.Save(startDownload(w, "application/json")) // A failed write means that the client has gone.
+	if file := startDownload(w, "application/json"); r.Method != http.MethodHead {
+		_ = saved.Save(file) // A failed write means that the client has gone.
+	}
 	return nil
 }

@@ -119,9 +119,9 @@ func New(c Config) *Handler {
 	h.route("GET /v1/tokens", registry.Admin, h.listTokens)
 	h.route("GET /v1/audit", registry.Operator, h.bulky(vast, h.searchTrail))
 	h.route(backupRoute, registry.Admin, h.bulky(vast, h.backUp))
-	h.route(profilesRoute, registry.Admin, plain(http.HandlerFunc(pprof.Index)))
-	h.route("GET /debug/pprof/profile", registry.Admin, plain(http.HandlerFunc(pprof.Profile)))
-	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))
+	h.route(profilesRoute, registry.Admin, profile(pprof.Index))
+	h.route("GET /debug/pprof/profile", registry.Admin, profile(pprof.Profile))
+	h.route("GET /debug/pprof/trace", registry.Admin, profile(pprof.Trace))
 
 	h.routeToLeader(admin.ApplyInventory, registry.Admin, byMemory)
 	h.routeToLeader(admin.PatchInventory, registry.Operator, bySite)
@@ -175,6 +175,16 @@ type endpoint func(w http.ResponseWriter, r *http.Request, who *registry.Token) 
 func plain(handler http.Handler) endpoint {
 	return func(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
 		handler.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// profile takes none for a HEAD, since that lasts as long as the caller asks.
+func profile(take http.HandlerFunc) endpoint {
+	return func(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+		if r.Method != http.MethodHead {
+			take(w, r)
+		}
 		return nil
 	}
 }

@@ -52,6 +52,9 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 
 	forbidBuffering(w)
 	writeHeader(w, http.StatusOK, "text/event-stream")
+	if r.Method == http.MethodHead {
+		return nil
+	}
 	ctx, end := context.WithCancelCause(r.Context())
 	stream := &eventStream{w: w, end: end}
 	var beating sync.WaitGroup
