@@ -89,7 +89,9 @@ func (s *stream) write(read <-chan struct{}) {
 			read = nil
 		case <-s.responses.Ready():
 		}
-		time.Sleep(min(writeGap, next.Sub(clock.Now())))
+		if s.owed.Load() > 1 { // A lone response has nothing to wait for.
+			time.Sleep(min(writeGap, next.Sub(clock.Now())))
+		}
 		for batch := waiting.next(s.responses.Take()); len(batch) > 0; batch = waiting.more(s.responses) {
 			began := clock.Now()
 			out = out[:0]
