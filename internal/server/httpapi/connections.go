@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// maxStreams is low because HTTP/2 looks through a connection's streams for each frame that it writes.
-	// A client with more queries in flight opens another connection.
-	maxStreams = 250
+	// maxStreams is all that a Java program may have in flight, since its client keeps one connection and fails the rest.
+	// It is no higher because HTTP/2 looks through a connection's open streams for each frame that it writes.
+	maxStreams = 2000
 	// idleTimeout closes a connection or a stream that has had no request for this long.
 	idleTimeout = 5 * time.Minute
 )
@@ -39,8 +39,7 @@ func (h *Handler) Server() *http.Server {
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,
-		// Failed handshakes are the caller's to see, and would let anyone fill the log.
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ErrorLog:          handshakeLog(slog.Default()),
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/internal/transport/socket"
@@ -62,5 +64,17 @@ func TestIdleConnectionsMakeRoomForNewOnes(t *testing.T) {
 	h.Queries.Reply(ticket, &api.Reply{Status: api.Answer})
 	if got := responseOn(t, waiting); !strings.Contains(got, `"answer"`) {
 		t.Errorf("the query in hand got %q", got)
+	}
+}
+
+// Java's client keeps one connection, and fails whatever does not fit on it.
+func TestOneHTTP2ConnectionTakesAThousandQueriesAtOnce(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	conn := listen(t, h)()
+	fmt.Fprint(conn, http2.ClientPreface)
+	frames := http2.NewFramer(conn, conn)
+	testtool.Must(t, frames.WriteSettings())
+	if most, _ := testtool.MustGet(frames.ReadFrame()).(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams); most < 1000 {
+		t.Errorf("it takes %d", most)
 	}
 }
