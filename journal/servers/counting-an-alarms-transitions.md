@@ -36,9 +36,14 @@ A site's name is a label of the targets. The servers have no name that outlasts 
 
 ## What the search's judge allows
 
-It no longer excuses a slow scrape or a hold before a removal. It now has rebuilds, outages of eleven minutes, a log that loses one proposal in ten, and both levels. It has three new allowances, and takes a hold after a rebuild for a new one (83000218 failed without that).
+It no longer excuses a slow scrape or a hold before a removal. It now has rebuilds, outages of eleven minutes, a log that loses one proposal in ten, and both levels. It has three new allowances, and takes a hold after a rebuild for a new one.
 A server of several that has been back for under two seconds need not tell of a hold. An unseen hold may fire for one evaluation more than three minutes.
 A hold from before a rebuild need only end at a no that is scraped two minutes after that.
+
+Of the 2,000 histories from 83000000, 1,994 passed at once. The other six passed once the judge took a hold after a rebuild for a new one. In the three that were traced, that hold was true, and came and went between two scrapes.
+The searches of standing decisions passed the same 2,000 seeds.
+
+With real processes, an alarm with a dead meter kept firing through an upgrade from d92c87f0, one server's going back, the raise to level 2, and a rebuild on empty disks. It ended 41 s after the next no.
 
 ## Building on it
 
