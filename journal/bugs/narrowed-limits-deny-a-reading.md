@@ -28,3 +28,6 @@ The search of breaches expected a dead sensor's limits to be tight again after a
 
 **Four seeds that were not the system's.** In 44013180 and 44013954 the judge credited a sensor with another's equal value, or took a band's edge for a reading.
 In 44011373 the simulator moved a restarted server's clock 95 minutes on, which excused a jump. Seed 44013516 was the system's: a copy left out the breaches that no disk had taken.
+
+**What was run.** With all these fixes, 2,000 new seeds of false limits passed (in runs of 50, from 93000000 and 97000000), as did 2,500 of breaches and 2,600 of jumps. None failed.
+Narrowing 9,000 live sensors at once on three real servers took 0.6 s, named none, and had left the log within seconds.
