@@ -41,13 +41,34 @@ func describeReply(r *api.Reply) string {
 	}
 	text.WriteString("\n")
 	text.WriteString(replyLists(r))
-	text.WriteString(replyTable("STATION\tSILENT FOR\tBLOCKING SENSORS", r.BlockedStations, func(b api.BlockedStation) []any {
-		return []any{b.Station, time.Duration(b.SilentMs) * time.Millisecond, strings.Join(b.Sensors, " ")}
-	}))
+	text.WriteString(blockerTable(r))
 	text.WriteString(replyTable("SENSOR\tSTATION\tINTERVAL\tSEQ\tWHY", r.Explain, func(e api.Explanation) []any {
 		return []any{e.Sensor, e.Station, intervalText(e.Low, e.High, ""), e.Seq, e.Why}
 	}))
 	return text.String()
+}
+
+// blockerTable keeps the interval on the screen when a whole region blocks. The stations that have been silent longest come first.
+// A reply names only its first blockers, and a station with none of those gets a row only if it is silent.
+func blockerTable(r *api.Reply) string {
+	const mostStations, mostSensors = 10, 8
+	shown := slices.DeleteFunc(slices.Clone(r.BlockedStations), func(b api.BlockedStation) bool { return len(b.Sensors) == 0 && b.SilentMs == 0 })
+	slices.SortStableFunc(shown, func(a, b api.BlockedStation) int { return cmp.Compare(b.SilentMs, a.SilentMs) })
+	shown = shown[:min(len(shown), mostStations)]
+	text := replyTable("STATION\tSILENT FOR\tBLOCKING SENSORS", shown, func(b api.BlockedStation) []any {
+		names := cmp.Or(strings.Join(b.Sensors[:min(len(b.Sensors), mostSensors)], " "), "(not named)")
+		if rest := len(b.Sensors) - mostSensors; rest > 0 {
+			names += fmt.Sprintf(" and %d more", rest)
+		}
+		return []any{b.Station, time.Duration(b.SilentMs) * time.Millisecond, names}
+	})
+	rest, atLeast := len(r.BlockedStations)-len(shown), ""
+	if rest == 0 {
+		return text
+	} else if len(r.BlockedStations) >= api.MaxBlockers {
+		atLeast = "at least "
+	}
+	return text + fmt.Sprintf("  and %s%d more stations; --json gives the reply's whole list\n", atLeast, rest)
 }
 
 const replyTimeLayout = "15:04:05.000"

@@ -51,6 +51,21 @@ func TestDescribeReply(t *testing.T) {
 	}
 }
 
+func TestRefusalThatManyStationsBlockIsBrief(t *testing.T) {
+	r := &api.Reply{Status: api.Refusal, Reason: api.TooSlow, BlockedStations: make([]api.BlockedStation, api.MaxBlockers)}
+	for i := range api.MaxBlockers {
+		r.Blockers = append(r.Blockers, "m"+strconv.Itoa(i))
+		r.BlockedStations[i].Station = "s" + strconv.Itoa(i)
+		r.BlockedStations[i/25].Sensors = append(r.BlockedStations[i/25].Sensors, r.Blockers[i])
+	}
+	r.BlockedStations[70].SilentMs = 9000
+	got := strings.Join(strings.Fields(describeReply(r)), " ")
+	want := "SENSORS s70 9s (not named) s0 0s m0 m1 m2 m3 m4 m5 m6 m7 and 17 more s1"
+	if !strings.Contains(got, want) || !strings.HasSuffix(got, "m82 and 17 more and at least 95 more stations; --json gives the reply's whole list") {
+		t.Errorf("got:\n%s", describeReply(r))
+	}
+}
+
 func TestExactValueIsPrintedWithoutTheNoiseOfRounding(t *testing.T) {
 	for value, want := range map[float64]string{
 		609.9999999999993: "610", -406.7500000000004: "-406.75", 0: "0",
