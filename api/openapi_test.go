@@ -51,6 +51,15 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 404, "DELETE /v1/out-of-service/nothing", "")
 
 	d.call(t, 200, "POST /v1/tokens", `{"name": "scada", "priority": "high", "budget": 100}`)
+	d.call(t, 200, "PUT /v1/roles/staff", `{"role": "reader"}`)
+	for _, path := range []string{"/v1/roles", "/v1/me", "/v1/sign-in"} {
+		d.call(t, 200, "GET "+path, "")
+	}
+	// The sandbox has no provider. The console's tests sign in at one.
+	d.call(t, 404, "POST /v1/sign-in/browser", `{"redirect_uri": "https://one.example/", "state": "s", "code_challenge": "c"}`)
+	d.call(t, 404, "POST /v1/sign-in/device", "")
+	d.call(t, 404, "POST /v1/sign-in", `{"device_code": "d"}`)
+	d.call(t, 400, "DELETE /v1/sign-in", "")
 	d.call(t, 200, "PUT /v1/questions/hot", `{"query": "max(temperature) > 0", "every_ms": 100, "for_ms": 1}`)
 	testtool.Eventually(t, "it holds", func() bool { return strings.Contains(d.call(t, 200, "GET /v1/questions/hot", ""), `"holds"`) })
 	for _, path := range []string{"/v1/costs", "/v1/questions", "/v1/status", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {
@@ -63,6 +72,7 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	}
 	d.call(t, 200, "PUT /v1/backup?dry_run=true", d.call(t, 200, "GET /v1/backup", ""))
 	d.call(t, 200, "DELETE /v1/questions/hot", "")
+	d.call(t, 200, "DELETE /v1/roles/staff", "")
 	d.call(t, 200, "DELETE /v1/tokens/scada", "")
 	d.call(t, 200, "GET /v1/inventory", "")
 	d.call(t, 200, "PUT /v1/inventory?dry_run=true", "id,quantity,min,max\ntemperature-0,temperature,0,1\nnew,load,0,1\n")

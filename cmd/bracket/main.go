@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"log/slog"
 	"os"
@@ -83,6 +84,9 @@ func run(args []string) cli.ExitStatus {
 	err = parsed.Run()
 	if status, ok := errors.AsType[cli.ExitStatus](err); ok {
 		return status
+	}
+	if cli.IsUnauthorized(err) {
+		err = fmt.Errorf("%w\nSet BRACKET_TOKEN, or unset it and run `bracket login` if the site has single sign-on", err)
 	}
 	if err != nil {
 		report(err)

@@ -17,11 +17,7 @@ import (
 // companyFiles returns the paths of an authority, and of a chain and a key for these hosts.
 func companyFiles(t *testing.T, hosts ...string) (root, cert, key string) {
 	t.Helper()
-	dir, company := t.TempDir(), testtool.NewCompany()
-	chain, secret := company.Issue("company", hosts...)
-	for name, content := range map[string][]byte{"root": company.Root, "cert": chain, "key": secret} {
-		testtool.Must(t, creds.WriteFile(dir, name, content))
-	}
+	dir := testtool.CompanyFolder(t, hosts...)
 	return filepath.Join(dir, "root"), filepath.Join(dir, "cert"), filepath.Join(dir, "key")
 }
 

@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/server/signin"
 	"halden.example/bracket/internal/transport/creds"
 	"halden.example/bracket/internal/transport/fieldlink"
 )
@@ -27,6 +28,7 @@ type security struct {
 	isSiteAdmin        func(secret string) bool
 	isRevoked          func(fingerprint string) bool
 	identity           *creds.Identity
+	provider           *signin.Provider
 }
 
 func secure(ctx context.Context, c *Config) (security, error) {
@@ -37,8 +39,8 @@ func secure(ctx context.Context, c *Config) (security, error) {
 		}
 	}
 	if c.Credentials == "" {
-		if c.HTTPCert != "" || c.HTTPKey != "" {
-			return security{}, errors.New("--http-cert and --http-key need --credentials, without which a server has no TLS")
+		if c.HTTPCert != "" || c.HTTPKey != "" || c.OIDC != (signin.Config{}) {
+			return security{}, errors.New("--http-cert, --http-key and the --oidc flags need --credentials, without which a server has no TLS and asks for no token")
 		}
 		return security{}, creds.RequireLoopback(addresses...)
 	}
@@ -53,7 +55,14 @@ func secure(ctx context.Context, c *Config) (security, error) {
 	if err != nil {
 		return security{}, err
 	}
+	var provider *signin.Provider
+	if c.OIDC != (signin.Config{}) {
+		if provider, err = signin.New(c.OIDC); err != nil {
+			return security{}, err
+		}
+	}
 	return security{
+		provider:    provider,
 		clients:     clients,
 		fromPeers:   identity.Listening(creds.Servers),
 		toPeers:     identity.Dialing,
@@ -80,6 +89,18 @@ func withCompanyCertificate(ctx context.Context, c *Config, site *tls.Config) (*
 		slog.Warn("a console that loses its server looks for this one at a name that --http-cert lacks: give --http a name from the certificate", "name", host)
 	}
 	return company.Beside(site), nil
+}
+
+// checkProvider only warns, since queries need no provider.
+func (g security) checkProvider(ctx context.Context) {
+	if g.provider == nil {
+		return
+	}
+	if err := g.provider.Check(ctx); err == nil {
+		slog.Info("people can sign in", "issuer", g.provider.Issuer)
+	} else if ctx.Err() == nil {
+		slog.Warn("nobody can sign in here yet", "cause", err)
+	}
 }
 
 // revoke takes the revocations in the replicated log, which outlast any older copy of the credentials folder.

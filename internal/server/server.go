@@ -31,6 +31,7 @@ import (
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/signin"
 	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/transport/fieldlink"
 	"halden.example/bracket/internal/transport/peer"
@@ -51,6 +52,7 @@ type Config struct {
 	Credentials   string
 	HTTPCert      string
 	HTTPKey       string
+	OIDC          signin.Config
 	RecordMiB     uint32
 	AuditDays     *int
 	StopNotice    time.Duration
@@ -115,6 +117,7 @@ func Run(stop context.Context, c Config) error {
 	slog.Info("listening", "server", c.ID, "http", c.HTTP, "field", c.Field, "peers", c.peerListen(), "tls", c.Credentials != "")
 	parts := s.start(ctx, &c, fail)
 	parts.Go(func() { guards.shareRevocations(ctx, s.handler.Admin, sharedRevocations) })
+	parts.Go(func() { guards.checkProvider(ctx) })
 	parts.Go(func() { s.offerWitnesses(ctx, guards) })
 	parts.Go(func() { s.tellRevocations(ctx, guards) })
 	select {
@@ -234,7 +237,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, FirstLevel: s.firstLevel, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), AuditDays: *auditDays, Memory: memory.Limit()},
 		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP,
-		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
+		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, Provider: guards.provider, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {
 		web.Sandbox = &httpapi.Sandbox{Controls: c.Sandbox, Isolate: s.mesh.Isolate}

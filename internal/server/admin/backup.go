@@ -113,6 +113,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		// Before its first restore, a new cluster has revoked none of the backup's tokens.
 		inDoubt := (!foreign || len(a.Cluster.Status().Supersedes) > 0) && state.RevokedUnnamedSince(saved)
 		doubted := func(t registry.Token) bool { return inDoubt && !slices.Contains(revive, t.Name) }
+		r.restoreMappings(state, saved.Roles, change)
 		r.revokeRestored(state, saved, change)
 		if err := r.restoreTokens(state, saved.Tokens, ended, doubted, change); err != nil {
 			return nil, err

@@ -38,6 +38,9 @@ type Applied struct {
 	NewSecrets map[string]string `json:"new_secrets,omitempty"`
 	// QuestionsRestored names the backup's standing questions that the cluster did not have.
 	QuestionsRestored []string `json:"questions_restored,omitempty"`
+	// RolesRestored and RolesLeftOut name the backup's groups whose mappings the cluster did not have.
+	RolesRestored []string `json:"roles_restored,omitempty"`
+	RolesLeftOut  []string `json:"roles_left_out,omitempty"`
 	// QuestionsLeftAlone and TokensLeftAlone say how the cluster still differs from the backup.
 	QuestionsLeftAlone LeftAlone `json:"questions_left_alone,omitzero"`
 	TokensLeftAlone    LeftAlone `json:"tokens_left_alone,omitzero"`

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -62,31 +63,40 @@ func checkInScope(operator *registry.Token, site *inventory.Site, outside string
 	if operator == nil || operator.Scope == "" {
 		return nil
 	}
-	if err := findOutside(operator.Scope, site, outside, ids); err != nil {
+	if err := findOutside(operator.Scopes(), site, outside, ids); err != nil {
 		return forbid("%s may change only the sensors in %s, and %v", operator.Name, operator.Scope, err)
 	}
 	return nil
 }
 
-func findOutside(text string, site *inventory.Site, outside string, ids []string) error {
-	scope, err := scopeIn(site, text)
-	if err != nil {
-		return err
-	}
-	byPartition := map[uint64][]int32{}
+func findOutside(scopes []string, site *inventory.Site, outside string, ids []string) error {
+	left := map[uint64][]int32{} // by partition
 	for _, id := range ids {
 		partition, sensor, _ := site.Find(id)
-		byPartition[partition] = append(byPartition[partition], sensor)
+		left[partition] = append(left[partition], sensor)
 	}
-	for partition, sensors := range byPartition {
-		inside, err := scope.Keep(partition, slices.Clone(sensors))
+	var unfit error // One group's scope that no longer fits the inventory must not cost a person the others.
+	for _, text := range scopes {
+		scope, err := scopeIn(site, text)
 		if err != nil {
-			return err
+			unfit = err
+			continue
 		}
-		for i, sensor := range sensors {
-			if i == len(inside) || inside[i] != sensor {
-				return fmt.Errorf("%q %s one of them", site.Slices()[partition].ID(sensor), outside)
+		for partition, sensors := range left {
+			inside, err := scope.Keep(partition, slices.Clone(sensors))
+			if err != nil {
+				return err
 			}
+			slices.Sort(inside)
+			left[partition] = slices.DeleteFunc(sensors, func(sensor int32) bool {
+				_, found := slices.BinarySearch(inside, sensor)
+				return found
+			})
+		}
+	}
+	for partition, sensors := range left {
+		if len(sensors) > 0 {
+			return cmp.Or(unfit, fmt.Errorf("%q %s one of them", site.Slices()[partition].ID(sensors[0]), outside))
 		}
 	}
 	return nil

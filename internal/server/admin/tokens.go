@@ -27,21 +27,29 @@ type NewToken struct {
 
 const maxExpiresInMs = 10 * 365 * 24 * 60 * 60 * 1000
 
-func (n *NewToken) token(state *registry.State, hash registry.Hash, now time.Time) (registry.Token, error) {
-	token := registry.Token{Name: n.Name, Role: n.Role, Priority: n.Priority, Budget: n.Budget, Hash: hash}
+func (n *NewToken) token(state *registry.State, hash registry.Hash, now time.Time) (token registry.Token, err error) {
+	token = registry.Token{Name: n.Name, Role: n.Role, Priority: n.Priority, Budget: n.Budget, Hash: hash}
 	if lasts := n.ExpiresInMs; lasts != nil {
 		if *lasts < 1 || *lasts > maxExpiresInMs {
 			return token, fmt.Errorf("a token must expire in 1 ms to ten years, not in %d ms", *lasts)
 		}
 		token.ExpiresAtMs = now.UnixMilli() + *lasts
 	}
-	if n.Scope != nil {
-		if _, err := scopeIn(state.Site, *n.Scope); err != nil {
-			return token, fmt.Errorf("the scope: %w", err)
-		}
-		token.Scope = *n.Scope
+	if slices.ContainsFunc(state.SignInsOf(n.Name), func(t registry.Token) bool { return !t.Expired(now) }) {
+		return token, fmt.Errorf("a person named %q is signed in", n.Name)
 	}
-	return token, nil
+	token.Scope, err = checkedScope(state, n.Scope)
+	return token, err
+}
+
+func checkedScope(state *registry.State, scope *string) (string, error) {
+	if scope == nil {
+		return "", nil
+	}
+	if _, err := scopeIn(state.Site, *scope); err != nil {
+		return "", fmt.Errorf("the scope: %w", err)
+	}
+	return *scope, nil
 }
 
 // IssuedToken holds the only copy of a token's secret.
@@ -88,12 +96,18 @@ func (a *Admin) revokeToken(ctx context.Context, call *rpc.Call) (any, error) {
 	}
 	var found bool
 	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		i := slices.IndexFunc(state.Tokens, func(t registry.Token) bool { return t.Name == call.Name })
-		if found = i >= 0; !found {
+		// A fingerprint, unlike a shorter list, can be merged from a log that has diverged.
+		var fingerprints []string
+		if i := slices.IndexFunc(state.Tokens, func(t registry.Token) bool { return t.Name == call.Name }); i >= 0 {
+			fingerprints = state.Revoking(state.Tokens[i])
+		}
+		for _, t := range state.SignInsOf(call.Name) {
+			fingerprints = append(fingerprints, t.Fingerprint())
+		}
+		if found = fingerprints != nil; !found {
 			return nil, nil
 		}
-		// A fingerprint, unlike a shorter list, can be merged from a log that has diverged.
-		return &registry.Change{Revoked: state.Revoking(state.Tokens[i])}, nil
+		return &registry.Change{Revoked: fingerprints}, nil
 	})
 	if err != nil {
 		return nil, err

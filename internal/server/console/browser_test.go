@@ -17,10 +17,22 @@ func TestInChromium(t *testing.T) {
 }
 
 func TestAShiftWithTokensAndTLS(t *testing.T) {
-	command, program := inChromium(t, "test/shift.test.js"), filepath.Join(t.TempDir(), "bracket")
+	run(t, withOwnSite(t, "test/shift.test.js"))
+}
+
+func TestSignInAtARealProvider(t *testing.T) {
+	testtool.NodePackage(t, "testdata/provider")
+	command := withOwnSite(t, "test/signin.test.js")
+	command.Env = append(command.Env, "COMPANY="+testtool.CompanyFolder(t, "127.0.0.1", "127.0.0.2", "127.0.0.3"))
+	run(t, command)
+}
+
+func withOwnSite(t *testing.T, script string) *exec.Cmd {
+	t.Helper()
+	command, program := inChromium(t, script), filepath.Join(t.TempDir(), "bracket")
 	run(t, exec.CommandContext(t.Context(), "go", "build", "-o", program, "halden.example/bracket/cmd/bracket"))
 	command.Env = append(command.Env, "BRACKET="+program, fmt.Sprint("PORT=", testtool.Ports(t)))
-	run(t, command)
+	return command
 }
 
 func inChromium(t *testing.T, script string) *exec.Cmd {

@@ -16,6 +16,8 @@ import (
 // local is whoever calls a loopback server that asks for no token.
 var local = &registry.Token{Name: "local", Role: registry.Admin, Priority: registry.Normal}
 
+var errCrossOrigin = rpc.Fail(http.StatusForbidden, "cross_origin", "pages from other origins may not call this server")
+
 var errTokenInDoubt = rpc.Unavailable("this server does not know the token, but it has not caught up with the others; the first administrator's works meanwhile")
 
 // authorize returns who is calling, if they may, and otherwise logs the denial.
@@ -27,7 +29,7 @@ func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Toke
 
 func (h *Handler) checkAccess(r *http.Request, need registry.Role) (*registry.Token, error) {
 	if fromAnotherOrigin(r) {
-		return nil, rpc.Fail(http.StatusForbidden, "cross_origin", "pages from other origins may not call this server")
+		return nil, errCrossOrigin
 	}
 	if h.IsSiteAdmin == nil {
 		// This defeats DNS rebinding, in which a foreign page's own name comes to point at this machine.

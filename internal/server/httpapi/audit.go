@@ -75,8 +75,9 @@ func readTrailSearch(rawQuery string, now time.Time) (s trail.Search, err error)
 func shownToOperator(who *registry.Token, state *registry.State) func(trail.Kind, string) bool {
 	inScope := sync.OnceValue(func() map[string]bool {
 		inside := map[string]bool{}
-		if scope, err := query.ParseScope(who.Scope); err == nil {
-			ids, _ := scope.IDs(state.Site) // A scope that no longer fits the inventory has no sensors.
+		for _, text := range who.Scopes() {
+			scope, _ := query.ParseScope(text) // It was checked when the token was made.
+			ids, _ := scope.IDs(state.Site)    // A scope that no longer fits the inventory has no sensors.
 			for _, id := range ids {
 				inside[id] = true
 			}

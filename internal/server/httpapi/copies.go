@@ -74,9 +74,9 @@ func (h *Handler) listTokens(w http.ResponseWriter, r *http.Request, _ *registry
 	if err != nil {
 		return err
 	}
-	list := TokenList{append([]registry.Token{}, state.Tokens...)}
-	for i := range list.Tokens {
-		list.Tokens[i].Hash = registry.Hash{}
+	list := TokenList{[]registry.Token{}}
+	for _, token := range state.AllTokens() {
+		list.Tokens = append(list.Tokens, token.Shown())
 	}
 	writeJSON(w, list)
 	return nil

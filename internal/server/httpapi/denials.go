@@ -9,8 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/signin"
 	"halden.example/bracket/internal/server/trail"
 )
 
@@ -18,8 +20,8 @@ import (
 // Tokens that the site knows have as many again, so that strangers cannot crowd them out.
 const denialPeriod, loggedDenials, loggedDenialsEach = time.Minute, 30, 15
 
-// denialReasons are the values of bracket_denied_total's label. The last three are also codes of errors.
-var denialReasons = []string{"no_token", "unknown_token", "revoked_token", "expired_token", "forbidden", "cross_origin", "bad_host"}
+// denialReasons are the values of bracket_denied_total's label. From forbidden on, they are also codes of errors.
+var denialReasons = []string{"no_token", "unknown_token", "revoked_token", "expired_token", "forbidden", "cross_origin", "bad_host", signin.Failed, signin.ProviderFailed, admin.NoRole}
 
 // denial has the route and not the path, since a caller may put anything there.
 type denial struct{ reason, by, address, route string }
@@ -59,6 +61,10 @@ func (h *Handler) noteDenial(r *http.Request, err error) {
 	default:
 		d.reason = "unknown_token"
 	}
+	h.deny(d, failure)
+}
+
+func (h *Handler) deny(d denial, failure *rpc.Error) {
 	h.metrics.denied.WithLabelValues(d.reason).Inc()
 	h.denials.add(d, failure.Body.Message)
 }

@@ -22,6 +22,7 @@ import (
 	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/server/signin"
 	"halden.example/bracket/internal/server/standing"
 )
 
@@ -57,6 +58,8 @@ type Config struct {
 	IsSiteAdmin func(secret string) bool
 	// IsRevoked, if set, knows the revocations that other servers have told of, which the registry here may lack.
 	IsRevoked func(fingerprint string) bool
+	// Provider is nil if nobody can sign in.
+	Provider *signin.Provider
 	// ExpectInventory keeps the server unready until the cluster has its first inventory.
 	ExpectInventory bool
 	Sandbox         *Sandbox
@@ -137,6 +140,7 @@ func New(c Config) *Handler {
 	h.routeToLeader(admin.RemoveServer, registry.Admin, 0)
 	h.routeToLeader(admin.ShowLevels, registry.Admin, 0)
 	h.routeToLeader(admin.RaiseLevel, registry.Admin, maxBodyBytes)
+	h.routeSignIn()
 
 	h.Admin.Peers.Handle(statusOperation, h.leaderStatus)
 	if c.Sandbox != nil {

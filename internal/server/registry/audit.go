@@ -79,11 +79,10 @@ func (s *State) Describe(c *Change) (*trail.Draft, error) {
 		setting("restored_entries", 0, s.Trail.Lacking(c.Restore.Trail))
 	}
 	// A token is told from one that takes its name by its hash, which is not shown.
-	revokedTokens := describeAll(draft, trail.Token, s.Tokens, next.Tokens, func(t Token) (Hash, string, any) {
-		hash := t.Hash
-		t.Hash = Hash{}
-		return hash, t.Name, t
-	})
+	byHash := func(t Token) (Hash, string, any) { return t.Hash, t.Name, t.Shown() }
+	ended, added := s.signInsChanged(&next, c)
+	describeAll(draft, trail.Role, s.Mappings, next.Mappings, func(m Mapping) (string, string, any) { return m.Group, m.Group, m })
+	revokedTokens := describeAll(draft, trail.Token, s.Tokens, next.Tokens, byHash) + describeAll(draft, trail.Token, ended, added, byHash)
 	if revokedTokens == 0 { // A fingerprint may be a token's hash, so they are only counted.
 		setting("revoked_credentials", 0, len(next.Revoked)-len(s.Revoked))
 	}

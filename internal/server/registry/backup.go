@@ -39,6 +39,7 @@ type Backup struct {
 	Edits     History         `json:"edits,omitempty"`
 	Breaches  []breach.Breach `json:"breaches,omitempty"`
 	Level     uint32          `json:"level,omitempty"`
+	Roles     Mappings        `json:"roles,omitempty"`
 	// Audit is for trail.Load.
 	Audit []byte `json:"audit,omitempty"`
 	// Inventory is CSV, with the out-of-service marks.
@@ -62,6 +63,7 @@ func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
 	if s.LevelInForce() >= wire.Level2 {
 		b.Format, b.Level, b.Audit = backupFormat, s.LevelInForce(), s.Trail.Save()
 	}
+	b.Roles = s.Mappings
 	f := &BackupFile{head: b, site: s.Site}
 	f.head.Checksum, f.Size, err = b.sum(f.writeRows)
 	f.Size += len("\n")
@@ -183,5 +185,5 @@ func ReadBackup(data []byte) (*Backup, error) {
 	if b.Format < 3 {
 		b.Clusters = []string{cluster.Unnamed}
 	}
-	return &b, CheckTokens(b.Tokens)
+	return &b, errors.Join(CheckTokens(b.Tokens), b.Roles.Check())
 }

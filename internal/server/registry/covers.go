@@ -32,5 +32,6 @@ func (s *State) Covers(earlier *State) bool {
 	lostQuestion := slices.ContainsFunc(earlier.Questions, func(q api.Standing) bool {
 		return !slices.ContainsFunc(s.Questions, func(kept api.Standing) bool { return reflect.DeepEqual(kept, q) })
 	})
-	return hadInventory && !lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
+	sameRoles := !earlier.EverMapped || slices.Equal(s.Mappings, earlier.Mappings)
+	return sameRoles && hadInventory && !lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
 }

@@ -56,6 +56,11 @@ type State struct {
 	// Inherited is the history in the last backup of another cluster that was restored and had any.
 	Inherited History
 	Tokens    []Token
+	// SignIns has the tokens of people who have signed in, oldest first.
+	SignIns  []Token
+	Mappings Mappings
+	// EverMapped says that this cluster has had a mapping.
+	EverMapped bool
 	// NoneRevoked says that this cluster has never revoked a token. It is false if that is not known.
 	NoneRevoked bool
 	// Revoked holds the fingerprints of revoked certificates and tokens, sorted. It only grows.
@@ -105,6 +110,10 @@ type Change struct {
 	// SetTokens says that Tokens replaces the list, even if it is empty.
 	SetTokens bool
 	Tokens    []Token
+	SignIn    *SignInChange
+	// SetMappings is as SetTokens.
+	SetMappings bool
+	Mappings    Mappings
 	// Revoked adds to State.Revoked, and removes the tokens that it names.
 	Revoked []string
 	// PutQuestions adds standing questions, or replaces those of the same names.
@@ -168,6 +177,9 @@ type snapshot struct {
 	Placement     placement.Table
 	Trail         trail.Trail
 	Alarms        alarms.Ledger
+	SignIns       []Token
+	Mappings      Mappings
+	EverMapped    bool
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -245,7 +257,7 @@ func (r *Registry) Snapshot() []byte {
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Tokens: s.Tokens, History: s.History, Inherited: s.Inherited,
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
-		Trail: s.Trail, Alarms: s.Alarms,
+		Trail: s.Trail, Alarms: s.Alarms, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -264,9 +276,11 @@ func (r *Registry) publish(next State, err error) {
 		r.fail(fmt.Errorf("replicated state: %w", err))
 		return
 	}
-	next.byHash = make(map[Hash]*Token, len(next.Tokens))
-	for i := range next.Tokens {
-		next.byHash[next.Tokens[i].Hash] = &next.Tokens[i]
+	next.byHash = make(map[Hash]*Token, len(next.Tokens)+len(next.SignIns))
+	for _, list := range [][]Token{next.Tokens, next.SignIns} {
+		for i := range list {
+			next.byHash[list[i].Hash] = &list[i]
+		}
 	}
 	if next.Site != r.State().Site {
 		if r.expect != nil {
@@ -343,6 +357,9 @@ func (s *State) settingsAfter(c *Change) State {
 	if len(c.Revoked) > 0 && slices.ContainsFunc(next.Tokens, next.RevokesToken) {
 		next.Tokens, next.NoneRevoked = slices.DeleteFunc(slices.Clone(next.Tokens), next.RevokesToken), false
 	}
+	if next.SignIns = next.signInsAfter(c); c.SetMappings {
+		next.Mappings, next.EverMapped = c.Mappings, true
+	}
 	return next
 }
 
@@ -360,6 +377,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
+		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms,
 	}, err
 }

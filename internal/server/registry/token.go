@@ -69,6 +69,8 @@ type Token struct {
 	// Scope, unless empty, selects the only sensors that an operator may change.
 	Scope string `json:"scope,omitempty"`
 	Hash  Hash   `json:"sha256,omitzero"`
+	// Person is nil unless the token came from a sign-in.
+	Person *Person `json:"person,omitempty"`
 	// RestoredFrom is its fingerprint in the backup that brought it here, if one did. Earlier releases drop it.
 	RestoredFrom string `json:"-"`
 }
@@ -76,6 +78,12 @@ type Token struct {
 // Expired reports whether the token's time is over.
 func (t Token) Expired(now time.Time) bool {
 	return t.ExpiresAtMs != 0 && now.UnixMilli() >= t.ExpiresAtMs
+}
+
+// Shown is the token without its hash.
+func (t Token) Shown() Token {
+	t.Hash = Hash{}
+	return t
 }
 
 // Token returns the one with this hash, even if it has expired, or nil.
@@ -121,6 +129,16 @@ func (s *State) TokensWith(added Token, now time.Time) []Token {
 	return append(tokens, added)
 }
 
+func checkRights(role Role, scope string) error {
+	if !slices.Contains(roles, role) {
+		return fmt.Errorf("role must be reader, operator or admin, not %.40q", role)
+	}
+	if scope != "" && role != Operator {
+		return fmt.Errorf("a scope limits what an operator may change, so it cannot go with the role %s", role)
+	}
+	return nil
+}
+
 // CheckTokens says what is wrong with a list of tokens.
 func CheckTokens(tokens []Token) error {
 	if len(tokens) > maxTokens {
@@ -128,19 +146,17 @@ func CheckTokens(tokens []Token) error {
 	}
 	taken := map[string]bool{SiteAdmin: true}
 	for _, t := range tokens {
-		switch {
+		switch rightsErr := checkRights(t.Role, t.Scope); {
 		case !plainName.MatchString(t.Name):
 			return fmt.Errorf("token name %.70q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", t.Name)
 		case taken[t.Name]:
 			return fmt.Errorf("there is already a token named %q", t.Name)
-		case !slices.Contains(roles, t.Role):
-			return fmt.Errorf("role must be reader, operator or admin, not %.40q", t.Role)
+		case rightsErr != nil:
+			return rightsErr
 		case t.Priority != Low && t.Priority != Normal && t.Priority != High:
 			return fmt.Errorf("priority must be low, normal or high, not %.40q", t.Priority)
 		case !(t.Budget >= 0) || math.IsInf(t.Budget, 0):
 			return fmt.Errorf("budget must be a finite number, zero or more, not %v", t.Budget)
-		case t.Scope != "" && t.Role != Operator:
-			return fmt.Errorf("a scope limits what an operator may change, so it cannot go with the role %s", t.Role)
 		case t.Hash == Hash{}:
 			return fmt.Errorf("token %q has no sha256", t.Name)
 		}

@@ -53,6 +53,7 @@ const (
 	Sensor   Kind = "sensor"
 	Question Kind = "question"
 	Token    Kind = "token"
+	Role     Kind = "role"
 	Server   Kind = "server"
 	Site     Kind = "site"
 )

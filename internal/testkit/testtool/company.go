@@ -8,6 +8,9 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"os"
+	"path/filepath"
+	"testing"
 	"time"
 )
 
@@ -45,6 +48,17 @@ func (c *Company) Issue(name string, hosts ...string) (chain, key []byte) {
 	}
 	leaf := issue(template, c.issuer)
 	return append(leaf.pem, c.issuer.pem...), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: MustGet(x509.MarshalPKCS8PrivateKey(leaf.key))})
+}
+
+// CompanyFolder returns one with the files root, cert and key: a new authority, and a chain and a key from it for these hosts.
+func CompanyFolder(tb testing.TB, hosts ...string) string {
+	tb.Helper()
+	dir, company := tb.TempDir(), NewCompany()
+	chain, key := company.Issue("company", hosts...)
+	for name, content := range map[string][]byte{"root": company.Root, "cert": chain, "key": key} {
+		Must(tb, os.WriteFile(filepath.Join(dir, name), content, 0o600))
+	}
+	return dir
 }
 
 func issue(template *x509.Certificate, by *issued) *issued {

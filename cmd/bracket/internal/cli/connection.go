@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/client"
 )
 
@@ -23,7 +25,26 @@ type StreamFlag struct {
 
 // Connect returns a client, which the caller must close.
 func (f *ConnectionFlags) Connect() (*client.Client, error) {
-	return client.New(client.Config{Servers: f.Server, Near: f.Near, Token: f.Token, CAFile: f.CA, NoStream: f.NoStream})
+	config, err := f.Config()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+// Config has the user's sign-in, unless a token was given.
+func (f *ConnectionFlags) Config() (config client.Config, err error) {
+	config = client.Config{Servers: f.Server, Near: f.Near, Token: f.Token, CAFile: f.CA, NoStream: f.NoStream}
+	if f.Token == "" {
+		config.Token, err = f.SavedToken()
+	}
+	return config, err
+}
+
+// IsUnauthorized reports whether a server got no token, or one that it does not honour.
+func IsUnauthorized(err error) bool {
+	answer, ok := errors.AsType[*api.Error](err)
+	return ok && answer.Code == "unauthorized"
 }
 
 // Call makes one request of whichever server can take it.

@@ -84,6 +84,8 @@ func printRestored(a *admin.Applied) error {
 	printNames("Tokens left out, since they expired or were revoked after the backup", a.TokensLeftOut, "")
 	printNames("NOT RESTORED: these tokens may have been revoked after the backup", a.TokensInDoubt,
 		"\nTo get one back, restore again with --revive NAME.")
+	printNames("Groups that get their roles back", a.RolesRestored, "")
+	printNames("NOT RESTORED: the roles of these groups may have been changed or removed after the backup", a.RolesLeftOut, "\nTo get one back, run `bracket role map`.")
 	printNames("Tokens that this backup revokes", a.TokensRevoked, "")
 	if len(a.TokensRestored) == 0 {
 		return nil

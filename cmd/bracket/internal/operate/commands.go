@@ -10,8 +10,11 @@ type Commands struct {
 	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`
 	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, put it back, or run a device on the sensor link."`
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
+	Role      roleCommand      `cmd:"" help:"Say which role each group's members get when they sign in."`
+	Login     loginCommand     `cmd:"" help:"Sign in with your company account. Later commands use that for 12 hours."`
+	Logout    logoutCommand    `cmd:"" help:"End the sign-in that 'login' made."`
 	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
 	Level     levelCommand     `cmd:"" help:"Show how far an upgrade has got, or finish it by raising the site's level."`
-	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions, the tokens and the audit trail to a file."`
+	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions, the tokens, the roles and the audit trail to a file."`
 	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back the standing questions and tokens that the site lacks. Those tokens get new secrets. Questions and tokens that the site has are left as they are."`
 }

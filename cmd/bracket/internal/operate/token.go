@@ -15,8 +15,8 @@ import (
 
 type tokenCommand struct {
 	Add    tokenAddCommand    `cmd:"" help:"Make a token and print it. It cannot be shown again."`
-	Revoke tokenRevokeCommand `cmd:"" help:"End a token, and its open watches."`
-	List   tokenListCommand   `cmd:"" help:"List the tokens that 'token add' made."`
+	Revoke tokenRevokeCommand `cmd:"" help:"End a token, or all of a person's sign-ins, and their open watches."`
+	List   tokenListCommand   `cmd:"" help:"List the tokens that 'token add' made, and then those of people who have signed in."`
 }
 
 type tokenAddCommand struct {

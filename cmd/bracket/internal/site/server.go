@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/server"
+	"halden.example/bracket/internal/server/signin"
 	"halden.example/bracket/internal/server/trail"
 )
 
@@ -34,6 +35,7 @@ type serverFlags struct {
 	Credentials   string          `placeholder:"DIR" help:"This server's folder from 'bracket credentials'. Needed on any address but loopback."`
 	HTTPCert      string          `name:"http-cert" placeholder:"FILE" help:"The company's certificate for clients, in PEM, followed by its intermediates. It is reread when it changes."`
 	HTTPKey       string          `name:"http-key" placeholder:"FILE" help:"The key of --http-cert, in PEM."`
+	OIDC          signin.Config   `embed:"" prefix:"oidc-"`
 	RecordMiB     uint32          `name:"record-mib" default:"2048" env:"BRACKET_RECORD_MIB" help:"The most disk that the record of replies takes. With 0 nothing is recorded."`
 	AuditDays     *int            `placeholder:"DAYS" env:"BRACKET_AUDIT_DAYS" help:"How long the site keeps its audit trail. Give every server the same. The default is what was last given, or 90."`
 	StopNotice    time.Duration   `default:"5s" help:"How long to go on answering after SIGTERM with /readyz failing, so that a load balancer can notice. Ctrl-C skips it."`

@@ -1,18 +1,11 @@
-import { find, findAs, setText } from "./dom.js";
+import { askForToken, askingForToken } from "./signin.js";
+import { currentToken } from "./token.js";
 
 /** The server's complaint about a request. */
 export class Mistake extends Error {}
 
 /** Calls fail at once while a token is asked for, so that nothing old stays on show behind the dialog. */
 export class NoToken extends Error {}
-
-const dialog = findAs("#sign-in", HTMLDialogElement);
-dialog.addEventListener("cancel", (event) => event.preventDefault());
-find("#sign-in form").addEventListener("submit", () => {
-  const input = findAs("#token", HTMLInputElement);
-  sessionStorage.setItem("token", input.value.trim());
-  input.value = "";
-});
 
 let serverAheadMs = 0;
 
@@ -21,27 +14,21 @@ export function serverNow() {
   return Date.now() + serverAheadMs;
 }
 
-/** @param {boolean} rejected whether a token was tried */
-function askForToken(rejected) {
-  setText("#sign-in-note", rejected ? "That token was not accepted." : "It is kept only until this tab is closed.");
-  if (!dialog.open) dialog.showModal();
-}
-
 /**
  * Returns only a successful response.
  * @param {string} path
  * @param {RequestInit} options
  */
 export async function call(path, options) {
-  if (dialog.open) throw new NoToken("This page needs a token.");
-  const token = sessionStorage.getItem("token");
+  if (askingForToken()) throw new NoToken("This page needs a token.");
+  const token = currentToken();
   const response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${token}` } : {} });
   const date = response.headers.get("Date");
   if (date) serverAheadMs = Date.parse(date) + 1000 - Date.now();
   if (response.ok) return response;
   const { error } = await response.json(); // A proxy's own page is not JSON, and throws.
   if (response.status === 401) {
-    if (token === sessionStorage.getItem("token")) askForToken(token !== null);
+    if (token === currentToken()) askForToken(token);
     throw new NoToken(error);
   }
   throw response.status < 500 ? new Mistake(error) : new Error(error);

@@ -18,6 +18,7 @@ import { offerQuestions, onQuestion } from "./question.js";
 import { showRankings } from "./rankings.js";
 import { dateRepairs, enableRepairs, resetRepairs } from "./repairs.js";
 import { enableSandbox, showSandbox } from "./sandbox.js";
+import { enableSignIn } from "./signin.js";
 
 const STATUS_EVERY_MS = 1000;
 const DRAW_EVERY_MS = 200;
@@ -87,6 +88,7 @@ async function pollStatus() {
 }
 
 receiveToken();
+await enableSignIn();
 onQuestion(add);
 enableRepairs(chosen);
 enableSandbox(() => chosen()?.question);

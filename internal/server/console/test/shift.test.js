@@ -1,25 +1,12 @@
-// Works a shift at a site of its own: three servers on three addresses, with TLS and tokens, and a station that is fed known values.
+// Works a shift at a site of its own.
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
-import { createHash, X509Certificate } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:https";
-import { connect } from "node:net";
-import { tmpdir } from "node:os";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { promisify } from "node:util";
 import { chromium } from "playwright-core";
+import { address, bracket, folder, keyDigest, MARKUP, port, running, SERVERS, startSite, stopSite } from "./site.js";
 
-const SERVERS = [1, 2, 3];
-const MARKUP = "<img src=x>";
-const [program, port] = [process.env.BRACKET ?? "", Number(process.env.PORT)];
-const address = (/** @type {number} */ server, offset = 0) => `127.0.0.${server}:${port + 3 * (server - 1) + offset}`;
-const folder = mkdtempSync(`${tmpdir()}/shift`);
-const options = { cwd: folder, env: { ...process.env, BRACKET_SERVER: SERVERS.map((n) => address(n)).join(), BRACKET_CA: "site/admin/ca.pem", BRACKET_TOKEN: "" } };
-/** @type {import("node:child_process").ChildProcess[]} the servers, and then the station */
-const running = [];
 /** @type {string[]} */
 const problems = [];
 /** @type {import("playwright-core").Browser | undefined} */
@@ -28,53 +15,9 @@ let browser;
 let page;
 let token = "";
 
-/** @param {...string} words */
-async function bracket(...words) {
-  return (await promisify(execFile)(program, words, options)).stdout.trim();
-}
-
-/** @param {string} command */
-function start(command) {
-  running.push(spawn(program, command.split(" "), { cwd: folder, stdio: ["ignore", "ignore", "inherit"] }));
-}
-
-/** @param {() => boolean | Promise<boolean>} done */
-async function until(done) {
-  for (const end = Date.now() + 60_000; !(await done()); await sleep(100)) assert.ok(Date.now() < end, `never ${done}`);
-}
-
-async function startSite() {
-  writeFileSync(`${folder}/sensors.csv`, `id,station,quantity,unit,min,max,feeder,number:rating,source
-small,yard,load,kW,0,1000,${MARKUP},100,feed://small
-large,yard,load,kW,0,1000,${MARKUP},800,feed://large
-middle,yard,load,kW,0,1000,west,200,feed://middle
-dead,yard,load,kW,0,1000,west,200,feed://dead
-`);
-  await bracket("credentials", "init", "site", ...SERVERS.map((n) => `--server=server-${n}=127.0.0.${n}`), "--field=yard=yard");
-  options.env.BRACKET_TOKEN = readFileSync(`${folder}/site/admin/token`, "utf8").trim();
-  await bracket("found", "--data=data-1");
-  const peers = SERVERS.map((n) => `${n}=${address(n, 2)}`);
-  for (const n of SERVERS) {
-    start(`server --id ${n} --http ${address(n)} --field ${address(n, 1)} --peers ${peers} --data data-${n} --credentials site/server-${n} --inventory sensors.csv`);
-  }
-  start(`station --server ${SERVERS.map((n) => address(n, 1))} --credentials site/yard --feed feed.sock --device-dir devices`);
-  await until(() => existsSync(`${folder}/feed.sock`));
-  const feed = connect(`${folder}/feed.sock`).on("error", () => {}).resume().unref();
-  const lines = Object.entries({ small: 150, large: 400, middle: 250 }).map(([key, value]) => `${JSON.stringify({ key, value })}\n`);
-  setInterval(() => feed.write(lines.join("")), 200).unref();
-  await until(() => bracket("query", "max(load) > 300").then(() => true, () => false));
-  await until(() => bracket("token", "add", "wall").then((made) => Boolean(token = made), () => false));
-}
-
-/** @param {number} server */
-function keyDigest(server) {
-  const { publicKey } = new X509Certificate(readFileSync(`${folder}/site/server-${server}/identity.pem`));
-  return createHash("sha256").update(publicKey.export({ type: "spki", format: "der" })).digest("base64");
-}
-
 before(async () => {
-  await startSite();
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: [`--ignore-certificate-errors-spki-list=${SERVERS.map(keyDigest)}`] });
+  token = await startSite();
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: [`--ignore-certificate-errors-spki-list=${SERVERS.map((n) => keyDigest(`${folder}/site/server-${n}/identity.pem`))}`] });
   page = await browser.newPage();
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => /Content Security Policy/i.test(message.text()) && problems.push(message.text()));
@@ -84,8 +27,7 @@ before(async () => {
 });
 after(async () => {
   await browser?.close();
-  await Promise.all(running.map((child) => child.kill("SIGKILL") && once(child, "exit")));
-  rmSync(folder, { recursive: true });
+  await stopSite();
   assert.deepEqual(problems, []);
 });
 
