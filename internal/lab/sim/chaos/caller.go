@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -53,6 +54,10 @@ func (w *World) Ask(request api.Request) uint64 {
 		}
 	}
 	r.first, w.races = w.turn, append(w.races, r)
+	// The real clients give each question a home. Taking turns would have every server work out each, and charge that time.
+	if w.CPUTime > 0 {
+		r.first = int(crc32.ChecksumIEEE([]byte(c.request.Query)) % uint32(len(w.servers)))
+	}
 	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, tightest(cmp.Or(r.interim, r.best), r.best)) })
 	if w.Centres.Near {
 		sooner := max(min(c.deadline()/6, 50*time.Millisecond), min(w.Centres.RoundTrip, c.deadline()/5))

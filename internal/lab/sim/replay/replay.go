@@ -103,7 +103,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 	}
-	result, world := &Result{}, chaos.NewWorld(site)
+	result, world := &Result{timed: o.CPUTime > 0}, chaos.NewWorld(site)
 	var struck []workload.Fault
 	for _, f := range slices.Concat(faults, o.Faults, lossOf(o.Centres)) {
 		if !f.Kind.InField() && site.Servers > 1 && f.At < queries[len(queries)-1].At {

@@ -31,6 +31,8 @@ type Result struct {
 	// Unanswered counts the queries that the server let run out of time.
 	Unanswered   int
 	ServerFaults []ServerFault
+	// timed says that work took time.
+	timed bool
 	// Verdict is nil if the run was not judged.
 	Verdict *check.Result
 }
@@ -130,6 +132,9 @@ func (r *Result) Print(out io.Writer) error {
 	r.printReplies(table)
 	r.printServerFaults(table)
 	fmt.Fprintf(table, "\n%d double probes; %d queries got no reply from the engine in time\n", r.Seconds[len(r.Seconds)-1].DoubleProbes, r.Unanswered)
+	if r.timed {
+		r.printCrowds(table)
+	}
 	if r.Verdict != nil {
 		fmt.Fprintf(table, "%svalid      %t\n", r.Verdict, r.Verdict.Valid)
 	}
