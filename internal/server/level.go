@@ -10,10 +10,11 @@ import (
 	"halden.example/bracket/internal/server/rpc"
 )
 
-// enforceLevel has both links turn away the programs that cannot work at it.
+// enforceLevel has both links turn away the programs that cannot work at it, and lets the nodes use it.
 func (s *server) enforceLevel(level uint32) {
 	s.mesh.Level.Store(level)
 	s.hub.Level.Store(level)
+	s.host.SetLevel(level)
 }
 
 // firstLevel spares a new site the raise, unless that would shut out a program that is already part of it.

@@ -62,6 +62,7 @@ type Host struct {
 	// toldBytes is how many of the field's bytes some node has told of.
 	toldBytes atomic.Uint64
 
+	level  atomic.Uint32
 	leader atomic.Int64
 	// epoch is zero unless this server leads.
 	epoch atomic.Uint64
@@ -82,12 +83,16 @@ func New(config Config) *Host {
 	return h
 }
 
+// SetLevel takes the level in force.
+func (h *Host) SetLevel(level uint32) { h.level.Store(level) }
+
 // Add makes the site's node. Those of the other partitions are made like it, as they are placed here.
 // They all share its Out, which must be safe for concurrent use.
 func (h *Host) Add(partition uint64, config node.Config, loop Loop) (*Runner, error) {
 	if partition != wire.SitePartition || h.site != nil {
 		return nil, fmt.Errorf("partition %d cannot be added: a host is given the site's node once, and makes the others itself", partition)
 	}
+	config.Level = h.level.Load
 	h.template, h.site = config, &Runner{host: h, loop: loop}
 	h.newest.Store(&edition{grids: map[uint64]*node.Grid{partition: config.Grid}})
 	h.template.Grid = nil // It must not outlive its use.

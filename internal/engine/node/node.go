@@ -74,6 +74,8 @@ type Config struct {
 	ManyLinks int
 	// FieldBytes, unless it is nil, is what this server's field links have carried.
 	FieldBytes func() uint64
+	// Level, unless it is nil, gives the level in force.
+	Level func() uint32
 	// ServersOf, unless it is nil, lists those that hold a partition.
 	ServersOf func(partition uint64) []int
 	// Witness is nil except in a simulation.
@@ -386,6 +388,11 @@ func (n *Node) append(b *evidence.Batch) {
 	if n.FieldBytes != nil {
 		b.Bytes = n.FieldBytes() - n.toldBytes
 		n.toldBytes += b.Bytes
+	}
+	if n.Level != nil && n.Level() >= wire.Level2 {
+		for i := range b.Arrivals {
+			b.Arrivals[i].Frames = b.Arrivals[i].Frames.Flattened()
+		}
 	}
 	n.replica.Append(n.now, b)
 }

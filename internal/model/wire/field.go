@@ -129,6 +129,8 @@ type Frame struct {
 	// Resent names the sensors in Promises whose reports were sent before and never acknowledged. Each is a retry.
 	Resent   []uint16
 	Measured []Measured
+	// flat marks the first of some Frames that are Flattened.
+	flat bool
 }
 
 // Vouch extends the promise of every sensor that has one through the sample that was current at Through

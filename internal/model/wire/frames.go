@@ -102,18 +102,32 @@ func (c *Codec) health(h *Health, next *uint16) {
 	}
 }
 
-// Frames is how servers pass a message's frames to each other: in the link's form, as on a new connection.
+// Frames is how servers pass a message's frames to each other: in the link's form, as on a new connection, unless they are Flattened.
 type Frames []Frame
 
 // MarshalMsg implements msgp.Marshaler.
 func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
+	if len(frames) > 0 && frames[0].flat {
+		return frames.appendFlat(to), nil
+	}
+	return frames.appendPacked(to), nil
+}
+
+func (frames Frames) appendPacked(to []byte) []byte {
 	c := Codec{coder: coder{data: make([]byte, 0, frames.Msgsize())}, unnumbered: new(stationState)}
 	c.frames(frames, 0)
-	return msgp.AppendBytes(to, c.data), nil
+	return msgp.AppendBytes(to, c.data)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (frames *Frames) UnmarshalMsg(from []byte) ([]byte, error) {
+	if msgp.NextType(from) == msgp.ArrayType {
+		return frames.readFlat(from)
+	}
+	return frames.readPacked(from)
+}
+
+func (frames *Frames) readPacked(from []byte) ([]byte, error) {
 	data, from, err := msgp.ReadBytesZC(from)
 	c := Codec{coder: coder{reading: true, data: data}, unnumbered: new(stationState)}
 	if *frames = c.frames(nil, 0); !c.finished() {

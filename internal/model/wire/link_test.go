@@ -65,8 +65,10 @@ func fill(random *rand.Rand, v reflect.Value) {
 	}
 	switch number := random.Uint64() >> (62 * random.IntN(2)); {
 	case v.Kind() == reflect.Struct:
-		for _, field := range v.Fields() {
-			fill(random, field)
+		for field, value := range v.Fields() {
+			if field.IsExported() {
+				fill(random, value)
+			}
 		}
 	case v.Kind() == reflect.Slice:
 		for i := range 1 + random.IntN(3) {

@@ -76,6 +76,7 @@ func newLife(s *server) (*life, error) {
 		Resign:    func(epoch uint64) { l.member.Resign(epoch) },
 		NewLoop:   func() host.Loop { return &nodeLoop{life: l} },
 	})
+	l.host.SetLevel(1 + uint32(w.Seed+uint64(s.number))%wire.Level2) // Servers learn of a raise at different times.
 	l.siteLoop = &nodeLoop{life: l}
 	if l.Runner, err = l.host.Add(wire.SitePartition, config, l.siteLoop); err != nil {
 		return nil, err
