@@ -105,7 +105,40 @@ func (c *coder) writeBits(v uint64, n int) {
 	c.data, c.open, c.spare = binary.BigEndian.AppendUint64(c.data, v<<uint(64-n))[:end], end-1, -n&7
 }
 
+// canPeek reports whether it is reading, and far enough from the end for peek.
+func (c *coder) canPeek() bool { return c.reading && c.read+8 <= len(c.data) }
+
+// peek returns the next 64 bits.
+func (c *coder) peek() uint64 {
+	return uint64(c.data[c.open])<<1<<((63-c.spare)&63) | binary.BigEndian.Uint64(c.data[c.read:])>>(c.spare&7)
+}
+
+// skip passes over bits with no branch, since their lengths cannot be predicted.
+func (c *coder) skip(n int) {
+	n -= c.spare
+	more := (n + 7) >> 3
+	c.read, c.spare = c.read+more, -n&7
+	c.open += (c.read - 1 - c.open) & (-more >> 63)
+}
+
+// gammaIn reads from the top of a word, and returns how many bits that took. With over 64, the number is wrong.
+func gammaIn(word uint64) (v uint64, took int) {
+	length := bits.LeadingZeros64(^word)
+	return (word<<(length&63) | 1<<63) >> 1 >> ((63 - length) & 63), max(1, 2*length)
+}
+
+// gammaOf takes a number of up to 32 bits.
+func gammaOf(v uint64) (coded uint64, took int) {
+	length := bits.Len64(v) & 63
+	return (1<<length-1)<<length | v&^(1<<length>>1), max(1, 2*length)
+}
+
 func (c *coder) readBits(n int) (coded uint64) {
+	if c.canPeek() {
+		coded = c.peek() >> uint(64-n)
+		c.skip(n)
+		return coded
+	}
 	spare := c.spare
 	if spare > 0 {
 		coded = uint64(c.data[c.open]) & (1<<(spare&7) - 1)
@@ -137,6 +170,11 @@ func (c *coder) unary(n, most int) (coded int) {
 		}
 		return n
 	}
+	if c.canPeek() {
+		coded = min(bits.LeadingZeros64(^c.peek()), most)
+		c.skip(min(coded+1, most))
+		return coded
+	}
 	for coded < most && !c.failed {
 		// The ones that are left in the open byte are taken together.
 		ones := 0
@@ -159,11 +197,34 @@ func (c *coder) gamma(v uint64) uint64 {
 		c.writeBits((1<<length-1)<<length|v&^top, max(1, 2*length))
 		return v
 	}
+	if c.canPeek() {
+		if v, took := gammaIn(c.peek()); took <= 64 {
+			c.skip(took)
+			return v
+		}
+	}
 	length := c.unary(bits.Len64(v), 64)
 	if length == 0 {
 		return 0
 	}
 	return 1<<(length-1) | c.bits(v, length-1)
+}
+
+// split codes the high bits of v by gamma, and then so many low ones as they are.
+func (c *coder) split(v uint64, low int) uint64 {
+	const short = 16
+	if c.canPeek() {
+		word := c.peek()
+		if high, took := gammaIn(word); took+low < 64 {
+			c.skip(took + low)
+			return high<<(low&63) | word<<(took&63)>>1>>((63-low)&63)
+		}
+	} else if !c.reading && low < short && v>>low < 1<<short {
+		coded, took := gammaOf(v >> low)
+		c.writeBits(coded<<low|v&(1<<low-1), took+low)
+		return v
+	}
+	return c.gamma(v>>low)<<low | c.bits(v, low)
 }
 
 func (c *coder) float(v float64) float64 {
@@ -212,9 +273,10 @@ func list[T any](c *coder, some bool, items []T, each func(*T)) []T {
 	if c.entries += int(min(n, maxEntries+1)); c.entries > maxEntries {
 		c.fail()
 	}
-	// The list grows only as items arrive, so a false count reserves little.
-	const firstRoom = 16
-	for items = make([]T, 0, min(n, firstRoom)); n > 0 && !c.failed; n-- {
+	// A false count reserves little, since the room is bounded by the bytes that are left.
+	const leastRoom, mostRoom, itemBytes = 16, 1024, 4
+	room := min(max((len(c.data)-c.read)/itemBytes, leastRoom), mostRoom)
+	for items = make([]T, 0, min(n, uint64(room))); n > 0 && !c.failed; n-- {
 		items = append(items, *new(T))
 		each(&items[len(items)-1])
 	}

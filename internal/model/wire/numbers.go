@@ -20,10 +20,18 @@ func shortened(v float64, kept int) float32 {
 }
 
 func (c *coder) bit(set bool) bool {
+	var v byte
 	if set {
-		return c.bits(1, 1) == 1
+		v = 1
 	}
-	return c.bits(0, 1) == 1
+	if c.spare == 0 {
+		return c.bits(uint64(v), 1) == 1
+	}
+	if c.spare--; c.reading {
+		return c.data[c.open]>>(c.spare&7)&1 == 1
+	}
+	c.data[c.open] |= v << (c.spare & 7)
+	return set
 }
 
 // sized codes a number in a few bits more than its length.
@@ -47,6 +55,23 @@ func (c *coder) estimate(v float32, exponent *int64) float32 {
 	if !c.bit(raw != 0) {
 		return 0
 	}
+	// Nearly all are Coarse, and fit one word with all their parts.
+	const dropped = allBits - coarseBits
+	if c.canPeek() {
+		word := c.peek()
+		if high, took := gammaIn(word << 2); word>>63 == 0 && took < 32 {
+			c.skip(2 + took + 2 + coarseBits)
+			rest := word << (2 + took) >> (62 - coarseBits)
+			*exponent += unzigzag(high<<2 | rest>>coarseBits)
+			return math.Float32frombits(uint32(word>>62<<31 | uint64(*exponent+127)&0xff<<allBits | rest&(1<<coarseBits-1)<<dropped))
+		}
+	} else if own := int64(raw>>allBits&0xff) - 127; !c.reading && raw&(1<<dropped-1) == 0 && magnitude(own-*exponent) < 1<<10 {
+		change := zigzag(own - *exponent)
+		high, took := gammaOf(change >> 2)
+		c.writeBits(((raw>>31<<took|high)<<2|change&3)<<coarseBits|raw>>dropped&(1<<coarseBits-1), 2+took+2+coarseBits)
+		*exponent = own
+		return v
+	}
 	lengths, kind := [...]int{coarseBits, fineBits, allBits}, 0
 	for raw&(1<<(allBits-lengths[kind])-1) != 0 {
 		kind++
@@ -55,7 +80,7 @@ func (c *coder) estimate(v float32, exponent *int64) float32 {
 	sign := c.bits(raw>>31, 1)
 	// The low bits of the change go apart, since exponents are more often a few off than the same.
 	change := zigzag(int64(raw>>allBits&0xff) - 127 - *exponent)
-	*exponent += unzigzag(c.gamma(change>>2)<<2 | c.bits(change, 2))
+	*exponent += unzigzag(c.split(change, 2))
 	return math.Float32frombits(uint32(sign<<31 | uint64(*exponent+127)&0xff<<allBits | c.bits(raw>>(allBits-length), length)<<(allBits-length)))
 }
 

@@ -77,7 +77,7 @@ func (c *coder) revised(v float32, last *float32, kept int, exponent *int64) flo
 		return *last
 	}
 	steps := zigzag(change >> dropped)
-	was += uint32(unzigzag(c.gamma(steps>>low)<<low|c.bits(steps, low)) << dropped)
+	was += uint32(unzigzag(c.split(steps, low)) << dropped)
 	*last, *exponent = math.Float32frombits(was), int64(was>>allBits&0xff)-127
 	return *last
 }
@@ -108,7 +108,7 @@ func (c *coder) about(v uint64, usual *usualLength) uint64 {
 		return v
 	}
 	low := max(0, int(*usual)-3) / 3
-	v = c.gamma(v>>low)<<low | c.bits(v, low)
+	v = c.split(v, low)
 	*usual += usualLength(bits.Len64(v)) - (*usual-1)/3
 	return v
 }
