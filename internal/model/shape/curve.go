@@ -13,10 +13,11 @@ const idleRate, firstRate = 0.0002, 0.012
 
 // ladder has, for mean lives of a band from just over one sample to thousands,
 // the half-width that gives it for a unit of noise, and of wander.
-var ladder = func() (l [48]struct{ life, noise, wander float64 }) {
+var ladder = func() (l [48]struct{ life, exits, noise, wander float64 }) {
 	for i := range l {
 		life := 1 + 0.2*math.Pow(1.22, float64(i))
 		l[i].life, l[i].noise = life, math.Sqrt2*math.Erfinv(1-1/life)
+		l[i].exits = 1 / life
 		// Siegmund's correction for a random walk that is seen only at samples, bent to reach zero at a life of one.
 		l[i].wander = math.Sqrt(life-0.25) - 0.583 - 0.283/(life*life)
 	}
@@ -27,17 +28,26 @@ var ladder = func() (l [48]struct{ life, noise, wander float64 }) {
 type curve struct {
 	p             *wire.Profile
 	grain, stride float64
-	half, exits   [len(ladder)]float64
+	// idle is the price of the sums that nobody has asked yet.
+	idle        float64
+	half, exits [len(ladder)]float64
 }
 
 // draw sets the curve of a signal that is looked at once in stride samples. Its rates are for each look.
 func (c *curve) draw(p *wire.Profile, stride float64) {
 	c.p, c.grain, c.stride = p, p.Grain.Size(), stride
 	noise, wander, drift := float64(p.Noise), float64(p.Wander)*math.Sqrt(stride), float64(p.Drift)*stride
-	for i, r := range ladder {
+	if c.idle = idleRate; p.Young {
+		c.idle = firstRate
+	}
+	c.idle /= Volatility(p)
+	jump := float64(p.Jump)
+	jumps := min(1, jumpsAgain*float64(p.Jumps)*stride) * jump
+	for i := range ladder {
+		r := &ladder[i]
 		n, w, d := noise*r.noise, wander*r.wander, drift*(r.life-1)
-		c.half[i] = math.Sqrt(n*n+w*w+d*d) + tiny
-		c.exits[i] = 1/r.life + (1-1/r.life)*c.jumpsPast(c.half[i])
+		half := math.Sqrt(n*n+w*w+d*d) + tiny
+		c.half[i], c.exits[i] = half, r.exits+(1-r.exits)*(jumps/(jump+half))
 	}
 }
 
@@ -84,11 +94,7 @@ func (o *option) cost(price float64) float64 { return o.exits + price*o.width*(1
 
 // cheapest returns the band for which exits and a price on width, per sample, cost the least together.
 func (c *curve) cheapest(price float64) option {
-	unasked := idleRate
-	if c.p.Young {
-		unasked = firstRate
-	}
-	price = (price + unasked/Volatility(c.p)) * c.stride
+	price = (price + c.idle) * c.stride
 	best := option{exits: min(1, float64(c.p.Moves)*math.Sqrt(c.stride))}
 	least := best.exits
 	try := func(o option) {
@@ -102,12 +108,24 @@ func (c *curve) cheapest(price float64) option {
 			try(option{exits: float64(h.Misses), form: pattern})
 		}
 	}
-	for i, half := range c.half {
+	if i := c.cheapestRung(price, least); i >= 0 {
+		return option{width: 2*c.half[i] - c.grain, exits: c.exits[i], form: centred, half: c.half[i]}
+	}
+	return best
+}
+
+// cheapestRung is -1 unless a centred band costs under least, which is at most one contact.
+func (c *curve) cheapestRung(price, least float64) int {
+	best := -1
+	for i := range c.half {
 		// A band ends on the grain, which on average makes it one grain narrower.
-		if width := 2*half - c.grain; width*price > 2*least {
-			break
-		} else if width >= 0 {
-			try(option{width: width, exits: c.exits[i], form: centred, half: half})
+		width := 2*c.half[i] - c.grain
+		held := price * width
+		if held > least {
+			break // Its cost lies between that and one contact, and so does that of each wider band.
+		}
+		if cost := c.exits[i] + held*(1-c.exits[i]); cost < least && width >= 0 {
+			best, least = i, cost
 		}
 	}
 	return best

@@ -81,8 +81,10 @@ func (e *ends) overtaken(direction, end, width float64) float64 {
 	rate, unforeseen := 0.0, priorRate
 	for i := range e.terms.Extremes {
 		x := &e.terms.Extremes[i]
+		if floorOf(x) != direction || e.bounds(x, width) {
+			continue
+		}
 		switch volatilities, asked := lead(x, end)/(float64(x.Volatility)+tiny), float64(x.Rate); {
-		case floorOf(x) != direction || e.bounds(x, width):
 		case math.IsInf(x.Cut, -1):
 			unforeseen += blindShare * asked
 		case volatilities < 0:

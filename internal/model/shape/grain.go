@@ -12,15 +12,25 @@ const fewestMoves = 3
 // grainOf is the coarsest decimal step that all the samples are a whole number of apart.
 func grainOf(samples []float64) wire.Grain {
 	var places uint8
-	for _, v := range samples {
-		var found bool
-		if places, found = wire.Places(v, places); !found || len(samples) <= fewestMoves {
-			return wire.Grain{}
+	if len(samples) <= fewestMoves {
+		return wire.Grain{}
+	}
+	// The samples from checked on are known to be exact in so many places.
+	checked := 0
+	for i, v := range samples {
+		if _, found := wire.Scaled(v, places); !found {
+			if places, found = wire.Places(v, places); !found {
+				return wire.Grain{}
+			}
+			checked = i
 		}
 	}
 	var units, last int64
 	moves := 0
 	for i, v := range samples {
+		if units == 1 && moves >= fewestMoves && i >= checked {
+			break
+		}
 		scaled, exact := wire.Scaled(v, places)
 		if !exact {
 			return wire.Grain{}

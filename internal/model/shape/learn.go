@@ -32,6 +32,9 @@ var smoothers = [...]struct{ follow, turn, odds float64 }{
 	{1, 0.4, 0.07}, {0.5, 0.4, 0.07}, {1, 1, 0.1},
 }
 
+// flatSmoothers come first, and never turn.
+const flatSmoothers = 5
+
 // gains is what an error does to each smoother, by the number of steps seen. While those are few, each counts as it would in their mean.
 var gains = func() (g [History][len(smoothers)]struct{ level, slope float64 }) {
 	for seen := range g {
@@ -70,8 +73,8 @@ func Learn(samples []float64, limits interval.Interval) wire.Profile {
 func typicalStep(steps []float64, grain, prior float64) float64 {
 	logs, n := priorSamples*log2(prior), priorSamples
 	for _, step := range steps {
-		if size := max(math.Abs(step), grain/4); size > 0 {
-			logs, n = logs+log2(max(size, tiny)), n+1
+		if size := greater(math.Abs(step), grain/4); size > 0 {
+			logs, n = logs+log2(greater(size, tiny)), n+1
 		}
 	}
 	return math.Exp2(logs / n)
@@ -83,11 +86,15 @@ func takeOutJumps(p *wire.Profile, steps []float64, typical float64) {
 	logs, total, lately := jumps*log2(4*jumpSteps*typical), jumps*priorCalm, typical
 	for i, step := range steps {
 		jumps, logs, total = jumps*recency, logs*recency, total*recency+1
-		size, limit := math.Abs(step), jumpSteps*max(typical, lately)
+		size, limit := math.Abs(step), jumpSteps*lately
+		if lately < typical {
+			limit = jumpSteps * typical
+		}
 		if size > limit {
 			steps[i], jumps, logs = math.NaN(), jumps+1, logs+log2(size)
+			size = min(size, 2*limit)
 		}
-		lately += (min(size, 2*limit) - lately) * 2 * (1 - recency)
+		lately += (size - lately) * 2 * (1 - recency)
 	}
 	p.Jumps, p.Jump = wire.Coarse(jumps/total), wire.Coarse(math.Exp2(logs/jumps))
 }
@@ -97,14 +104,44 @@ func forecast(p *wire.Profile, steps []float64, typical float64) {
 	// Levels are kept relative to the latest sample.
 	var level, slope, squares, lately [len(smoothers)]float64
 	count, recent, seen := 0.0, 0.0, 0
+	var usual [History]float64 // The steps that are no jumps, numbered from 1.
 	for _, step := range steps {
-		if math.IsNaN(step) {
-			continue
+		if !math.IsNaN(step) {
+			count, recent, seen = count*recency+1, recent*gust+1, seen+1
+			usual[seen] = step
 		}
-		count, recent, seen = count*recency+1, recent*gust+1, seen+1
-		gain := &gains[seen]
+	}
+	// Each smoother takes four steps while it is in registers.
+	at := 1
+	for ; at+3 <= seen; at += 4 {
+		gain, step := (*[4][len(smoothers)]struct{ level, slope float64 })(gains[at:]), (*[4]float64)(usual[at:])
+		for i := range flatSmoothers {
+			a := step[0] - level[i]
+			b := step[1] - gain[0][i].level*a
+			c := step[2] - gain[1][i].level*b
+			d := step[3] - gain[2][i].level*c
+			level[i] = gain[3][i].level * d
+			a, b, c, d = a*a, b*b, c*c, d*d
+			squares[i], lately[i] = (((squares[i]*recency+a)*recency+b)*recency+c)*recency+d, (((lately[i]*gust+a)*gust+b)*gust+c)*gust+d
+		}
+		for i := flatSmoothers; i < len(smoothers); i++ {
+			s := slope[i]
+			a := step[0] - level[i] - s
+			s += gain[0][i].slope * a
+			b := step[1] - gain[0][i].level*a - s
+			s += gain[1][i].slope * b
+			c := step[2] - gain[1][i].level*b - s
+			s += gain[2][i].slope * c
+			d := step[3] - gain[2][i].level*c - s
+			level[i], slope[i] = gain[3][i].level*d, s+gain[3][i].slope*d
+			a, b, c, d = a*a, b*b, c*c, d*d
+			squares[i], lately[i] = (((squares[i]*recency+a)*recency+b)*recency+c)*recency+d, (((lately[i]*gust+a)*gust+b)*gust+c)*gust+d
+		}
+	}
+	for ; at <= seen; at++ {
+		gain := &gains[at]
 		for i := range smoothers {
-			miss := step - level[i] - slope[i]
+			miss := usual[at] - level[i] - slope[i]
 			level[i], slope[i] = gain[i].level*miss, slope[i]+gain[i].slope*miss
 			squares[i], lately[i] = squares[i]*recency+miss*miss, lately[i]*gust+miss*miss
 		}
@@ -134,6 +171,11 @@ func forecast(p *wire.Profile, steps []float64, typical float64) {
 	if slope := sum.slope / sum.weight; math.Abs(slope) > float64(p.Drift)/4 {
 		p.Slope = wire.Fine(slope)
 	}
+}
+
+// greater is max for sizes, which are never negative. The builtin takes five times as long, for the sake of NaN and -0.
+func greater(a, b float64) float64 {
+	return math.Float64frombits(max(math.Float64bits(a), math.Float64bits(b)))
 }
 
 // tiny stands in for a size of zero.

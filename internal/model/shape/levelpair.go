@@ -33,9 +33,30 @@ func levelPairOf(samples []float64, grain wire.Grain) (best wire.LevelPair) {
 	return best
 }
 
+// weights has that of a sample of each age, and of all up to that age.
+var weights = func() (w [History]struct{ own, upTo float64 }) {
+	total := 0.0
+	for age := range w {
+		w[age].own = math.Pow(recency, float64(age))
+		total += w[age].own
+		w[age].upTo = total
+	}
+	return w
+}()
+
 // between scores two levels, if most samples are on them and the signal has gone both ways between them.
 // It expects each sample at the level that most often followed the same two before it.
 func between(samples []float64, lo, hi float64) (h wire.LevelPair) {
+	// Most signals do not dither, which the weight of their hits shows without a division for each sample.
+	on := 0.0
+	for i, v := range samples {
+		if v == lo || v == hi {
+			on += weights[(len(samples)-1-i)&(History-1)].own
+		}
+	}
+	if 2.001*on < weights[len(samples)-1].upTo {
+		return h
+	}
 	var followed [contexts][2]float64
 	context, turns, exits, hits, total := 0, 0, 0.0, 0.0, 0.0
 	weight := math.Pow(recency, float64(len(samples)-1))
