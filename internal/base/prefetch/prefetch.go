@@ -11,3 +11,8 @@ func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) } //nolint:go
 func Between[A, B any](first *A, last *B) {
 	lines(unsafe.Pointer(first), uintptr(unsafe.Pointer(last))-uintptr(unsafe.Pointer(first))+unsafe.Sizeof(*last)) //nolint:gosec // As above.
 }
+
+// Each starts to fetch the first cache line of four values.
+func Each[A, B, C, D any](a *A, b *B, c *C, d *D) {
+	four(unsafe.Pointer(a), unsafe.Pointer(b), unsafe.Pointer(c), unsafe.Pointer(d)) //nolint:gosec // As above.
+}

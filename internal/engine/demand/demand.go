@@ -20,6 +20,8 @@ type Policy interface {
 	Probed(now clock.Time, asked *evidence.Asked)
 	// Terms go to a sensor with a probe, or with the acknowledgement of its push. It is called once for each contact.
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
+	// PrefetchTerms asks memory for what Terms will read.
+	PrefetchTerms(sensor int32)
 	// Renewals are sensors to contact although no query needs them. It is called several times a second.
 	Renewals(now clock.Time) []int32
 	// Work does all that passes over the members of sets, for about budget visits to sensors, and returns how many it made.
@@ -55,3 +57,5 @@ func (p priceless) Asked(now clock.Time, asked *evidence.Asked) {
 func (priceless) Work(clock.Time, int) int { return 0 }
 
 func (priceless) Probed(clock.Time, *evidence.Asked) {}
+
+func (priceless) PrefetchTerms(int32) {}

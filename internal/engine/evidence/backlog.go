@@ -22,7 +22,10 @@ type probeCount struct {
 }
 
 func (c *probeCount) at(now clock.Time) float64 {
-	return clock.Faded(c.probes, max(0, now.Sub(c.from)), backlogHalfLife)
+	if now <= c.from {
+		return c.probes
+	}
+	return clock.Faded(c.probes, now.Sub(c.from), backlogHalfLife)
 }
 
 func (c *probeCount) add(now clock.Time, probes float64) {

@@ -38,15 +38,42 @@ func (s *Store) PrefetchSensor(sensor int32) {
 	prefetch.Of(&s.Probes[sensor])
 }
 
-// prefetchReports does so for what a frame's reports will change.
-func (s *Store) prefetchReports(station int32, reports []wire.Report) {
-	first := s.Inventory.Stations[station].First
-	for i := range reports {
-		sensor := first + int32(reports[i].Sensor)
-		prefetch.Of(&s.Sensors[sensor])
-		prefetch.Of(&s.Probes[sensor])
-		prefetch.Of(&s.sketches[sensor])
+// prefetchFirst does so for the first of some frames, if there is one, and returns its cursor.
+func (s *Store) prefetchFirst(frames []wire.Frame) (c *Cursor) {
+	if len(frames) > 0 {
+		c = s.cursor(frames[0].Station)
+		s.prefetchFrame(c, &frames[0])
 	}
+	return c
+}
+
+// prefetchFrame does so for what the first reports of a frame will change. The frame need not fit.
+func (s *Store) prefetchFrame(c *Cursor, f *wire.Frame) {
+	for i := 0; c.station >= 0 && i < min(len(f.Reports), prefetchAhead); i++ {
+		s.prefetchReport(c.station, &f.Reports[i])
+	}
+}
+
+// prefetchReport finds the cells without the sensor's state, which has yet to come.
+func (s *Store) prefetchReport(station int32, r *wire.Report) {
+	state := &s.Stations[station]
+	sensor := s.SampleGroups[state.FirstSampleGroup].First + int32(r.Sensor)
+	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
+		if sampleGroup := &s.SampleGroups[b]; sensor < sampleGroup.End {
+			prefetch.Of(&s.Sensors[sensor])
+			prefetch.Each(&s.Probes[sensor], &s.sketches[sensor], &s.probeTags[sensor], &s.revised[sensor])
+			at := func(k int64) *cell { return &s.row(sampleGroup, k)[sensor-sampleGroup.First] }
+			prefetch.Each(at(r.Sample), at(r.Sample-1), at(r.Sample-2), &s.Probes[sensor].InFlight)
+			prefetch.Of(r)
+			return
+		}
+	}
+}
+
+// PrefetchProbe does so for what it takes to record a probe, and to give it terms.
+func (s *Store) PrefetchProbe(sensor int32) {
+	prefetch.Of(&s.Sensors[sensor])
+	prefetch.Each(&s.Probes[sensor], &s.Probes[sensor].NotBefore, &s.probeTags[sensor], &s.revised[sensor])
 }
 
 // prefetchAhead is how many sensors before its turn one is asked of memory, as a vouch passes over them.
@@ -54,5 +81,5 @@ const prefetchAhead = 8
 
 func (s *Store) prefetchExtend(sampleGroup *SampleGroup, sensor int32, k int64) {
 	prefetch.Of(&s.Sensors[sensor].proof)
-	prefetch.Of(&s.row(sampleGroup, k)[sensor-sampleGroup.First])
+	prefetch.Each(&s.row(sampleGroup, k)[sensor-sampleGroup.First], &s.sketches[sensor], &s.Sensors[sensor].SilentSince, sampleGroup)
 }

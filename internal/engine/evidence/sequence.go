@@ -80,8 +80,11 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 			p.learnTrip(max(0, now.Sub(left.Earliest)))
 		}
 		s.countDevices(p, a)
-		for j := range a.Frames {
-			s.take(now, s.cursor(a.Frames[j].Station), received{&a.Frames[j], p, dated}, to)
+		frames := a.Frames
+		for j, next := 0, s.prefetchFirst(frames); j < len(frames); j++ {
+			c := next
+			next = s.prefetchFirst(frames[j+1:])
+			s.take(now, c, received{&frames[j], p, dated}, to)
 		}
 	}
 }

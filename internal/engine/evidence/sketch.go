@@ -10,8 +10,9 @@ import (
 type sketch struct {
 	lo, hi, step float32
 	// promised says that the sensor holds a promise, read that its latest evidence is a report, and vouched that it is a band.
-	promised, read, vouched bool
-	sample                  int64
+	// carried is as Sensor.Carried.
+	promised, read, vouched, carried bool
+	sample                           int64
 }
 
 // Sides is where up to 32 sensors stand against a cut.
@@ -85,19 +86,20 @@ func bit(set bool) uint32 {
 // redraw must follow each change of a sensor's latest evidence, promise or step.
 func (s *Store) redraw(index int32) {
 	sensor := &s.Sensors[index]
-	k := sketch{
-		lo: -above(-sensor.Latest.Lo), hi: above(sensor.Latest.Hi), step: above(sensor.Step),
-		promised: sensor.Promise.Live(), read: sensor.latestRead && !sensor.Carried(), vouched: !sensor.latestRead, sample: sensor.LatestSample,
-	}
+	k := &s.sketches[index]
+	k.lo, k.hi, k.step, k.sample = -above(-sensor.Latest.Lo), above(sensor.Latest.Hi), above(sensor.Step), sensor.LatestSample
+	k.promised, k.read, k.vouched, k.carried = sensor.Promise.Live(), sensor.latestRead && !sensor.Carried(), !sensor.latestRead, sensor.Carried()
 	if sensor.latestSeq == 0 || !sensor.TrustsRate() && s.Layout.RequestOf(index) != nil {
 		k.sample = -wire.Forever
 	}
-	s.sketches[index] = k
 }
 
 // above is the least float32 that is no less than v. A band that ends on a threshold must not reach past it.
 func above(v float64) float32 {
-	f := float32(max(v, -math.MaxFloat32))
+	f := float32(v)
+	if v < -math.MaxFloat32 {
+		f = -math.MaxFloat32
+	}
 	// Half of all values need the next float, so a branch would be mispredicted. f has the sign of v, even if it is zero.
 	bits := math.Float32bits(f)
 	return math.Float32frombits(bits + bit(float64(f) < v)*(1-bits>>31*2))

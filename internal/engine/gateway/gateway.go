@@ -111,6 +111,12 @@ func (g *Gateway) Holds(station int32) bool {
 	return g.linkOf(g.store.Stations[station].Process) != nil
 }
 
+// MayHold is a quicker Holds, which ignores a link that has just closed.
+func (g *Gateway) MayHold(station int32) bool {
+	p := g.store.Stations[station].Process
+	return p != nil && p.Gateway == g.self
+}
+
 func (g *Gateway) linkOf(p *evidence.Process) *link {
 	if p == nil || p.Gateway != g.self {
 		return nil

@@ -40,6 +40,14 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 		if order.Ack = f.Seq; f.Snapshot && g.isNewSite() && g.store.HasFed(station) {
 			g.hear(now, hello{station: f.Station, link: l, opens: true})
 		}
+		pushes := 0
+		for i := range f.Reports {
+			if r := &f.Reports[i]; r.Pushed {
+				pushes++
+				g.policy.PrefetchTerms(first + int32(r.Sensor))
+			}
+		}
+		order.Commands = slices.Grow(order.Commands, pushes)
 		for i := range f.Reports {
 			r := &f.Reports[i]
 			switch sensor := first + int32(r.Sensor); {

@@ -26,7 +26,8 @@ func (n *Node) actOnOwn() {
 	for _, need := range n.requests.Needs {
 		n.gateway.Need(n.now, need)
 	}
-	for _, probe := range n.requests.Probes {
+	for i, probe := range n.requests.Probes {
+		n.prefetchProbes(n.requests.Probes[i:])
 		n.gateway.Probe(n.now, probe)
 	}
 	for _, vouch := range n.requests.Vouches {
@@ -51,7 +52,8 @@ func (n *Node) actOnPeers(made evidence.Moment, r *evidence.Requests) {
 	for _, offer := range r.Offers {
 		n.store.Offered(offer.Sensor, offer.Promise)
 	}
-	for _, probe := range r.Probes {
+	for i, probe := range r.Probes {
+		n.prefetchProbes(r.Probes[i:])
 		if n.store.Layout.RequestOf(probe.Sensor) != nil {
 			n.readForPeer(made.Earliest, at, probe)
 		} else if n.planner.Prober.Underway.NoteProbe(at, probe) {
@@ -65,6 +67,17 @@ func (n *Node) actOnPeers(made evidence.Moment, r *evidence.Requests) {
 	}
 	for _, station := range r.Snapshots {
 		n.gateway.AskSnapshot(n.now, station)
+	}
+}
+
+// prefetchProbes asks memory for what one of the next few will need.
+func (n *Node) prefetchProbes(next []evidence.ProbeRequest) {
+	const ahead = 8
+	if len(next) > ahead {
+		n.store.PrefetchProbe(next[ahead].Sensor)
+		if sensor := next[ahead/2].Sensor; n.gateway.MayHold(n.store.StationOf(sensor)) {
+			n.policy.PrefetchTerms(sensor)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"halden.example/bracket/internal/base/prefetch"
 	"halden.example/bracket/internal/base/sparse"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
@@ -179,6 +180,12 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 		terms.PushFor = max(wanted, minLease)
 	}
 	return terms
+}
+
+// PrefetchTerms asks memory for what Terms will read.
+func (p *Policy) PrefetchTerms(sensor int32) {
+	prefetch.Of(&p.accounts[sensor])
+	prefetch.Each(p.claims[query.Count].At(sensor), p.claims[query.Min].At(sensor), p.claims[query.Max].At(sensor), p)
 }
 
 // Renewals returns the sensors that are worth a contact although no query needs them.
