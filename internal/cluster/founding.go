@@ -124,7 +124,7 @@ func (m *Member) considerFounding() {
 	maps.DeleteFunc(invitees, func(_ int, s lineage.Seek) bool {
 		return !s.Free || !s.Disk.Voter && !s.Disk.Behind && !own.Beats(&s.Disk)
 	})
-	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < m.foundingWait() || len(own.Rivals(disksOf(invitees))) > 0 {
+	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < m.foundingWait() || own.MustWait(disksOf(m.seeksOf(r.Voters()))) {
 		return
 	}
 	var promised uint64

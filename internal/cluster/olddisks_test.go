@@ -452,17 +452,18 @@ func TestChaosWithOldDisks(t *testing.T) {
 	}
 }
 
-// These end with two logs that only a clock would put in order.
+// These end with two logs that only a clock would put in order. In the third, the chosen server is heard to be busy before its invitation comes.
+// The last needs no choice, since one of its two logs is outranked.
 func TestChaosThatEndsInAChoiceOfLogs(t *testing.T) {
-	for _, seed := range []uint64{93000203, 93000235} {
+	for _, seed := range []uint64{93000203, 93000235, 94000604, 94000844, 94000139} {
 		runOldDisks(t, seed)
 	}
 }
 
 var logsToChoose = regexp.MustCompile(`whichever of servers \[([\d ]+)\]`)
 
-// chooseALog follows the advice to choose, if a server gives it. The logs must truly conflict, and the chosen one must be kept.
-func (c *chaos) chooseALog() {
+// chooseALog follows the advice to choose, if a server gives it. The logs must truly conflict. It returns the chosen one's last change, or zero.
+func (c *chaos) chooseALog() uint64 {
 	var named []string
 	for _, h := range c.hosts {
 		if match := logsToChoose.FindStringSubmatch(h.member.Status().Conflict); match != nil {
@@ -470,7 +471,7 @@ func (c *chaos) chooseALog() {
 		}
 	}
 	if named == nil {
-		return
+		return 0
 	}
 	chosen := c.hosts[must(strconv.Atoi(named[c.random.IntN(len(named))]))-1]
 	stateOf := func(h *host) []uint64 {
@@ -488,7 +489,7 @@ func (c *chaos) chooseALog() {
 	}
 	c.t.Log("ended by a choice")
 	check(c.call(15*time.Second, chosen.member.AcceptRollback))
-	c.expectEverywhere(wanted[len(wanted)-1], 5*time.Second)
+	return wanted[len(wanted)-1]
 }
 
 func runOldDisks(t *testing.T, seed uint64) {
@@ -537,15 +538,20 @@ func runOldDisks(t *testing.T, seed uint64) {
 			h.start()
 		}
 	}
-	for try := 0; try < 10 && !w.until(time.Second, w.settled); try++ {
-		for _, h := range w.hosts {
-			if h.following == 0 {
-				c.readmit(h)
+	readmitAll := func() {
+		for try := 0; try < 10 && !w.until(time.Second, w.settled); try++ {
+			for _, h := range w.hosts {
+				if h.following == 0 {
+					c.readmit(h)
+				}
 			}
 		}
 	}
-	if w.leader() == nil {
-		c.chooseALog()
+	if readmitAll(); w.leader() == nil {
+		if kept := c.chooseALog(); kept != 0 {
+			readmitAll() // Only the other log may have listed some.
+			w.expectEverywhere(kept, time.Second)
+		}
 	}
 	w.settle(0)
 	w.expectEverywhere(w.change(w.leader(), true), time.Second)

@@ -17,3 +17,13 @@ A rollback on a server that has neither log chooses nothing, and the wait goes o
 That seed of `TestChaosWithWitnesses` ended with two servers that gave no advice. The trial blamed a lapse in the advice after lost seeks, and let the judge wait 2 s more in every run. I believed that, and first made the advice outlast lapses of 0.3 s and then of 1 s. The seed still failed.
 
 A trace showed no lapse at all. The two servers had been cut off from each other until 23.7 s into the judge's 25 s, and advice takes a second of hearing each other. So I took that change out again. The judge now looks at 25 s as before, or 2 s after the last cut if that is later, which is at 26 s at most.
+
+## What the searches then found
+
+`TestChaosWithOldDisks` had no operator for the new wait, so 2 of 500 seeds ended with no leader. It now has one, who checks that the named logs truly conflict, chooses one at random, and demands that it be kept. About one seed in 300 needs that. This found three faults in turn:
+
+- **94000604.** The chosen server is busy as soon as it begins to found. Its rival heard that before the invitation, left it out as missing, and founded on the wrong log. So the wait now counts busy servers too.
+- **95000003 of `TestChaosWithDisksAndClocks`, and 4 more of 500.** With those counted, a log that a majority displaced had no rival any more, and founded with the servers that were free. So a log now waits unless it displaces every log that it conflicts with.
+- **94000139.** It then waited for ever for a log that was outranked, and so could never found.
+
+Two logs whose voters differ are not compared in this way. If neither outranks the other, the ballot still decides, and the loser is set aside.

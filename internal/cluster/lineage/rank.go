@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -57,16 +58,37 @@ func (a *Summary) isChosenOver(b *Summary, present map[int]*Summary) bool {
 	return (a.leaptOver(b) || b.leaptOver(a)) && a.History.Has(wanted) && b.History.Lacks(wanted) && !b.isOnAMajority(present)
 }
 
-// Rivals returns the servers whose logs have other changes, and come after a only by a wall clock. A missing disk, or else an operator, must choose.
+// conflictsWith reports whether each log has changes of its own, and only a wall clock puts the two in order.
+func (a *Summary) conflictsWith(b *Summary) bool {
+	return b.Voter && (a.leaptOver(b) || b.leaptOver(a)) && slices.Equal(a.Voters, b.Voters) && a.History.RolledBack == b.History.RolledBack &&
+		a.History.Lacks(b.History.Last()) && b.History.Lacks(a.History.Last()) && !a.Outranks(b) && !b.Outranks(a)
+}
+
+// Rivals returns the servers whose logs conflict with a, where neither displaces the other. A missing disk, or else an operator, must choose.
 func (a *Summary) Rivals(present map[int]*Summary) (servers []int) {
 	for server, b := range present {
-		if b.Voter && a.leaptOver(b) && slices.Equal(a.Voters, b.Voters) && a.History.RolledBack == b.History.RolledBack &&
-			a.History.Lacks(b.History.Last()) && !a.Outranks(b) && !b.Outranks(a) && !b.displaces(a, present) && !a.displaces(b, present) {
+		if a.conflictsWith(b) && !b.displaces(a, present) && !a.displaces(b, present) {
 			servers = append(servers, server)
 		}
 	}
 	slices.Sort(servers)
 	return servers
+}
+
+// MustWait reports whether a conflicts with a log that it does not displace. Give it the disks of busy servers too,
+// since the one with the better log is busy as soon as it begins to found.
+func (a *Summary) MustWait(heard map[int]*Summary) bool {
+	for _, b := range heard {
+		if a.conflictsWith(b) && !a.displaces(b, heard) && (!b.displaces(a, heard) || !b.isOutranked(heard)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOutranked reports whether a can found nothing, so that nobody need wait for it to.
+func (a *Summary) isOutranked(heard map[int]*Summary) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(heard)), func(other *Summary) bool { return other.Voter && other.Outranks(a) })
 }
 
 // leaptOver proves that a's higher ballot came from a wall clock, and from founders that knew nothing of b's group.
