@@ -47,7 +47,7 @@ func TestKnownBugQueryStaysWithABalancersPausedServer(t *testing.T) {
 	}))
 	balancer.Start()
 	c := connect(t, Config{Servers: []string{balancer.URL}, NoStream: true})
-	c.single.servers[0].trips.note(time.Millisecond) // Until it has been timed, it might get a spare request.
+	c.streamed.servers[0].trips.note(time.Millisecond) // Until it has been timed, it might get a spare request.
 	if reply, err := c.Ask(t.Context(), api.Request{Query: "sum(load) > 1", DeadlineMs: 500}); err != nil || reply.Reason != api.NoServer {
 		t.Errorf("got %+v, %v, so update docs/known-issues.md", reply, err)
 	}
