@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 
-	"halden.example/bracket/client"
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/launch"
@@ -30,7 +29,10 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	servers := client.Config{Servers: c.Server, Token: c.Token, CAFile: c.CA, NoStream: c.NoStream}
+	servers, err := c.Config()
+	if err != nil {
+		return err
+	}
 	recording, err := c.send(ctx, servers, bench.Load{Queries: own, Zero: zero, FieldParts: c.Field}, c.Share)
 	if err != nil {
 		return err

@@ -2,10 +2,10 @@ package operate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/server/admin"
@@ -25,8 +25,8 @@ type groupArgument struct {
 }
 
 func (g *groupArgument) remap(ctx context.Context, method string, wanted any, done string) error {
-	if g.Group == "" {
-		return errors.New("the name of the group is empty")
+	if strings.Trim(g.Group, "./") == "" { // It would change the request's path.
+		return fmt.Errorf("%q is not the name of a group", g.Group)
 	}
 	var result admin.Remapped
 	if err := g.CallJSON(ctx, method, "/v1/roles/"+url.PathEscape(g.Group), wanted, &result); err != nil {

@@ -114,7 +114,8 @@ export async function enableSignIn() {
   });
   find("#single-sign-on").addEventListener("click", () => goToProvider().catch(showFailure));
   find("#holder button").addEventListener("click", signOut);
-  addEventListener("storage", () => {
+  addEventListener("storage", ({ key }) => {
+    if (key !== "token") return;
     if (currentToken() === null) showDialog("");
     else dialog.close();
     showHolder();
