@@ -212,6 +212,8 @@ const (
 type Error struct {
 	Message string `json:"error"`
 	Code    string `json:"code"`
+	// Status is the HTTP status with which a client got it, or zero if the client found the mistake itself.
+	Status int `json:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }

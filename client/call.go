@@ -88,7 +88,7 @@ func (c *Client) checkHealth(ctx context.Context, server string) error {
 func (c *Client) lookUp(ctx context.Context, server string) error {
 	u, err := url.Parse(server)
 	if err == nil {
-		_, err = c.dialer.LookUp(ctx, u.Hostname())
+		_, err = c.site.dialer.LookUp(ctx, c.site.tunnels.firstHop(u))
 	}
 	if err != nil {
 		return &net.OpError{Op: "dial", Net: "tcp", Err: err}
@@ -197,6 +197,7 @@ func errorOf(status int, body []byte) error {
 		return foreignError(status)
 	}
 	if status < http.StatusInternalServerError {
+		failure.cause.Status = status
 		return &failure.cause
 	}
 	return failure

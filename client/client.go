@@ -41,12 +41,24 @@ type Client struct {
 	// single makes a request for each query. It takes watches, and the queries whose long replies would hold up a stream.
 	streamed, single *pool
 	calls, streams   caller
-	dialer           *socket.Dialer
+	site             *site
 	name             string
 	now              func() clock.Time
 
 	stop     context.CancelFunc
 	monitors sync.WaitGroup
+}
+
+// site is the ways to the servers, which no token changes.
+type site struct {
+	life     context.Context
+	urls     []string
+	near     map[string]bool
+	noStream bool
+	trust    *trust
+	tunnels  tunnels
+	// A name may stand for several servers, so the new connections of anywhere may go to any of its addresses.
+	dialer, anywhere *socket.Dialer
 }
 
 // New checks the configuration. It contacts no server.
@@ -69,12 +81,9 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("the near server %q is not one of the servers", address)
 		}
 	}
-	header := http.Header{"Content-Type": {"application/json"}, api.InterimHeader: {"1"}}
-	if config.Token != "" {
-		header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
-	}
-	if socket.CanResendSoon() {
-		header.Set(api.PromptAcksHeader, "1")
+	tunnels, err := tunnelsTo(urls)
+	if err != nil {
+		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	trust, err := newTrust(ctx, config.CAFile)
@@ -82,30 +91,46 @@ func New(config Config) (*Client, error) {
 		stop()
 		return nil, err
 	}
-	c := &Client{dialer: newDialer(), name: config.Name, now: clock.Now, stop: stop}
-	dial := dialUntil(ctx, c.dialer)
+	s := &site{life: ctx, urls: urls, near: near, noStream: config.NoStream, trust: trust, tunnels: tunnels, dialer: newDialer(), anywhere: newDialer()}
+	s.anywhere.Shuffle = true
+	return s.open(ctx, stop, config.Token, config.Name), nil
+}
+
+// WithToken returns a client of the same servers for another caller. It has its own connections, and shares what c knows
+// of names and revoked certificates. It must be closed, and stops working once the client from New is.
+func (c *Client) WithToken(token string) *Client {
+	ctx, stop := context.WithCancel(c.site.life)
+	return c.site.open(ctx, stop, token, c.name)
+}
+
+func (site *site) open(ctx context.Context, stop context.CancelFunc, token, name string) *Client {
+	header := http.Header{"Content-Type": {"application/json"}, api.InterimHeader: {"1"}}
+	if token != "" {
+		header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
+	}
+	if socket.CanResendSoon() {
+		header.Set(api.PromptAcksHeader, "1")
+	}
+	c, trust := &Client{site: site, name: name, now: clock.Now, stop: stop}, site.trust
+	dial, redial := site.tunnels.through(dialUntil(ctx, site.dialer)), site.tunnels.through(dialUntil(ctx, site.anywhere))
 	c.calls, c.streams = caller{callTransport(dial, trust), header}, caller{streamTransport(dial, trust), header}
-	// A name may stand for several servers, so new connections may go to any of its addresses.
-	anywhere := newDialer()
-	anywhere.Shuffle = true
-	redial := dialUntil(ctx, anywhere)
 	separately := func(s *server) *posts {
 		another := func() *http.Transport { return callTransport(redial, trust) }
 		return &posts{ctx: ctx, route: &route{shared: c.calls, another: another}, server: s}
 	}
-	c.single = newPool(urls, func(s *server) carrier { return separately(s) })
-	c.streamed = newPool(urls, func(s *server) carrier {
-		if config.NoStream {
+	c.single = newPool(site.urls, func(s *server) carrier { return separately(s) })
+	c.streamed = newPool(site.urls, func(s *server) carrier {
+		if site.noStream {
 			return separately(s)
 		}
 		another := func() *http.Transport { return streamTransport(redial, trust) }
 		return &detour{stream: &streamer{ctx: ctx, route: &route{shared: c.streams, another: another}, server: s}, posts: separately(s)}
 	})
 	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
-		s.near, s.far = near[s.url], len(near) > 0 && !near[s.url]
+		s.near, s.far = site.near[s.url], len(site.near) > 0 && !site.near[s.url]
 		c.monitors.Go(func() { s.monitor(ctx) })
 	}
-	return c, nil
+	return c
 }
 
 // Connect opens the connections, so that the first queries need not spend their deadlines on that. It is optional.

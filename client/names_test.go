@@ -21,7 +21,7 @@ func TestSlowNameServerIsNotHeldAgainstAServer(t *testing.T) {
 		calls.Go(func() {
 			c := testtool.MustGet(New(Config{Servers: slices.Repeat([]string{strings.Replace(server.URL, "127.0.0.1", "grid.test.", 1)}, servers)}))
 			defer c.Close()
-			c.dialer.Resolver = testtool.Resolver(func(string) time.Duration { return pingAfter + connectTimeout + time.Second/4 }, "127.0.0.1")
+			c.site.dialer.Resolver = testtool.Resolver(func(string) time.Duration { return pingAfter + connectTimeout + time.Second/4 }, "127.0.0.1")
 			if _, err := c.Call(t.Context(), http.MethodGet, "/v1/status", nil); err != nil {
 				t.Errorf("with %d servers: %v", servers, err)
 			}

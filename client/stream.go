@@ -125,9 +125,13 @@ func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 // Read is the request's body.
 func (s *stream) Read(p []byte) (int, error) {
 	s.opened.Store(true)
-	time.Sleep(time.Until(s.nextWrite))
 	for {
 		s.mu.Lock()
+		if gap := time.Until(s.nextWrite); gap > 0 && len(s.unsent) > 0 && len(s.waiting) > 1 { // A lone line has nothing to wait for.
+			s.mu.Unlock()
+			time.Sleep(gap)
+			continue
+		}
 		n := copy(p, s.unsent)
 		s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]
 		s.mu.Unlock()

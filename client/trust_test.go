@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/tls"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -11,11 +12,26 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/internal/transport/creds"
 )
 
 func TestRevokedServerGetsNoToken(t *testing.T) {
-	site, err := creds.Create(filepath.Join(t.TempDir(), "site"), creds.Party{Name: "stolen", Server: true, Hosts: []string{"127.0.0.1"}})
+	t.Run("directly", func(t *testing.T) { revokeAServerAt(t, "127.0.0.1") })
+	t.Run("through the company's proxy", func(t *testing.T) {
+		t.Setenv("HTTPS_PROXY", testtool.CompanyProxy(t))
+		t.Setenv("NO_PROXY", "other.test")
+		t.Setenv("no_proxy", "")
+		usual := net.DefaultResolver
+		net.DefaultResolver = testtool.Resolver(func(string) time.Duration { return 0 }) // Only the proxy knows the name.
+		t.Cleanup(func() { net.DefaultResolver = usual })
+		revokeAServerAt(t, "far.test")
+	})
+}
+
+func revokeAServerAt(t *testing.T, host string) {
+	t.Helper()
+	site, err := creds.Create(filepath.Join(t.TempDir(), "site"), creds.Party{Name: "stolen", Server: true, Hosts: []string{host}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +53,7 @@ func TestRevokedServerGetsNoToken(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(server.Close)
-	config := Config{Servers: []string{server.URL}, CAFile: filepath.Join(site.Folder(creds.AdminFolder), creds.AuthorityFile)}
+	config := Config{Servers: []string{strings.Replace(server.URL, "127.0.0.1", host, 1)}, CAFile: filepath.Join(site.Folder(creds.AdminFolder), creds.AuthorityFile)}
 	running := connect(t, config)
 	mustAnswer(t, running)
 	if _, err := running.Call(t.Context(), http.MethodGet, "/readyz", nil); err != nil {

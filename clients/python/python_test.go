@@ -29,10 +29,10 @@ func python(t *testing.T, environment []string, args ...string) (string, error) 
 
 func TestAgainstFakeServers(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "site")
-	site, err := creds.Create(dir, creds.Party{Name: "stolen", Server: true, Hosts: []string{"127.0.0.1", "localhost"}})
+	site, err := creds.Create(dir, creds.Party{Name: "stolen", Server: true, Hosts: []string{"127.0.0.1", "localhost", "far.test"}})
 	testtool.Must(t, err)
 	testtool.Must(t, errors.Join(os.CopyFS(filepath.Join(dir, "before"), os.DirFS(site.Folder("stolen"))), site.Replace("stolen")))
-	if output, err := python(t, []string{"REVOKED_SITE=" + dir}, "-m", "unittest"); err != nil {
+	if output, err := python(t, []string{"REVOKED_SITE=" + dir, "COMPANY_PROXY=" + testtool.CompanyProxy(t)}, "-m", "unittest"); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 }

@@ -19,6 +19,7 @@ from . import _names, _sockets, _threads
 from ._kept import Kept
 from ._tls import SecureConnection
 from ._trust import Trust
+from ._tunnel import tunnel_to
 from .replies import Answer, Refusal, RequestError, parse_reply
 
 # A server is silent once a health check has taken this much longer than three usual ones.
@@ -62,7 +63,10 @@ class Server:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = "Bearer " + token.strip()
-        self._name = _names.Name(self._host, verified=not plain)
+        direct = plain or _is_loopback(self._host)
+        self._tunnel = None if direct else tunnel_to(self._host, self._port or http.client.HTTPS_PORT)
+        first_hop = self._tunnel.host if self._tunnel else self._host
+        self._name = _names.Name(first_hop, verified=not plain and not self._tunnel)
         self._kept = Kept(None)
         self.start_afresh()
 
@@ -205,7 +209,8 @@ class Server:
         return min(self._round_trips) if recent else self._least_trip
 
     def _fail(self, error: Exception) -> None:
-        self.fault, self.health = repr(error), Health.DOWN
+        way = f" through HTTPS_PROXY {self._tunnel.host}:{self._tunnel.port}" if self._tunnel else ""
+        self.fault, self.health = repr(error) + way, Health.DOWN
 
     def _exchange(
         self, method: str, path: str, body: bytes | None, timeout: float
@@ -283,7 +288,7 @@ class Server:
 
     def _unopened(self, tls: ssl.SSLContext | None, timeout: float) -> http.client.HTTPConnection:
         if tls:
-            return SecureConnection(self._host, self._port, timeout, tls)
+            return SecureConnection(self._host, self._port, timeout, tls, self._tunnel)
         return http.client.HTTPConnection(self._host, self._port, timeout=timeout)
 
 

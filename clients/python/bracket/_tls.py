@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from . import _forks, _sockets
+from ._tunnel import Tunnel
 
 SITE_AUTHORITY = "Bracket site "
 
@@ -57,14 +58,24 @@ def new_context(ca: str | None) -> ssl.SSLContext:
 class SecureConnection(http.client.HTTPConnection):
     default_port = http.client.HTTPS_PORT
 
-    def __init__(self, host: str, port: int | None, timeout: float, context: ssl.SSLContext) -> None:
-        super().__init__(host, port, timeout)
-        self._tls = context
+    def __init__(
+        self,
+        host: str,
+        port: int | None,
+        timeout: float,
+        context: ssl.SSLContext,
+        tunnel: Tunnel | None = None,
+    ) -> None:
+        port = port or self.default_port
+        super().__init__(tunnel.host if tunnel else host, tunnel.port if tunnel else port, timeout)
+        if tunnel:
+            self.set_tunnel(host, port, tunnel.headers)
+        self._tls, self._server_name = context, host
 
     def connect(self) -> None:
         super().connect()
         with _forks.held_off():
             self.sock = self._tls.wrap_socket(
-                self.sock, server_hostname=self.host, do_handshake_on_connect=False
+                self.sock, server_hostname=self._server_name, do_handshake_on_connect=False
             )
         self.sock.do_handshake()
