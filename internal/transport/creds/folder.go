@@ -18,6 +18,8 @@ import (
 // The files in a party's folder.
 const (
 	AuthorityFile = "ca.pem"
+	// bareAuthorityFile has no revocation list, which Java would take for a broken certificate.
+	bareAuthorityFile = "ca.crt"
 	// The key shares a file with its certificate, so that one rename replaces both.
 	identityFile  = "identity.pem"
 	revokedFile   = "revoked.pem"

@@ -298,7 +298,11 @@ func (s *Site) writeAuthority(folder string) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(s.Folder(folder), AuthorityFile, append(encodePEM("CERTIFICATE", s.authority.Leaf.Raw), list...))
+	authority := encodePEM("CERTIFICATE", s.authority.Leaf.Raw)
+	if folder == AdminFolder {
+		err = WriteFile(s.Folder(folder), bareAuthorityFile, authority)
+	}
+	return errors.Join(err, WriteFile(s.Folder(folder), AuthorityFile, append(authority, list...)))
 }
 
 func (s *Site) publishTokenHash(hash string) error {
