@@ -27,7 +27,7 @@ type auditedSite struct {
 	admin string
 }
 
-func newAuditedSite(t *testing.T) *auditedSite {
+func newAuditedSite(t testing.TB) *auditedSite {
 	s := &auditedSite{meterSite: newMeterSite(t, 0, 0)}
 	t.Chdir(s.dir)
 	testtool.Must(t, os.WriteFile("sensors.csv", []byte("id,quantity,min,max,region,feeder\nt1,oil,0,150,north,17\nt2,oil,0,150,south,18\nt3,oil,0,150,south,19\n"), 0o600))

@@ -27,14 +27,14 @@ import (
 const failed = -1
 
 type meterSite struct {
-	t       *testing.T
+	t       testing.TB
 	dir     string
 	port    int
 	value   atomic.Int32
 	servers []*exec.Cmd
 }
 
-func newMeterSite(t *testing.T, servers int, value int32) *meterSite {
+func newMeterSite(t testing.TB, servers int, value int32) *meterSite {
 	s := &meterSite{t: t, dir: t.TempDir(), port: testtool.Ports(t), servers: make([]*exec.Cmd, servers)}
 	s.value.Store(value)
 	meter := testtool.MustGet(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))

@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 }
 
 // program prepares a run of bracket that cannot outlive the test.
-func program(t *testing.T, args ...string) *exec.Cmd {
+func program(t testing.TB, args ...string) *exec.Cmd {
 	t.Helper()
 	self, err := os.Executable()
 	testtool.Must(t, err)

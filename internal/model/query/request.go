@@ -61,18 +61,25 @@ func checkFields(r *api.Request, q *Question) error {
 		return mistake(CodeBadAccuracy, `accuracy is required: the greatest width allowed, such as 25 or "2%%"`)
 	case !(r.Accuracy.Value >= 0) || math.IsInf(r.Accuracy.Value, 1):
 		return mistake(CodeBadAccuracy, "accuracy must be a finite number, zero or more, not %v", r.Accuracy)
-	case r.DeadlineMs < api.MinDeadlineMs || r.DeadlineMs > api.MaxDeadlineMs:
-		return mistake(CodeBadDeadline, "deadline_ms must be from %d to %d, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, r.DeadlineMs)
-	case r.SpentMs < 0 || r.SpentMs > r.DeadlineMs:
-		return mistake(CodeBadDeadline, "spent_ms must be from 0 to deadline_ms, not %d", r.SpentMs)
-	case r.AgeMs < 0 || r.AgeMs > r.SpentMs:
-		return mistake(CodeBadDeadline, "age_ms must be from 0 to spent_ms, not %d", r.AgeMs)
 	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg || q.Aggregate == Quantile):
 		return mistake(CodeBadList, "list applies to count, min, max, topk and bottomk, not to %s; use explain to see each sensor", q.Aggregate)
 	case len(r.Client) > api.MaxClientBytes:
 		return mistake(CodeBadClient, "client must be a name of at most %d bytes, not %d", api.MaxClientBytes, len(r.Client))
 	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):
 		return mistake(CodeBadSampledAfter, `sampled_after must be "now" or the id of an earlier reply, not %.60q`, r.SampledAfter)
+	}
+	return CheckTimes(r)
+}
+
+// CheckTimes vets a request's deadline, and how much of it has gone.
+func CheckTimes(r *api.Request) error {
+	switch {
+	case r.DeadlineMs < api.MinDeadlineMs || r.DeadlineMs > api.MaxDeadlineMs:
+		return mistake(CodeBadDeadline, "deadline_ms must be from %d to %d, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, r.DeadlineMs)
+	case r.SpentMs < 0 || r.SpentMs > r.DeadlineMs:
+		return mistake(CodeBadDeadline, "spent_ms must be from 0 to deadline_ms, not %d", r.SpentMs)
+	case r.AgeMs < 0 || r.AgeMs > r.SpentMs:
+		return mistake(CodeBadDeadline, "age_ms must be from 0 to spent_ms, not %d", r.AgeMs)
 	}
 	return nil
 }

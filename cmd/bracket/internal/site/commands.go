@@ -8,5 +8,6 @@ type Commands struct {
 	Rollback    rollbackCommand    `cmd:"" help:"Let servers on old disks serve, and give up the changes that those lack."`
 	Server      serverCommand      `cmd:"" help:"Run one server."`
 	Station     stationCommand     `cmd:"" help:"Run one field process that reads real devices."`
+	Proxy       proxyCommand       `cmd:"" help:"Serve queries to this machine's scripts, and move them off a server that fails."`
 	Check       checkCommand       `cmd:"" help:"Read each source of an inventory once, and print what it gave."`
 }
