@@ -56,4 +56,7 @@ type Part struct {
 	YesMs int64 `json:"yes_ms,omitempty"`
 	// TimesHeld is how often the server that replies has seen it begin to hold, since that server started or the question changed.
 	TimesHeld int `json:"times_held,omitempty"`
+	// RaisedAtMs is when its alarm was last raised, in Unix milliseconds. Only a no ends an alarm, which is then Cleared.
+	RaisedAtMs int64 `json:"raised_at_ms,omitempty"`
+	Cleared    bool  `json:"cleared,omitempty"`
 }

@@ -41,14 +41,23 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 		if delete(gone, group.Value); current {
 			part.State, part.YesMs = state(group, e.holds(r, group.Value)), max(0, r.Runs[group.Value].Milliseconds())
 		}
-		s.Parts = append(s.Parts, part)
+		s.Parts = append(s.Parts, b.withRaising(e, part))
 	}
 	for _, group := range uncleared {
 		if gone[group] {
-			s.Parts = append(s.Parts, api.Part{Group: group, State: api.StateUnknown, TimesHeld: e.timesHeld[group]})
+			s.Parts = append(s.Parts, b.withRaising(e, api.Part{Group: group, State: api.StateUnknown, TimesHeld: e.timesHeld[group]}))
 		}
 	}
 	return s
+}
+
+// withRaising goes by the part's own state where the book is a round behind it.
+func (b *Scheduler) withRaising(e *entry, part api.Part) api.Part {
+	alarm := b.book.Find(e.question.Name, part.Group)
+	if alarm.Transitions > 0 && e.isDecision() && (alarm.IsOn() || part.State != api.StateHolds) {
+		part.RaisedAtMs, part.Cleared = alarm.RaisedAtMs(), !alarm.IsOn() || part.State == api.StateNo
+	}
+	return part
 }
 
 func state(group api.Group, longEnough bool) api.State {

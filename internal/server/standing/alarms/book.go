@@ -115,6 +115,17 @@ func (b *Book) Hold(r Round, group string, beganMs int64) {
 
 func countAt(wallMs int64) uint64 { return 2*uint64(max(0, wallMs)/countEveryMs) + 1 }
 
+// RaisedAtMs is when the alarm's latest hold began, on the wall clock, which its count tells. It needs a count above zero.
+func (a Alarm) RaisedAtMs() int64 { return int64((a.Transitions-1)/2) * countEveryMs }
+
+// Find gives an alarm with no transitions if the book has none.
+func (b *Book) Find(question, group string) Alarm {
+	if p := b.byQuestion[question][group]; p != nil {
+		return p.Alarm
+	}
+	return Alarm{}
+}
+
 // Review ends the alarms whose groups say no, and those that a reply lacks if another query raised them.
 // A group that has only lost its sensors stays on, since that is no all-clear.
 func (b *Book) Review(r Round, verdict func(group string) (saysNo, present bool)) {
