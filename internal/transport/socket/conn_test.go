@@ -41,6 +41,7 @@ func TestMoreThanTheKernelHoldsArrivesWhole(t *testing.T) {
 
 func TestFailuresAreThoseOfPackageNet(t *testing.T) {
 	caller, called := pair(t)
+	testtool.MustGet(caller.Write([]byte{0})) // Only unread data brings a reset, and the deadline may pass before the next write begins.
 	testtool.Must(t, caller.SetDeadline(time.Now().Add(10*time.Millisecond)))
 	if _, err := caller.Write(make([]byte, 32<<20)); !errors.Is(err, os.ErrDeadlineExceeded) || !os.IsTimeout(err) {
 		t.Errorf("a write that nobody reads gave %v", err)
