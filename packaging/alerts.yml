@@ -108,21 +108,33 @@ groups:
   # The alerts read the servers' own series. Records only remember, so they may come late.
   - name: bracket-questions
     rules:
-      # The first part is an alarm that is on. The second is a hold that came and went unseen, which fires until it is remembered.
-      # The third is for servers that have not been upgraded, and count nothing.
+      # Before "and" are each alarm's labels: the question's own, those that are remembered while no server is heard, or none.
+      # After it come an alarm that is on, and a hold that came and went unseen, which fires until it is remembered.
+      # The last line is for servers that have not been upgraded, and count nothing.
       - alert: BracketQuestionHolds
         expr: >-
-          group by (site, question, group) (label_replace(
+          group without (part) (label_replace(label_replace(
+          (group without (job, instance, group) (last_over_time(bracket_question_alert_labels[2m])
+          or last_over_time(bracket:alarm:labels[1d]) == on (site, question, part) group_left () max by (site, question, part) (last_over_time(bracket:alarm:labels[1d]))
+          unless on (site, question, part) max_over_time(bracket_question_transitions[2m]))
+          or on (site, question, part) group by (site, question, part) (max_over_time(bracket_question_transitions[2m]) or last_over_time(bracket:alarm:remembered[1d])))
+          and on (site, question, part) (
           max by (site, question, part) (max_over_time(bracket_question_transitions[2m])
           or last_over_time(bracket:alarm:remembered[1d]) and on (site) (group by (site) (up{job="bracket"}) or absent(up{job="bracket"}))) % 2 == 1
           or max by (site, question, part) (max_over_time(bracket_question_transitions[2m]))
           unless max by (site, question, part) (max_over_time(bracket_question_transitions[2m])) <= max by (site, question, part) (
-          max_over_time(bracket:alarm:seen[10m] offset 1s) or ceil(max_over_time(bracket:alarm:remembered[2d] offset 2m) / 2) * 2),
-          "group", "$1", "part", "(?s)(.*)")
-          or label_replace(bracket_question_holds == 1 unless on (job, instance) bracket_question_transitions, "group", "$1", "exported_group", "(?s)(.+)"))
-        labels: {severity: critical}
+          max_over_time(bracket:alarm:seen[10m] offset 1s) or ceil(max_over_time(bracket:alarm:remembered[2d] offset 2m) / 2) * 2)),
+          "group", "$1", "part", "(?s)(.*)"), "group", "", "sensor", "(?s).+"))
+          or on (site, question, group) group by (site, question, group) (
+          label_replace(bracket_question_holds == 1 unless on (job, instance) bracket_question_transitions, "group", "$1", "exported_group", "(?s)(.+)"))
+        labels:
+          severity: '{{ or $labels.severity "critical" }}'
         annotations:
-          summary: "The decision {{ $labels.question }} {{ $labels.group }} holds. `bracket question list` shows its interval."
+          summary: "The decision {{ $labels.question }} {{ $labels.group }}{{ $labels.sensor }} holds. `bracket question list` shows its interval."
+          interval: >-
+            {{ $alarm := printf "{site=%q,question=%q,part=%q}" (or $labels.site "") $labels.question (or $labels.group $labels.sensor "") -}}
+            {{ with query (print "min(bracket_question_alarm_low" $alarm ")") }}{{ . | first | value }} to
+            {{ range query (print "max(bracket_question_alarm_high" $alarm ")") }}{{ . | value }}{{ end }}{{ else }}unknown{{ end }}
       # This is the count that will end a hold for which the alert is firing. The label keeps it apart from the other record.
       - record: bracket:alarm:seen
         expr: >-
@@ -160,6 +172,15 @@ groups:
           or (last_over_time(bracket:alarm:remembered[1d]) % 2 > 0) * last_over_time(bracket:alarm:remembered[1d])
           unless on (site, question) last_over_time(bracket_question_removed[1m])
           unless on (site, question, part) (last_over_time(bracket_question_ended[1m])
-          or label_replace(min_over_time(bracket_question_yes[1m]) == 0, "part", "$1", "group", "(?s)(.*)")
+          or last_over_time(bracket:alarm:remembered[1d]) and on (site, question) last_over_time(bracket_question_others_clear[1m])
+          unless on (site, question, part) label_replace(max_over_time(bracket_question_answered{sensor!=""}[1m]), "part", "$1", "sensor", "(?s)(.*)")
+          or label_replace(min_over_time(bracket_question_yes{sensor=""}[1m]) == 0, "part", "$1", "group", "(?s)(.*)")
           or label_replace(min_over_time(bracket_question_yes{group!=""}[1m]) == 0, "part", "$1", "exported_group", "(?s)(.*)")))
           or (last_over_time(bracket:alarm:remembered[1d]) % 2 > 0) * 0
+      # An alert whose labels changed would end, and another would begin. The value tells the latest labels from earlier ones.
+      - record: bracket:alarm:labels
+        expr: >-
+          time() * group without (job, instance, group) (bracket_question_alert_labels
+          or last_over_time(bracket:alarm:labels[1d]) == on (site, question, part) group_left () max by (site, question, part) (last_over_time(bracket:alarm:labels[1d]))
+          and on (site, question, part) last_over_time(bracket:alarm:remembered[1d]) % 2 == 1
+          unless on (site, question, part) bracket_question_transitions)

@@ -87,7 +87,7 @@ func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 			wanted = append(wanted, variables.Replace(target.Expr))
 		}
 	}
-	needsVerdicts := regexp.MustCompile(`^bracket_question_(transitions|removed)$`)
+	needsVerdicts := regexp.MustCompile(`^bracket_question_(transitions|removed|alert_labels|alarm_low|alarm_high|others_clear)$`)
 	await := func(withVerdicts bool) {
 		for _, series := range wanted {
 			if needsVerdicts.MatchString(series) == withVerdicts {
@@ -97,7 +97,7 @@ func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 	}
 	await(false)
 	s.startField()
-	s.do(1, "PUT /v1/questions/idle", `{"query": "sum(load) <= 10"}`, nil)
+	s.do(1, "PUT /v1/questions/idle", `{"query": "count(load > 2) > 0", "each": true}`, nil)
 	s.do(1, "DELETE /v1/questions/busy", "", nil)
 	await(true)
 }

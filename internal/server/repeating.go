@@ -48,7 +48,7 @@ func (s *server) repeatQuestions(ctx context.Context) {
 		}
 		for _, round := range work.Rounds {
 			asking.Go(func() {
-				reply, record, err := s.handler.Queries.AskStanding(ctx, &round.Question)
+				reply, record, err := s.handler.AskRound(ctx, &round)
 				ended := clock.Now()
 				round.Instant = latestInstant(reply, lead)
 				s.awaitCheck(ctx, began, round, reply)

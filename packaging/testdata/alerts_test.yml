@@ -12,7 +12,7 @@ tests:
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
       - eval_time: 80s
         alertname: BracketQuestionCannotTell
         exp_alerts:
@@ -31,7 +31,7 @@ tests:
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
   - name: a server that has not been upgraded holds
     interval: 10s
     input_series:
@@ -41,7 +41,7 @@ tests:
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
   - name: feeders 17 and 18 each have a dead meter, the others of 17 say yes, and all of 19 does
     interval: 10s
     input_series:
@@ -97,3 +97,42 @@ tests:
       - {expr: 'count(ALERTS{alertname=~".*OutOfRange|.*BrokenRates"})', eval_time: 20s, exp_samples: [{labels: '{}', value: 2}]}
       - {expr: 'count(ALERTS{alertname=~".*OutOfRange|.*BrokenRates"})', eval_time: 30s, exp_samples: [{labels: '{}', value: 2}]}
       - {expr: 'count(ALERTS{alertname=~".*OutOfRange|.*BrokenRates"})', eval_time: 50s, exp_samples: []}
+  - name: an alert has its question's labels and its interval, and keeps the labels while no server is heard
+    interval: 10s
+    input_series:
+      - {series: 'up{job="bracket", instance="one"}', values: 1x9 0x200}
+      - {series: 'bracket_question_transitions{instance="one", group="production", question="hot", part="t\"1"}', values: 5x9 stale}
+      - {series: 'bracket_question_alert_labels{instance="one", group="production", question="hot", part="t\"1", sensor="t\"1", severity="warning", desk="south"}', values: 1x2 stale}
+      - {series: 'bracket_question_alert_labels{instance="one", group="production", question="hot", part="t\"1", sensor="t\"1", severity="warning", desk="{{ 1 }}"}', values: _x3 1x6 stale}
+      - {series: 'bracket_question_transitions{instance="one", question="over", part="17"}', values: 5x9 stale}
+      - {series: 'bracket_question_alarm_low{instance="one", question="over", part="17"}', values: 401.5x9 stale}
+      - {series: 'bracket_question_alarm_high{instance="one", question="over", part="17"}', values: 410x9 stale}
+    alert_rule_test:
+      - eval_time: 10s
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: warning, question: hot, sensor: t"1, desk: south}
+            exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question list` shows its interval.", interval: unknown}
+          - exp_labels: {severity: critical, question: over, group: "17"}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: 401.5 to 410}
+      - eval_time: 30m
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: warning, question: hot, sensor: t"1, desk: "{{ 1 }}"}
+            exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question list` shows its interval.", interval: unknown}
+          - exp_labels: {severity: critical, question: over, group: "17"}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
+  - name: after a rebuild, a sensor that cannot pass ends its alert, and one that may does not
+    interval: 1m
+    input_series:
+      - {series: 'bracket:alarm:remembered{question="hot", part="t1"}', values: 5}
+      - {series: 'bracket:alarm:remembered{question="hot", part="t2"}', values: 5}
+      - {series: 'bracket:alarm:labels{question="hot", part="t2", sensor="t2", severity="critical"}', values: 1}
+      - {series: 'bracket_question_others_clear{instance="one", question="hot"}', values: _ 1x20}
+      - {series: 'bracket_question_answered{instance="one", question="hot", sensor="t2"}', values: _ 0x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: critical, question: hot, sensor: t2}
+            exp_annotations: {summary: "The decision hot t2 holds. `bracket question list` shows its interval.", interval: unknown}

@@ -37,6 +37,8 @@ type Parts struct {
 	CallPeer func(ctx context.Context, server int, call *rpc.Call) (*rpc.Outcome, error)
 	// OwnLevels tells of this server and its field links.
 	OwnLevels func(context.Context) (*ServerLevels, error)
+	// StandingStatus gives a question as this server shows it.
+	StandingStatus func(name string) (api.StandingStatus, bool)
 	// FirstLevel, unless it is nil, gives the level at which a new site starts.
 	FirstLevel func() uint32
 	// BeforeRemoval, unless it is nil, is called before this server removes one.
@@ -72,6 +74,7 @@ const (
 	PutBack        = "DELETE /v1/out-of-service/{name}"
 	PutQuestion    = "PUT /v1/questions/{name}"
 	RemoveQuestion = "DELETE /v1/questions/{name}"
+	Acknowledge    = "POST /v1/questions/{name}/acknowledge"
 	AddToken       = "POST /v1/tokens"
 	RevokeToken    = "DELETE /v1/tokens/{name}"
 	AddServer      = "PUT /v1/servers/{name}"
@@ -117,6 +120,7 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(PutBack, a.putBack)
 	a.whenLeading(PutQuestion, a.withoutBudget(a.putQuestion))
 	a.whenLeading(RemoveQuestion, a.removeQuestion)
+	a.whenLeading(Acknowledge, a.acknowledge)
 	a.whenLeading(AddToken, a.addToken)
 	a.whenLeading(RevokeToken, a.revokeToken)
 	a.whenLeading(SignIn, a.signIn)

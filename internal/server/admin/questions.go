@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -21,6 +22,9 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 	if err := rpc.DecodeJSON(call.Body, &wanted); err != nil {
 		return nil, err
 	}
+	if len(wanted.Labels) == 0 { // The log cannot tell an empty map from none.
+		wanted.Labels = nil
+	}
 	if wanted.Name != call.Name {
 		return nil, rpc.Mistake("bad_question", "the body names %.70q, and the path %.70q", wanted.Name, call.Name)
 	}
@@ -33,6 +37,9 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 		}
 		if had, found := state.Question(wanted.Name); found && had.Equal(wanted) {
 			return nil, nil
+		}
+		if err := needLevel2(state, "clear_margin, severity, labels and each need"); err != nil && hasAlarmFields(&wanted) {
+			return nil, err
 		}
 		change := &registry.Change{PutQuestions: []api.Standing{wanted}}
 		if err := state.CheckQuestions(change); err != nil {
@@ -62,7 +69,7 @@ func (a *Admin) checkStanding(wanted *api.Standing) error {
 		return rpc.Mistake("bad_question", "finding this question's sensors takes about %v, which each change of the inventory would wait for; the most is %v, so list the names, or use a label",
 			question.Size.Work.Round(time.Millisecond), a.host.Catalog().StoredWork())
 	}
-	return CheckStandingLists(question, &wanted.Request)
+	return cmp.Or(CheckStandingLists(question, &wanted.Request), a.checkAlarms(question, wanted))
 }
 
 func (a *Admin) removeQuestion(ctx context.Context, call *rpc.Call) (any, error) {

@@ -44,7 +44,10 @@ func (t total) eachSecond(most float64) total {
 
 // totalsFor bounds what every server keeps and is sent, and how long one operator can make a change of the inventory take.
 func totalsFor(catalog *query.Catalog, owner string) []total {
-	groups := total{"groups in all", standing.MaxGroupsInAll, func(question *query.Question, _ *api.Standing) float64 {
+	groups := total{"groups in all", standing.MaxGroupsInAll, func(question *query.Question, q *api.Standing) float64 {
+		if q.Each {
+			return float64(min(question.Sets[0].Size(), standing.MaxGroups))
+		}
 		if !question.Grouped {
 			return 0
 		}

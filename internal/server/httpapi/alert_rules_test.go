@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -332,7 +333,7 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 		return
 	}
 	var page strings.Builder
-	testtool.Must(t, writeQuestionMetrics(bufio.NewWriter(&page), s.now, m.Scheduler))
+	testtool.Must(t, writeQuestionMetrics(bufio.NewWriter(&page), m.Statuses(s.now), m.Alarms(s.now)))
 	for line := range strings.Lines(page.String() + "bracket_ready 1") {
 		if words := strings.Fields(line); words[0] != "#" {
 			m.series = append(m.series, words[0])
@@ -434,9 +435,10 @@ func (s *alarmSite) play(t *testing.T) (tests []any) {
 
 // rulesForPromtool has the slow group record only once a minute, since promtool takes no notice of a group's own interval.
 func (s *alarmSite) rulesForPromtool() string {
-	const last = "record: bracket:alarm:remembered\n        expr: >-\n"
-	before, expr, _ := strings.Cut(string(testtool.MustGet(os.ReadFile("../../../packaging/alerts.yml"))), last)
-	return fmt.Sprintf("%s%s          (%s) and on () vector(time()) %% 60 == %d\n", before, last, strings.TrimSpace(expr), 15*s.IntN(4))
+	const group = "name: bracket-memory"
+	before, slow, _ := strings.Cut(string(testtool.MustGet(os.ReadFile("../../../packaging/alerts.yml"))), group)
+	exprs := regexp.MustCompile(`(expr: >-\n)((?: {10}.*\n)+)`)
+	return before + group + exprs.ReplaceAllString(slow, fmt.Sprintf("$1          (\n$2          ) and on () vector(time()) %% 60 == %d\n", 15*s.IntN(4)))
 }
 
 // judgeHistory returns what promtool says, if the rules and the judge disagree.

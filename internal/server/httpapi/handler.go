@@ -98,6 +98,7 @@ func New(c Config) *Handler {
 	h := &Handler{Config: c, mux: http.NewServeMux(), bulk: share.ForThisMachine(), turnstile: share.TurnstileForThisMachine(), connections: newConnections()}
 	h.metrics, h.denials.to = newMetrics(h), slog.Default()
 	h.Queries = newQueries(&h.Config, h.metrics)
+	h.StandingStatus = h.questionStatus
 	h.Admin = admin.New(&h.Parts, adminHost{h})
 	history := newHistorian(&h.Config, h.Admin.Peers)
 
@@ -134,6 +135,7 @@ func New(c Config) *Handler {
 	h.routeToLeader(admin.PutBack, registry.Operator, 0)
 	h.routeToLeader(admin.PutQuestion, registry.Operator, maxBodyBytes)
 	h.routeToLeader(admin.RemoveQuestion, registry.Operator, 0)
+	h.routeToLeader(admin.Acknowledge, registry.Operator, maxBodyBytes)
 	h.routeToLeader(admin.AddToken, registry.Admin, maxBodyBytes)
 	h.routeToLeader(admin.RevokeToken, registry.Admin, 0)
 	h.routeToLeader(admin.AddServer, registry.Admin, maxBodyBytes)

@@ -80,7 +80,7 @@ func (h *Handler) scrape(w http.ResponseWriter, _ *http.Request, _ *registry.Tok
 		_, _ = expfmt.MetricFamilyToText(page, family) // A failed write fails all that follow.
 	}
 	// The alerts take a question that a ready server lacks for removed, and end its alarm.
-	if (saidReady || !h.doubtsTokens()) && writeQuestionMetrics(page, clock.Now(), h.scheduler()) != nil || page.Flush() != nil {
+	if (saidReady || !h.doubtsTokens()) && writeQuestionMetrics(page, h.questionStatuses(), h.Standing.Alarms(clock.Now())) != nil || page.Flush() != nil {
 		panic(http.ErrAbortHandler) // A cut-off page must not look whole.
 	}
 	return nil

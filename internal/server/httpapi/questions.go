@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 
 	"halden.example/bracket/api"
@@ -19,25 +18,6 @@ type QuestionList struct {
 	Questions []api.StandingStatus `json:"questions"`
 }
 
-// AskStanding makes one round of a standing question. It is an ordinary query, with all its promises.
-// The reply enters the history only once record is called.
-func (qs *Queries) AskStanding(ctx context.Context, question *api.Standing) (reply *api.Reply, record func(), err error) {
-	now := clock.Now()
-	q := newQuery(standingCaller, new(connection), question.Request, now, now)
-	q.Request.Client, q.vet = question.Name, admin.CheckStandingLists
-	if err := qs.await(ctx, &q); err != nil {
-		return nil, nil, err
-	}
-	made := qs.conclude(clock.Now(), &q)
-	qs.finish(&q, q.LateAt(clock.Now()))
-	// How many sensors certain and possible name is known only now. The rest of the reply must not be lost for them.
-	if standing.ListBytes(q.reply) > 2*standing.MaxListBytes {
-		q.reply = new(*q.reply)
-		q.reply.Certain, q.reply.Possible = nil, nil
-	}
-	return q.reply, func() { qs.Record.Add(&made) }, nil
-}
-
 // Serving reports whether this server should take its share of the standing questions.
 func (h *Handler) Serving() bool { return h.unready() == nil }
 
@@ -45,6 +25,20 @@ func (h *Handler) Serving() bool { return h.unready() == nil }
 func (h *Handler) scheduler() *standing.Scheduler {
 	h.Standing.Use(func() []api.Standing { return h.Registry.State().Questions })
 	return h.Standing
+}
+
+func (h *Handler) questionStatus(name string) (api.StandingStatus, bool) {
+	status, found := h.scheduler().Status(clock.Now(), name)
+	h.Registry.State().ShowAcknowledgements(&status)
+	return status, found
+}
+
+func (h *Handler) questionStatuses() []api.StandingStatus {
+	statuses, state := h.scheduler().Statuses(clock.Now()), h.Registry.State()
+	for i := range statuses {
+		state.ShowAcknowledgements(&statuses[i])
+	}
+	return statuses
 }
 
 // keepUp fails unless this server has every question as a majority has it, or the request allows a stale one.
@@ -61,7 +55,7 @@ func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *regis
 	if err := h.keepUp(r); err != nil {
 		return err
 	}
-	writeJSON(w, QuestionList{h.scheduler().Statuses(clock.Now())})
+	writeJSON(w, QuestionList{h.questionStatuses()})
 	return nil
 }
 
@@ -69,7 +63,7 @@ func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *regist
 	if err := h.keepUp(r); err != nil {
 		return err
 	}
-	status, found := h.scheduler().Status(clock.Now(), r.PathValue("name"))
+	status, found := h.questionStatus(r.PathValue("name"))
 	if !found {
 		return admin.NoSuchQuestion(r.PathValue("name"))
 	}

@@ -16,5 +16,6 @@ func (s *State) counted(data []byte) (State, error) {
 	var a alarms.Amendment
 	_, err := a.UnmarshalMsg(data)
 	next.Alarms = s.Alarms.Amended(&a)
+	next.Acknowledgements = next.acknowledgementsInForce()
 	return next, err
 }

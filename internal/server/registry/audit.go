@@ -87,6 +87,7 @@ func (s *State) Describe(c *Change) (*trail.Draft, error) {
 		setting("revoked_credentials", 0, len(next.Revoked)-len(s.Revoked))
 	}
 	describeAll(draft, trail.Question, s.Questions, next.Questions, func(q api.Standing) (string, string, any) { return q.Name, q.Name, q })
+	s.describeAcknowledgements(draft, next.Acknowledgements)
 	return draft, s.describeSensors(draft, c)
 }
 

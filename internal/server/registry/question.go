@@ -55,6 +55,9 @@ func (s *State) CheckQuestions(c *Change) error {
 		case q.ForMs < 0 || q.ForMs > maxForMs:
 			return fmt.Errorf("for_ms must be from 0 to %d, which is a day, not %d", maxForMs, q.ForMs)
 		}
+		if err := checkAlert(&q); err != nil {
+			return err
+		}
 	}
 	next, rounds := s.questionsAfter(c), 0.0
 	for i := range next {

@@ -73,6 +73,8 @@ type State struct {
 	Breaches *breach.Ledger
 	// Alarms changes with no new revision.
 	Alarms alarms.Ledger
+	// Acknowledgements is sorted by alarm.
+	Acknowledgements []Acknowledgement
 	// Placement has its own too. It is never nil.
 	Placement *placement.Table
 	// Level is the highest that an operator has raised the site to, or zero.
@@ -119,6 +121,7 @@ type Change struct {
 	// PutQuestions adds standing questions, or replaces those of the same names.
 	PutQuestions   []api.Standing
 	RemoveQuestion string
+	Acknowledge    []Acknowledgement
 	Removal        *Removal
 	Restore        *Restore
 	Level          uint32
@@ -172,14 +175,15 @@ type snapshot struct {
 	Breaches                               breach.Ledger
 	Level                                  uint32
 	// Slices takes the place of Inventory once the site is split.
-	Slices        [][]byte
-	PartitionSize int
-	Placement     placement.Table
-	Trail         trail.Trail
-	Alarms        alarms.Ledger
-	SignIns       []Token
-	Mappings      Mappings
-	EverMapped    bool
+	Slices           [][]byte
+	PartitionSize    int
+	Placement        placement.Table
+	Trail            trail.Trail
+	Alarms           alarms.Ledger
+	Acknowledgements []Acknowledgement
+	SignIns          []Token
+	Mappings         Mappings
+	EverMapped       bool
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -257,7 +261,7 @@ func (r *Registry) Snapshot() []byte {
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Tokens: s.Tokens, History: s.History, Inherited: s.Inherited,
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
-		Trail: s.Trail, Alarms: s.Alarms, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
+		Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -343,6 +347,7 @@ func (s *State) settingsAfter(c *Change) State {
 	next := *s
 	next.Level = max(s.Level, c.Level)
 	next.Questions, next.PartitionSize = s.questionsAfter(c), cmp.Or(c.PartitionSize, s.PartitionSize)
+	next.Acknowledgements = s.acknowledgementsAfter(c)
 	if c.Removal != nil {
 		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
 	}
@@ -378,7 +383,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
-		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms,
+		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements,
 	}, err
 }
 

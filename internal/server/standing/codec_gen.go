@@ -10,10 +10,90 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Sensor)
+	o = msgp.AppendString(o, z.Verdict)
+	o = msgp.AppendFloat64(o, z.Low)
+	o = msgp.AppendFloat64(o, z.High)
+	o = msgp.AppendInt(o, z.Sensors)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Sensor, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sensor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Verdict, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verdict")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Low, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Low")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.High, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "High")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sensors, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sensors")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Finding) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Sensor) + msgp.StringPrefixSize + len(z.Verdict) + msgp.Float64Size + msgp.Float64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt(o, z.Server)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendInt64(o, z.Asked)
@@ -46,6 +126,18 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Agreed)
 	o = msgp.AppendDuration(o, z.Window)
 	o = msgp.AppendDuration(o, z.Clear)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cleared)))
+	for za0005 := range z.Cleared {
+		o = msgp.AppendString(o, z.Cleared[za0005])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
+	for za0006 := range z.Findings {
+		o, err = z.Findings[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -224,6 +316,48 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cleared")
+			return
+		}
+		if cap(z.Cleared) >= int(zb0006) {
+			z.Cleared = (z.Cleared)[:zb0006]
+		} else {
+			z.Cleared = make([]string, zb0006)
+		}
+		for za0005 := range z.Cleared {
+			z.Cleared[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cleared", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings")
+			return
+		}
+		if cap(z.Findings) >= int(zb0007) {
+			z.Findings = (z.Findings)[:zb0007]
+		} else {
+			z.Findings = make([]Finding, zb0007)
+		}
+		for za0006 := range z.Findings {
+			bts, err = z.Findings[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Findings", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +391,14 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0003 := range z.Uncleared {
 		s += msgp.StringPrefixSize + len(z.Uncleared[za0003])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
+	s += msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Cleared {
+		s += msgp.StringPrefixSize + len(z.Cleared[za0005])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Findings {
+		s += z.Findings[za0006].Msgsize()
+	}
 	return
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing/alarms"
 )
@@ -34,7 +33,7 @@ func newCounting() counting {
 
 // countTransitions takes a result that is being shown.
 func (b *Scheduler) countTransitions(e *entry, r *result) {
-	round := alarms.Round{Question: e.question.Name, Query: e.hash, Asked: r.asked}
+	round := alarms.Round{Question: e.question.Name, Query: e.subject(), Asked: r.asked}
 	if !e.isDecision() {
 		b.book.Review(round, func(string) (saysNo, present bool) { return true, false })
 		return
@@ -42,23 +41,23 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 	if r.Reply == nil || r.Reply.Unbounded() { // It does not say which groups there are.
 		return
 	}
-	var verdicts map[string]api.Verdict
+	var ends map[string]bool
 	b.book.Review(round, func(group string) (saysNo, present bool) {
-		if verdicts == nil {
-			verdicts = map[string]api.Verdict{}
-			for _, g := range Groups(r.Reply) {
-				verdicts[g.Value] = g.Verdict
+		if ends == nil {
+			ends = map[string]bool{}
+			for _, part := range e.parts(r) {
+				ends[part.Value] = e.ends(r, part)
 			}
 		}
-		verdict, present := verdicts[group]
-		return verdict == api.No, present
+		saysNo, present = ends[group]
+		return saysNo, present || e.question.Each // The next round judges a sensor that this one's server did not know to be on.
 	})
 	for group, run := range r.Runs {
 		if !e.holds(r, group) {
 			continue
 		}
 		beganMs := r.Reply.InstantMs
-		if _, before := slices.BinarySearch(r.Uncleared, group); before { // A server that missed its beginning must not outcount those that saw it.
+		if has(r.Uncleared, group) { // A server that missed its beginning must not outcount those that saw it.
 			beganMs -= (run + 2*e.deadline() + grace).Milliseconds()
 		}
 		b.book.Hold(round, group, beganMs)

@@ -21,6 +21,7 @@ type entry struct {
 	// together and share their probes.
 	digest, hash uint64
 	own, begun   bool
+	rounds       int
 	// latest is what this server has held since takenAt, and shown the last result that it knows enough servers to hold.
 	latest, shown *result
 	takenAt       clock.Time
@@ -51,16 +52,24 @@ func newEntry(q api.Standing) *entry {
 
 // succeed takes over the alarms of the question that this one replaces.
 func (e *entry) succeed(old *entry) {
-	if e.hash == old.hash && e.isDecision() {
+	if e.subject() == old.subject() && e.isDecision() {
 		e.inherited = old.alarmsOn(old.latest)
 	}
+}
+
+// subject is equal for questions whose alarms have the same names.
+func (e *entry) subject() uint64 {
+	if e.question.Each {
+		return ^e.hash
+	}
+	return e.hash
 }
 
 // restoreReply completes a result that was posted bare. It reports false if this server has no copy.
 func (e *entry) restoreReply(bare *result) bool {
 	for _, r := range append([]*result{e.latest, e.shown}, e.passedOver...) {
 		if bare.sameRound(r) {
-			bare.Reply, bare.Uncleared = r.Reply, r.Uncleared
+			bare.Reply, bare.Uncleared, bare.Cleared, bare.Findings = r.Reply, r.Uncleared, r.Cleared, r.Findings
 			return true
 		}
 	}

@@ -141,7 +141,7 @@ func (b *Scheduler) resultsFor(now clock.Time, server int, p *peer) (results []R
 	add := func(e *entry, r *result, bare bool) {
 		posted := Result{e.digest, r.Outcome, now.Sub(r.askedBy), now.Sub(r.asked), bare, r.sameRound(e.shown) && b.current(now, e), e.noesShown[server]}
 		if bare {
-			posted.Reply, posted.Uncleared = nil, nil
+			posted.Reply, posted.Uncleared, posted.Cleared, posted.Findings = nil, nil, nil, nil
 		}
 		results = append(results, posted)
 	}

@@ -98,10 +98,10 @@ func (r *result) aged(by time.Duration) *result {
 
 // countOn gives a new result its runs. A run ends at any other verdict, and unless the result follows on from the one before.
 // Only a no ends an alarm that was on.
-func (r *result) countOn(before *result, follows bool, took time.Duration, alarmsOn []string) {
-	noes := map[string]bool{}
-	for _, group := range Groups(r.Reply) {
-		if noes[group.Value] = group.Verdict == api.No; group.Verdict != api.Yes {
+func (r *result) countOn(e *entry, follows bool, took time.Duration) {
+	before, noes := e.latest, map[string]bool{}
+	for _, group := range e.parts(r) {
+		if noes[group.Value] = e.ends(r, group); group.Verdict != api.Yes {
 			continue
 		}
 		if r.Runs == nil {
@@ -114,7 +114,7 @@ func (r *result) countOn(before *result, follows bool, took time.Duration, alarm
 			}
 		}
 	}
-	r.Uncleared = slices.DeleteFunc(alarmsOn, func(group string) bool { return noes[group] })
+	r.Uncleared = slices.DeleteFunc(e.alarmsOn(before), func(group string) bool { return noes[group] })
 	r.Uncleared = r.Uncleared[:min(len(r.Uncleared), r.groups()+MaxGroups)]
 }
 
@@ -129,7 +129,7 @@ func (r *result) groups() int {
 	if r == nil || r.Reply == nil {
 		return 0
 	}
-	return len(r.Reply.Groups)
+	return len(r.Reply.Groups) + len(r.Findings)
 }
 
 // union returns a new, sorted list.

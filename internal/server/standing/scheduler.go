@@ -53,6 +53,8 @@ type Round struct {
 	// start and resumedAt are as they were then. An absence that begins during a round casts no doubt on what came before.
 	start     uint64
 	resumedAt clock.Time
+	// weighing is nil unless the question has each or a margin.
+	*weighing
 }
 
 // Condition is what a server knows of itself at a tick.
@@ -187,7 +189,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	for _, e := range b.entries {
 		if e.own && now >= b.askFrom && !e.begun && !e.awaitsHolders(now, b.asking) && (e.due(now) || e.newestAt < b.backAt) {
 			e.begun = true
-			work.Rounds = append(work.Rounds, Round{e.question, clock.Never, e, now, b.start, b.resumedAt})
+			work.Rounds = append(work.Rounds, Round{e.question, clock.Never, e, now, b.start, b.resumedAt, b.beginWeighing(e)})
 		}
 	}
 	if len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
@@ -237,6 +239,9 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	e := r.entry
 	e.begun = false
 	made := &result{Outcome{Server: b.self, Start: b.start, Asked: int64(r.asked), Reply: reply}, r.asked.Add(-b.losses.Since(r.asked)), r.asked}
+	if r.weighing != nil {
+		made.Cleared, made.Findings = r.cleared, r.findings
+	}
 	if reply != nil && !made.saysNo() {
 		b.records = append(b.records, record)
 	}
@@ -247,17 +252,18 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 		made.Reply, problem = nil, errTooManyGroups
 	}
 	if made.Reply == nil {
-		made.Problem = problem.Error()
+		made.Problem, made.Cleared, made.Findings = problem.Error(), nil, nil
 	} else if made.saysNo() {
 		e.unrecorded = appendRecent(e.unrecorded, unrecorded{made.Asked, record})
 	}
 	took := ended.Sub(r.asked)
 	made.Window = min(took, e.deadline())
-	if r.Instant >= r.asked && r.Instant < ended { // A pause after that instant must not make a no seem to have lasted.
+	// The findings of a question with each speak of another instant than its reply.
+	if r.Instant >= r.asked && r.Instant < ended && !e.question.Each { // A pause after that instant must not make a no seem to have lasted.
 		made.Window = min(made.Window, r.Instant.Sub(r.asked))
 	}
 	made.Clear = made.Window // Each holder cuts that, as it does the runs.
-	made.countOn(e.latest, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took, e.alarmsOn(e.latest))
+	made.countOn(e, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took)
 	b.take(e, made, b.self)
 }
 

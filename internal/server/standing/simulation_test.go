@@ -51,6 +51,8 @@ type world struct {
 	stood *machine
 	// fieldRandom is apart from Rand, so that the field does not change the faults that a seed draws.
 	fieldRandom *rand.Rand
+	// shift, unless it is nil, makes the replies and judges them.
+	shift *shift
 }
 
 // troubles is what a world has beside cuts, pauses and restarts.
@@ -139,6 +141,9 @@ func (w *world) upTo(d time.Duration) time.Duration {
 }
 
 func (w *world) restart(m *machine) {
+	if old := m.Scheduler; w.shift != nil {
+		defer func() { w.shift.carryOver(old, m.Scheduler, w.clock(m)) }()
+	}
 	m.newcomer, m.node = false, node{process: 1, watch: clock.Watch{Vacant: true}}
 	m.Scheduler, m.running, m.offset, m.phase = NewScheduler(m.id, w.Uint64()), nil, w.upTo(time.Hour), w.upTo(TickEvery-step)
 	if m.lost, m.noticed = 0, 0; w.members || w.clocks {
@@ -237,7 +242,7 @@ func (w *world) step() {
 			w.checkAges(m)
 		}
 		// Most faults come just as a no is first shown, which is when it can be lost.
-		if (ticks || events > 0) && w.see(w.now, m.Scheduler, m.Statuses(w.clock(m))) && w.IntN(2) == 0 || w.IntN(1000) == 0 {
+		if w.shift == nil && (ticks || events > 0) && w.see(w.now, m.Scheduler, m.Statuses(w.clock(m))) && w.IntN(2) == 0 || w.IntN(1000) == 0 {
 			w.strike(m)
 			w.strike(pick(w, w.machines...))
 		}
@@ -249,7 +254,14 @@ func (w *world) tick(m *machine) {
 	m.Use(func() []api.Standing { return w.questions })
 	w.noteClocks(m)
 	listed := slices.Contains(w.lists[m.list], m.id)
-	work := m.Tick(w.clock(m), Condition{Ready: listed && w.now >= m.readyFrom, Sure: listed && !w.unsure, Others: m.others, Newcomer: m.newcomer, TimesAlone: m.timesAlone})
+	c := Condition{Ready: listed && w.now >= m.readyFrom, Sure: listed && !w.unsure, Others: m.others, Newcomer: m.newcomer, TimesAlone: m.timesAlone}
+	if w.shift != nil {
+		c.Alarms, c.LogsAlarms = w.shift.ledger, true
+	}
+	work := m.Tick(w.clock(m), c)
+	if work.Alarms != nil && w.shift != nil {
+		w.shift.tell(m, work.Alarms)
+	}
 	if work.AskField {
 		w.askField(m)
 	}
@@ -257,7 +269,12 @@ func (w *world) tick(m *machine) {
 		record()
 	}
 	for _, round := range work.Rounds {
-		reply := w.ask(w.now, m.Scheduler, round.Question.Name, w.IntN(w.noOdds) == 0)
+		var reply *api.Reply
+		if w.shift != nil {
+			reply = w.shift.ask(&round)
+		} else {
+			reply = w.ask(w.now, m.Scheduler, round.Question.Name, w.IntN(w.noOdds) == 0)
+		}
 		ends := w.now + w.upTo(pick(w, 4*step, 40*step))
 		m.running, w.roundOf(reply).endsAt = append(m.running, running{round, reply, ends}), ends
 	}

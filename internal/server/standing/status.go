@@ -36,16 +36,25 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 	for _, group := range uncleared {
 		gone[group] = true
 	}
-	for _, group := range Groups(r.Reply) {
-		part := api.Part{Group: group.Value, State: api.StateUnknown, TimesHeld: e.timesHeld[group.Value]}
+	for _, group := range e.parts(r) {
+		part := b.unknownPart(e, group.Value)
 		if delete(gone, group.Value); current {
 			part.State, part.YesMs = state(group, e.holds(r, group.Value)), max(0, r.Runs[group.Value].Milliseconds())
+			if e.latches() && part.Hold != 0 && part.State != api.StateUnknown && !e.ends(r, group) {
+				part.State = api.StateHolds
+			}
+		}
+		if e.question.Each && len(r.Findings) > 0 && group.Value == "" {
+			part.Others = new(group.Sensors)
+		}
+		if e.question.Each && current && !math.IsInf(group.High-group.Low, 0) {
+			part.Low, part.High = new(group.Low), new(group.High)
 		}
 		s.Parts = append(s.Parts, b.withRaising(e, part))
 	}
 	for _, group := range uncleared {
 		if gone[group] {
-			s.Parts = append(s.Parts, b.withRaising(e, api.Part{Group: group, State: api.StateUnknown, TimesHeld: e.timesHeld[group]}))
+			s.Parts = append(s.Parts, b.withRaising(e, b.unknownPart(e, group)))
 		}
 	}
 	return s
@@ -53,11 +62,36 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 
 // withRaising goes by the part's own state where the book is a round behind it.
 func (b *Scheduler) withRaising(e *entry, part api.Part) api.Part {
-	alarm := b.book.Find(e.question.Name, part.Group)
+	alarm := b.book.Find(e.question.Name, part.Name())
 	if alarm.Transitions > 0 && e.isDecision() && (alarm.IsOn() || part.State != api.StateHolds) {
 		part.RaisedAtMs, part.Cleared = alarm.RaisedAtMs(), !alarm.IsOn() || part.State == api.StateNo
 	}
 	return part
+}
+
+func (b *Scheduler) unknownPart(e *entry, name string) api.Part {
+	part := api.Part{Group: name, State: api.StateUnknown, TimesHeld: e.timesHeld[name]}
+	if alarm := b.book.Find(e.question.Name, name); alarm.IsOn() {
+		part.Hold = alarm.Transitions
+	}
+	if e.question.Each {
+		part.Group, part.Sensor = "", name
+	}
+	return part
+}
+
+// Bounds gives what the latest reply says of each part of a status. One of which it says nothing is unbounded.
+func Bounds(s *api.StandingStatus) []api.Group {
+	bounds := slices.Repeat(Groups(nil), len(s.Parts))
+	if !s.Each {
+		copy(bounds, Groups(s.Reply))
+	}
+	for i, part := range s.Parts {
+		if part.Low != nil && part.High != nil {
+			bounds[i].Low, bounds[i].High = *part.Low, *part.High
+		}
+	}
+	return bounds
 }
 
 func state(group api.Group, longEnough bool) api.State {
@@ -93,7 +127,7 @@ func (e *entry) alarmsOn(r *result) []string {
 
 func (e *entry) countHolds(r *result) {
 	for group := range r.Runs {
-		if e.holds(r, group) && !e.holds(e.counted, group) {
+		if e.holds(r, group) && !e.holds(e.counted, group) && (!e.latches() || !has(r.Uncleared, group)) {
 			e.timesHeld[group]++
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file update.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Update Trip Result Outcome
+//msgp:vartuple Update Trip Result Outcome Finding
 //msgp:shim api.Reply as:string using:toJSON/fromJSON[api.Reply] mode:convert
 
 // Update is what one server posts to another. It may be lost.
@@ -87,6 +87,17 @@ type Outcome struct {
 	Window time.Duration
 	// Clear is how long before the end of that window the groups of Runs were last anything but yes, at the least. Zero says nothing.
 	Clear time.Duration
+	// Cleared is the alarms that this round ends, sorted, if the question has each or a margin.
+	Cleared []string
+	// Findings takes the place of the reply's groups if it has each.
+	Findings []Finding
+}
+
+// Finding is the verdict on one sensor, with its value. The one with no name is on the other Sensors, with the number of them that pass.
+type Finding struct {
+	Sensor, Verdict string
+	Low, High       float64
+	Sensors         int
 }
 
 // A reply has one encoding, that of the HTTP interface, and keeps it inside an update.

@@ -2,8 +2,10 @@ package ask
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -19,6 +21,8 @@ import (
 type questionCommand struct {
 	Add    questionAddCommand    `cmd:"" help:"Have the cluster repeat a question, and show it in /metrics. This replaces one of the same name."`
 	List   questionListCommand   `cmd:"" help:"Show each standing question and its latest reply."`
+	Show   questionShowCommand   `cmd:"" help:"Show each alarm of a standing question, and who has acknowledged it."`
+	Ack    questionAckCommand    `cmd:"" help:"Say that you have seen the alarms of a question that are on. This ends none of them."`
 	Remove questionRemoveCommand `cmd:"" help:"Stop repeating a question."`
 }
 
@@ -27,15 +31,32 @@ func questionPath(name string) string { return "/v1/questions/" + url.PathEscape
 type questionAddCommand struct {
 	Name string `arg:"" help:"Its label in /metrics."`
 	questionFlags
-	Every time.Duration `default:"1s" help:"Time between replies, from 100ms to 60s."`
-	For   time.Duration `help:"How long a decision must have been yes before it holds."`
+	Every       time.Duration `default:"1s" help:"Time between replies, from 100ms to 60s."`
+	For         time.Duration `help:"How long a decision must have been yes before it holds."`
+	ClearMargin float64       `help:"End a hold only when the whole interval is this far inside the limit."`
+	Severity    string        `help:"That of its alerts: critical, which is the default, warning or info."`
+	Label       []string      `sep:"none" placeholder:"NAME=VALUE" help:"A label for its alerts. Give the flag once for each."`
+	Each        bool          `help:"Keep an alarm for each sensor that passes, in a decision such as 'count(temperature > 95) > 0'."`
 	cli.ConnectionFlags
 }
 
-func (c *questionAddCommand) Validate() error { return c.validateRepeated(c.Every) }
+func (c *questionAddCommand) Validate() error {
+	if math.IsNaN(c.ClearMargin) || math.IsInf(c.ClearMargin, 0) {
+		return errors.New("--clear-margin must be a finite number")
+	}
+	return c.validateRepeated(c.Every)
+}
 
 func (c *questionAddCommand) Run(ctx context.Context) error {
 	wanted := api.Standing{Request: c.request(), EveryMs: int(c.Every.Milliseconds()), ForMs: int(c.For.Milliseconds())}
+	wanted.ClearMargin, wanted.Severity, wanted.Each, wanted.Labels = c.ClearMargin, c.Severity, c.Each, map[string]string{}
+	for _, label := range c.Label {
+		name, value, _ := strings.Cut(label, "=")
+		if _, twice := wanted.Labels[name]; twice {
+			return fmt.Errorf("--label %s is given twice", name)
+		}
+		wanted.Labels[name] = value
+	}
 	var changed admin.Changed
 	if err := c.CallJSON(ctx, http.MethodPut, questionPath(c.Name), wanted, &changed); err != nil {
 		return err
@@ -92,11 +113,23 @@ func latestText(s *api.StandingStatus) string {
 
 func milliseconds(ms int) time.Duration { return time.Duration(ms) * time.Millisecond }
 
-// statesText counts the groups in each state, if there are several.
+func stateText(state api.State) string {
+	return strings.Replace(string(state), string(api.StateUnknown), "cannot tell", 1)
+}
+
+// statesText counts the groups or sensors in each state, if there are several.
 func statesText(parts []api.Part) string {
 	counts := map[string]int{}
 	for _, part := range parts {
-		counts[strings.Replace(string(part.State), string(api.StateUnknown), "cannot tell", 1)]++
+		state := stateText(part.State)
+		if part.Acknowledged != nil {
+			state += " (acknowledged)"
+		}
+		if part.Others != nil && part.State == api.StateNo {
+			counts[state] += *part.Others
+		} else {
+			counts[state]++
+		}
 	}
 	states := slices.Sorted(maps.Keys(counts))
 	for i := 0; i < len(states) && len(parts) > 1; i++ {

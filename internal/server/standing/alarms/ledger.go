@@ -41,6 +41,14 @@ type Amendment struct {
 // Ledger is the alarms in the log, sorted by question and group. It is never changed.
 type Ledger []Alarm
 
+// Transitions is zero for an alarm that the log lacks.
+func (l Ledger) Transitions(question, group string) uint64 {
+	if i, found := slices.BinarySearchFunc(l, Alarm{Question: question, Group: group}, compare); found {
+		return l[i].Transitions
+	}
+	return 0
+}
+
 // Amended lowers no count, and forgets no alarm that has held again.
 func (l Ledger) Amended(a *Amendment) Ledger {
 	counted := slices.SortedFunc(slices.Values(a.Counted), compare)

@@ -1,0 +1,92 @@
+package ask
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/server/standing"
+)
+
+type questionShowCommand struct {
+	Name string `arg:"" help:"The standing question's name."`
+	JSON bool   `name:"json" help:"Print JSON."`
+	cli.ConnectionFlags
+}
+
+func (c *questionShowCommand) Run(ctx context.Context) error {
+	var s api.StandingStatus
+	if err := c.CallJSON(ctx, http.MethodGet, questionPath(c.Name), nil, &s); err != nil {
+		return err
+	}
+	if c.JSON {
+		return cli.PrintJSON(s)
+	}
+	fmt.Printf("%s: %s\n", s.Name, s.Query)
+	bounds, rows := standing.Bounds(&s), make([][]any, len(s.Parts))
+	for i, part := range s.Parts {
+		latest, hold := "", ""
+		if b := bounds[i]; !math.IsInf(b.High-b.Low, 0) {
+			latest = fmt.Sprintf("%.6g to %.6g", b.Low, b.High)
+		}
+		if part.Hold != 0 {
+			hold = fmt.Sprint(part.Hold)
+		}
+		rows[i] = []any{partName(part), stateText(part.State), latest, hold, acknowledgedText(part.Acknowledged)}
+	}
+	cli.PrintTable("ALARM\tSTATE\tLATEST\tHOLD\tACKNOWLEDGED", cli.RowsOf(rows, len(rows), func(row []any) []any { return row }))
+	return nil
+}
+
+func partName(part api.Part) string {
+	if part.Others != nil {
+		return fmt.Sprintf("(%d others)", *part.Others)
+	}
+	return cmp.Or(part.Name(), "(all)")
+}
+
+func acknowledgedText(a *api.Acknowledged) string {
+	if a == nil {
+		return ""
+	}
+	return "by " + a.By + " at " + time.UnixMilli(a.AtMs).Format(time.DateTime)
+}
+
+type questionAckCommand struct {
+	Name   string   `arg:"" help:"The standing question's name."`
+	Group  string   `xor:"part" help:"Only this group's alarm."`
+	Sensor string   `xor:"part" help:"Only this sensor's alarm."`
+	Hold   []uint64 `help:"Only the holds with these numbers, which 'question show' gives. Otherwise it is those that are on now."`
+	cli.ConnectionFlags
+}
+
+func (c *questionAckCommand) Run(ctx context.Context) error {
+	seen := api.Acknowledge{Group: c.Group, Sensor: c.Sensor, Holds: c.Hold}
+	if len(c.Hold) == 0 { // The change may wait for a leader, and must not take in a hold that begins meanwhile.
+		var s api.StandingStatus
+		if err := c.CallJSON(ctx, http.MethodGet, questionPath(c.Name), nil, &s); err != nil {
+			return err
+		}
+		seen.Holds = []uint64{}
+		for _, part := range s.Parts {
+			seen.Holds = append(seen.Holds, part.Hold)
+		}
+		seen.Holds = slices.Compact(seen.Holds)
+	}
+	var result admin.AcknowledgedAlarms
+	if err := c.CallJSON(ctx, http.MethodPost, questionPath(c.Name)+"/acknowledge", seen, &result); err != nil {
+		return err
+	}
+	fmt.Printf("Acknowledged alarms of %s: %d.\n", c.Name, len(result.Alarms))
+	cli.PrintTable("ALARM\tSTATE\tACKNOWLEDGED", cli.RowsOf(result.Alarms, len(result.Alarms), func(part api.Part) []any {
+		return []any{partName(part), stateText(part.State), acknowledgedText(part.Acknowledged)}
+	}))
+	return cli.Confirmed(result.Changed)
+}

@@ -1,0 +1,127 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+// AcknowledgedAlarms is the result of an acknowledgement.
+type AcknowledgedAlarms struct {
+	Changed
+	// Alarms has those that the request named, with whoever acknowledged each first.
+	Alarms []api.Part `json:"alarms"`
+}
+
+func needLevel2(state *registry.State, what string) error {
+	if state.LevelInForce() >= wire.Level2 {
+		return nil
+	}
+	return rpc.Conflict("%s level %d, and this site is at level %d; nothing was changed. Upgrade every program, and run `bracket level raise %[2]d`",
+		what, wire.Level2, state.LevelInForce())
+}
+
+func hasAlarmFields(q *api.Standing) bool {
+	return q.ClearMargin != 0 || q.Severity != "" || len(q.Labels) > 0 || q.Each
+}
+
+// checkAlarms refuses a margin that no reading within the sensors' limits could clear.
+func (a *Admin) checkAlarms(question *query.Question, wanted *api.Standing) error {
+	if wanted.Each {
+		text, err := query.Passing(wanted.Query, max(0, wanted.ClearMargin))
+		if err != nil {
+			return rpc.Mistake("bad_question", "%v", err)
+		}
+		near, err := a.host.Check(api.Request{Query: text, Accuracy: api.Accuracy{Given: true}, DeadlineMs: wanted.DeadlineMs, SkipOutOfService: wanted.SkipOutOfService})
+		if err == nil && wanted.ClearMargin > 0 && near.Resolved() && near.Limits[0].Lo > question.Limits[0].Lo {
+			return rpc.Mistake("bad_question", "some of these sensors cannot read %v inside the limit, so their alarms could never end; lower clear_margin", wanted.ClearMargin)
+		}
+		return err
+	}
+	if hasAlarmFields(wanted) && question.Decision == nil {
+		return rpc.Mistake("bad_question", "clear_margin, severity and labels need a decision, such as max(temperature) > 110")
+	}
+	for set := 0; set < len(question.Sets) && wanted.ClearMargin > 0; set++ {
+		if inside := question.In(set).Decision.Inside(wanted.ClearMargin); inside.Decide(question.Limits[set]) == api.Yes {
+			advice := "lower clear_margin"
+			if question.Aggregate == query.Count {
+				advice = "a count's margin is in sensors, unless the question has each"
+			}
+			return rpc.Mistake("bad_question", "an alarm would end only at %v, which these sensors cannot reach; %s", inside.Limit, advice)
+		}
+	}
+	return nil
+}
+
+func (a *Admin) acknowledge(ctx context.Context, call *rpc.Call) (any, error) {
+	var seen api.Acknowledge
+	if len(bytes.TrimSpace(call.Body)) > 0 {
+		if err := rpc.DecodeJSON(call.Body, &seen); err != nil {
+			return nil, err
+		}
+	}
+	var result AcknowledgedAlarms
+	var err error
+	result.Changed, err = a.committer.change(ctx, call, func(state *registry.State) (_ *registry.Change, err error) {
+		if err := needLevel2(state, "an acknowledgement needs"); err != nil {
+			return nil, err
+		}
+		status, found := a.StandingStatus(call.Name)
+		if !found {
+			return nil, NoSuchQuestion(call.Name)
+		}
+		if result.Alarms, err = alarmsSeen(&status, seen); err != nil {
+			return nil, err
+		}
+		change, now := new(registry.Change), api.Acknowledged{By: cmp.Or(call.Caller, call.Address), AtMs: time.Now().UnixMilli()}
+		for i := range result.Alarms {
+			part := &result.Alarms[i]
+			if part.Acknowledged = state.Acknowledged(call.Name, part.Name(), part.Hold); part.Acknowledged == nil {
+				part.Acknowledged = &now
+				change.Acknowledge = append(change.Acknowledge, registry.Acknowledgement{Question: call.Name, Part: part.Name(), Hold: part.Hold, Acknowledged: now})
+			}
+		}
+		if change.Acknowledge == nil {
+			return nil, nil
+		}
+		return change, nil
+	})
+	return result, err
+}
+
+func alarmsSeen(status *api.StandingStatus, seen api.Acknowledge) ([]api.Part, error) {
+	switch {
+	case seen.Sensor != "" && !status.Each:
+		return nil, rpc.Mistake("bad_question", "%s was added without each, so it has no alarm for a sensor", status.Name)
+	case seen.Group != "" && status.Each:
+		return nil, rpc.Mistake("bad_question", "%s has an alarm for each sensor, and no groups", status.Name)
+	}
+	name := cmp.Or(seen.Group, seen.Sensor)
+	on := slices.DeleteFunc(status.Parts, func(p api.Part) bool { return p.Hold == 0 || name != "" && p.Name() != name })
+	switch {
+	case len(on) == 0 && name != "":
+		return nil, rpc.Fail(http.StatusConflict, "not_holding", "%s has no alarm on for %.70q, so nothing was acknowledged", status.Name, name)
+	case len(on) == 0:
+		return nil, rpc.Fail(http.StatusConflict, "not_holding", "%s has no alarm on, so nothing was acknowledged", status.Name)
+	case seen.Holds == nil:
+		return on, nil
+	}
+	slices.Sort(seen.Holds)
+	on = slices.DeleteFunc(on, func(p api.Part) bool {
+		_, wasSeen := slices.BinarySearch(seen.Holds, p.Hold)
+		return !wasSeen
+	})
+	if len(on) == 0 {
+		return nil, rpc.Fail(http.StatusConflict, "other_hold", "%s is not on with the hold that you saw, but with another, so nothing was acknowledged; look at it again", status.Name)
+	}
+	return on, nil
+}

@@ -1,0 +1,84 @@
+package httpapi
+
+import (
+	"bufio"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/server/standing/alarms"
+)
+
+// These series are of alarms. They call a group or a sensor a part, since Prometheus renames a label that the target has too.
+
+func writeAlarms(page *bufio.Writer, report standing.AlarmReport) {
+	write := questionMetric(page, "transitions", "Rises whenever an alarm goes on or off, and is odd while it is on. It is given until ten minutes after the end.")
+	for _, a := range report.News {
+		write(label("part", a.Group), a.Question, float64(a.Transitions))
+	}
+	write = questionMetric(page, "ended", "1 for an alarm that ended over ten minutes ago, and under a day.")
+	for _, a := range report.Ended {
+		write(label("part", a.Group), a.Question, 1)
+	}
+	write = questionMetric(page, "removed", "1 for a decision that was removed in the last ten minutes.")
+	for _, question := range report.Removed {
+		write("", question, 1)
+	}
+}
+
+// writeAlertLabels has a series for each alarm, since a rule can join only labels whose names it knows.
+func writeAlertLabels(page *bufio.Writer, statuses []api.StandingStatus, news []alarms.Alarm) {
+	write := questionMetric(page, "alert_labels", "1, with the labels of an alarm's alert, if its question has a severity, labels or each.")
+	for _, a := range news {
+		i, found := slices.BinarySearchFunc(statuses, a.Question, func(s api.StandingStatus, name string) int { return strings.Compare(s.Name, name) })
+		if !found || statuses[i].Severity == "" && len(statuses[i].Labels) == 0 && !statuses[i].Each {
+			continue
+		}
+		s := &statuses[i]
+		labels := []string{label("part", a.Group), label("severity", cmp.Or(s.Severity, "critical"))}
+		if s.Each {
+			labels = append(labels, label("sensor", a.Group))
+		}
+		for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
+			labels = append(labels, label(name, s.Labels[name]))
+		}
+		write(strings.Join(labels, ""), a.Question, 1)
+	}
+}
+
+// alarmGauges are given only for the alarms that are on, and only where they are finite.
+var alarmGauges = []struct {
+	name, help string
+	value      func(part api.Part, bounds api.Group) float64
+}{
+	{"acknowledged", "For an alarm that is on, 1 if somebody has acknowledged this hold, and otherwise 0.", func(p api.Part, _ api.Group) float64 { return oneIf(p.Acknowledged != nil) }},
+	{"alarm_low", "The low end of the latest interval of an alarm that is on.", func(_ api.Part, g api.Group) float64 { return g.Low }},
+	{"alarm_high", "The high end of the latest interval of an alarm that is on.", func(_ api.Part, g api.Group) float64 { return g.High }},
+}
+
+func writeAlarmsOn(page *bufio.Writer, statuses []api.StandingStatus) {
+	isOn := func(p api.Part) bool { return p.Hold != 0 }
+	for _, gauge := range alarmGauges {
+		write := questionMetric(page, gauge.name, gauge.help)
+		for _, s := range statuses {
+			if !slices.ContainsFunc(s.Parts, isOn) {
+				continue
+			}
+			for i, bounds := range standing.Bounds(&s) {
+				if value := gauge.value(s.Parts[i], bounds); isOn(s.Parts[i]) && !math.IsInf(value, 0) {
+					write(label("part", s.Parts[i].Name()), s.Name, value)
+				}
+			}
+		}
+	}
+	write := questionMetric(page, "others_clear", "1 for a question with each, while no sensor can pass that has no series of its own.")
+	for _, s := range statuses {
+		if slices.ContainsFunc(s.Parts, func(p api.Part) bool { return p.Others != nil && p.State == api.StateNo }) {
+			write("", s.Name, 1)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package standing
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/query"
+)
+
+// A question with each has a part for every sensor that passes, may pass, or has its alarm on, up to MaxGroups of them.
+// One more part, with no name, stands for all the others. It says yes if any of them passes, so none is lost for lack of room.
+
+// parts gives what a result says of each alarm.
+func (e *entry) parts(r *result) []api.Group {
+	if !e.question.Each {
+		return Groups(r.Reply)
+	}
+	if len(r.Findings) == 0 {
+		return Groups(nil)
+	}
+	parts := make([]api.Group, len(r.Findings))
+	for i, f := range r.Findings {
+		parts[i] = api.Group{Value: f.Sensor, Status: api.Answer, Verdict: api.Verdict(f.Verdict), Low: f.Low, High: f.High, Sensors: f.Sensors}
+		if parts[i].Verdict == api.Unknown {
+			parts[i].Status = api.Refusal
+		}
+	}
+	return parts
+}
+
+// sensorSides asks for exact counts, which probe only the sensors whose bands straddle a limit.
+func (r *Round) sensorSides(waning bool) (sides []Side) {
+	add := func(purpose string, margin float64) {
+		if text, err := query.Passing(r.Question.Query, margin); err == nil { // It was checked when it was added.
+			side := r.side(purpose, text)
+			side.Request.List, side.Request.Accuracy = true, api.Accuracy{Given: true}
+			sides = append(sides, side)
+		}
+	}
+	if add("each", 0); waning && r.Question.ClearMargin > 0 {
+		add("margin", r.Question.ClearMargin)
+	}
+	return sides
+}
+
+// verdictsOf gives a count's verdict on some sensors. One that it does not name fails, unless it was skipped or the lists are not whole.
+func verdictsOf(count *api.Reply, sensors iter.Seq[string]) map[string]api.Verdict {
+	unnamed, verdicts := api.Unknown, map[string]api.Verdict{}
+	if float64(len(count.Certain)+len(count.Possible)) >= count.High {
+		unnamed = api.No
+	}
+	for id := range sensors {
+		verdicts[id] = unnamed
+	}
+	mark := func(ids []string, verdict api.Verdict) {
+		for _, id := range ids {
+			if _, wanted := verdicts[id]; wanted {
+				verdicts[id] = verdict
+			}
+		}
+	}
+	mark(count.Skipped, api.Unknown)
+	mark(count.Possible, api.Unknown)
+	mark(count.Certain, api.Yes)
+	return verdicts
+}
+
+func (s Side) isBounded() bool { return s.Reply != nil && !s.Reply.Unbounded() }
+
+// choose gives places to the alarms that are on, then to those that are waiting, and then to the sensors furthest past the limit.
+func (r *Round) choose(count *api.Reply) map[string]bool {
+	chosen := map[string]bool{}
+	add := func(ids ...string) {
+		for i := 0; i < len(ids) && len(chosen) < MaxGroups; i++ {
+			chosen[ids[i]] = true
+		}
+	}
+	for _, id := range r.on {
+		chosen[id] = true
+	}
+	delete(chosen, "")
+	before := verdictsOf(count, maps.Keys(r.before))
+	for _, id := range slices.Sorted(maps.Keys(before)) {
+		if r.before[id] == api.Yes && before[id] == api.Yes {
+			add(id)
+		}
+	}
+	for _, listed := range count.Listed[:min(len(count.Listed), len(count.Certain))] {
+		add(listed.ID)
+	}
+	add(count.Certain...)
+	add(count.Possible...)
+	return chosen
+}
+
+func (r *Round) weighSensors(sides []Side) {
+	if len(sides) == 0 || !sides[0].isBounded() {
+		return
+	}
+	count := sides[0].Reply
+	verdicts := verdictsOf(count, maps.Keys(r.choose(count)))
+	beyond, values := verdicts, map[string]api.Listed{}
+	if r.Question.ClearMargin > 0 {
+		if beyond = nil; len(sides) > 1 && sides[1].isBounded() {
+			beyond = verdictsOf(sides[1].Reply, slices.Values(r.on))
+		}
+	}
+	for _, side := range slices.Backward(sides) {
+		for i := 0; side.isBounded() && i < len(side.Reply.Listed); i++ {
+			values[side.Reply.Listed[i].ID] = side.Reply.Listed[i]
+		}
+	}
+	others := Finding{High: count.High, Sensors: max(0, count.Sensors-len(verdicts))}
+	waiting := false
+	for _, id := range slices.Sorted(maps.Keys(verdicts)) {
+		f := Finding{Sensor: id, Verdict: string(verdicts[id]), Low: math.Inf(-1), High: math.Inf(1), Sensors: 1}
+		if value, listed := values[id]; listed {
+			f.Low, f.High = value.Low, value.High
+		}
+		switch r.findings = append(r.findings, f); {
+		case verdicts[id] == api.No && beyond[id] == api.No:
+			r.cleared = append(r.cleared, id)
+		case verdicts[id] == api.Yes:
+			waiting = waiting || !has(r.on, id)
+		}
+	}
+	others.weigh(count, verdicts)
+	// A sensor that has just been given a place is the others' concern until its own alarm is on.
+	if others.Verdict == string(api.No) && !waiting {
+		r.cleared = slices.Insert(r.cleared, 0, "")
+	}
+	r.findings = append(r.findings, others)
+}
+
+// weigh counts the sensors that have no place.
+func (f *Finding) weigh(count *api.Reply, placed map[string]api.Verdict) {
+	f.Low = float64(len(count.Certain))
+	for _, id := range slices.Concat(count.Certain, count.Possible) {
+		switch placed[id] {
+		case api.Yes:
+			f.Low, f.High = f.Low-1, f.High-1
+		case api.Unknown:
+			f.High--
+		}
+	}
+	f.Verdict = string(query.Comparison{Operator: query.Above}.Decide(interval.Interval{Lo: f.Low, Hi: f.High}))
+}

@@ -1,0 +1,162 @@
+package standing
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/server/standing/alarms"
+)
+
+// The limit is 95, and the margin 2.
+const (
+	hot, warm, cool, dead = 99.0, 94.0, 80.0, 0.0
+	settledAt             = faultsEnd + 2*time.Second
+)
+
+var plant = []string{"a", "b", "c"}
+
+// shift is a world's plant, whose alarms have a margin, with the log of those alarms and their judge.
+type shift struct {
+	w      *world
+	values map[string]float64
+	// coolAt is when each was last seen cool by any query.
+	coolAt map[string]time.Duration
+	ledger alarms.Ledger
+	// greatest has the highest count that any server has given.
+	greatest map[[2]string]uint64
+}
+
+func newShift(w *world) *shift {
+	w.questions = []api.Standing{
+		{Name: "groups", Query: "max(oil) > 95 by (id)"},
+		{Name: "sensors", Query: "count(oil > 95) > 0", Each: true},
+	}
+	for i := range w.questions {
+		q := &w.questions[i]
+		q.DeadlineMs, q.EveryMs, q.ForMs, q.ClearMargin = 200, pick(w, 200, 500, 1000), pick(w, 0, 0, 1000), 2
+	}
+	return &shift{w: w, values: map[string]float64{}, coolAt: map[string]time.Duration{}, greatest: map[[2]string]uint64{}}
+}
+
+// reply is no narrower than it must be, so that only a side query can clear a margin.
+func (s *shift) reply(request api.Request) *api.Reply {
+	_, after, _ := strings.Cut(request.Query, "> ")
+	limit, _ := strconv.ParseFloat(after[:2], 64)
+	r := &api.Reply{Status: api.Answer, Sensors: len(plant), InstantMs: s.w.now.Milliseconds()}
+	if s.w.now < faultsEnd && s.w.IntN(10) == 0 { // It was overloaded, and lists nothing.
+		r.Status, r.High = api.Refusal, float64(len(plant))
+		return r
+	}
+	for _, id := range plant {
+		g := api.Group{Value: id, Status: api.Answer, Verdict: api.No, High: limit}
+		switch value := s.values[id]; {
+		case value == dead:
+			g.Status, g.Verdict, g.High = api.Refusal, api.Unknown, 200
+			r.Possible, r.High = append(r.Possible, id), r.High+1
+		case value > limit:
+			g.Verdict, g.Low, g.High = api.Yes, value, 200
+			r.Certain, r.Low, r.High = append(r.Certain, id), r.Low+1, r.High+1
+		case value == cool:
+			s.coolAt[id] = s.w.now
+		}
+		if strings.HasPrefix(request.Query, "max") {
+			r.Groups = append(r.Groups, g)
+		}
+	}
+	return r
+}
+
+func (s *shift) ask(round *Round) *api.Reply {
+	limits := Limits{ByGroup: map[string]query.Comparison{}}
+	for _, id := range plant {
+		limits.ByGroup[id] = query.Comparison{Limit: 95}
+	}
+	sides, reply := round.Sides(limits), s.reply(round.Question.Request)
+	for i := range sides {
+		sides[i].Reply = s.reply(sides[i].Request)
+	}
+	round.Weigh(reply, sides)
+	s.w.rounds = append(s.w.rounds, new(asking))
+	reply.ID = strconv.Itoa(len(s.w.rounds) - 1)
+	return reply
+}
+
+func (s *shift) tell(from *machine, told *alarms.Amendment) {
+	w := s.w
+	for _, to := range from.others {
+		if m := w.machines[to-1]; w.now >= max(m.stoppedUntil, w.links[from.id][to].cutUntil) {
+			m.HearAlarms(w.clock(m), told)
+		}
+	}
+	if w.IntN(4) > 0 {
+		s.ledger = s.ledger.Amended(told)
+	}
+}
+
+func (s *shift) step() {
+	w := s.w
+	if w.now < settledAt && w.IntN(150) == 0 {
+		s.values[pick(w, plant...)] = pick(w, hot, hot, warm, warm, cool, dead)
+	}
+	for _, m := range w.machines {
+		if w.now%TickEvery != m.phase {
+			continue
+		}
+		for _, a := range m.Alarms(w.clock(m)).News {
+			key := [2]string{a.Question, a.Group}
+			s.greatest[key] = max(s.greatest[key], a.Transitions)
+			if began := milliseconds(int(a.Transitions-1) / 2 * 100); !a.IsOn() && s.coolAt[a.Group] < began-200*time.Millisecond {
+				w.fail("at %v server %d has ended %v, which has not been cool since it held at %v", w.now, m.id, key, began)
+			}
+		}
+	}
+}
+
+// checkEnd also holds every server to one name for each hold, which is all that an acknowledgement rests on.
+func (s *shift) checkEnd() {
+	for _, m := range s.w.machines {
+		for _, status := range m.Statuses(s.w.clock(m)) {
+			for _, id := range plant {
+				part := api.Part{State: api.StateNo}
+				if i := slices.IndexFunc(status.Parts, func(p api.Part) bool { return p.Name() == id }); i >= 0 {
+					part = status.Parts[i]
+				}
+				count, value := s.greatest[[2]string{status.Name, id}], s.values[id]
+				want := api.Part{State: api.StateNo, Hold: count * (count % 2)}
+				switch {
+				case value == dead:
+					want.State = api.StateUnknown
+				case value == hot, value == warm && want.Hold != 0:
+					want.State = api.StateHolds
+				}
+				if part.State != want.State || part.Hold != want.Hold || value == cool && part.Hold != 0 || value == hot && part.Hold == 0 {
+					s.w.fail("server %d ends with %s %s, which reads %v, as %s %d, and not %s %d", m.id, status.Name, id, value, part.State, part.Hold, want.State, want.Hold)
+				}
+			}
+		}
+	}
+}
+
+func (s *shift) carryOver(old, next *Scheduler, now clock.Time) {
+	wall := time.UnixMilli(s.w.now.Milliseconds())
+	next.Load(now, wall, old.Save(wall))
+}
+
+func TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := newWorld(seed, troubles{harsh: true})
+		for w.shift = newShift(w); w.now < faultsEnd+18*time.Second && w.mistake == nil; w.step() {
+			w.shift.step()
+		}
+		if w.shift.checkEnd(); w.mistake != nil {
+			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
+		}
+	}
+}
