@@ -127,7 +127,7 @@ tests:
     input_series:
       - {series: 'bracket:alarm:remembered{question="hot", part="t1"}', values: 5}
       - {series: 'bracket:alarm:remembered{question="hot", part="t2"}', values: 5}
-      - {series: 'bracket:alarm:labels{question="hot", part="t2", sensor="t2", severity="critical"}', values: 1}
+      - {series: 'bracket:alarm:labels{question="hot", part="t2", sensor="t2", severity="critical"}', values: 0}
       - {series: 'bracket_question_others_clear{instance="one", question="hot"}', values: _ 1x20}
       - {series: 'bracket_question_answered{instance="one", question="hot", sensor="t2"}', values: _ 0x20}
     alert_rule_test:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
@@ -69,6 +70,7 @@ func (a *Admin) acknowledge(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, err
 		}
 	}
+	a.awaitAlarms(ctx, call.Name, seen)
 	var result AcknowledgedAlarms
 	var err error
 	result.Changed, err = a.committer.change(ctx, call, func(state *registry.State) (_ *registry.Change, err error) {
@@ -96,6 +98,17 @@ func (a *Admin) acknowledge(ctx context.Context, call *rpc.Call) (any, error) {
 		return change, nil
 	})
 	return result, err
+}
+
+// awaitAlarms allows for a leader that hears of a hold a moment after the server that showed it to the caller.
+func (a *Admin) awaitAlarms(ctx context.Context, name string, seen api.Acknowledge) {
+	const tries, every = 10, 50 * time.Millisecond
+	for try := 0; try < tries && a.Registry.State().LevelInForce() >= wire.Level2; try++ {
+		status, found := a.StandingStatus(name)
+		if _, err := alarmsSeen(&status, seen); err == nil || !found || !clock.Sleep(ctx, every) {
+			return
+		}
+	}
 }
 
 func alarmsSeen(status *api.StandingStatus, seen api.Acknowledge) ([]api.Part, error) {

@@ -25,7 +25,7 @@ func TestRunDoesNotCountFromAnAssumedNo(t *testing.T) {
 	b := NewScheduler(1, 1)
 	held := b.recall(&entry{latest: &result{Outcome{Server: 2, Reply: yes, Runs: map[string]time.Duration{"": time.Hour}}, at, at}}, b.blank(at))
 	next := &result{Outcome{Server: 1, Reply: yes}, at.Add(time.Second), at.Add(time.Second)}
-	if next.countOn(held, true, 0, nil); next.Runs[""] != 0 {
+	if next.countOn(&entry{latest: held}, true, 0); next.Runs[""] != 0 {
 		t.Errorf("the first yes has a run of %v", next.Runs[""])
 	}
 }

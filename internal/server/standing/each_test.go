@@ -50,7 +50,7 @@ func passing(first, end, sensors int) func(api.Request) *api.Reply {
 }
 
 func TestSensorsThatFindNoRoomShareAnAlarmUntilTheyHaveTheirOwn(t *testing.T) {
-	s := newLoneServer(api.Standing{Query: "count(oil > 95) > 0", Each: true, ForMs: 3000})
+	s := newLoneServer(api.Standing{Request: api.Request{Query: "count(oil > 95) > 0"}, Each: true, ForMs: 3000})
 	first := s.run(6*time.Second, passing(4000, 4001, 48_000))[0]
 	parts := s.run(6*time.Second, passing(0, 5000, 48_000))
 	others := parts[len(parts)-1]
@@ -73,7 +73,7 @@ func TestSensorsThatFindNoRoomShareAnAlarmUntilTheyHaveTheirOwn(t *testing.T) {
 
 func TestGroupsWithTheirOwnLimitsTakeTurnsToClearAMargin(t *testing.T) {
 	const groups = 3*maxMarginQueries + 1
-	s := newLoneServer(api.Standing{Query: "sum(load) by (feeder) > capacity", ClearMargin: 5})
+	s := newLoneServer(api.Standing{Request: api.Request{Query: "sum(load) by (feeder) > capacity"}, ClearMargin: 5})
 	s.limits.ByGroup = map[string]query.Comparison{}
 	all := func(verdict api.Verdict) *api.Reply {
 		r := &api.Reply{Status: api.Answer}
@@ -101,7 +101,7 @@ func TestGroupsWithTheirOwnLimitsTakeTurnsToClearAMargin(t *testing.T) {
 func BenchmarkARoundWithEach(b *testing.B) {
 	for _, size := range [][2]int{{5, 48_000}, {48_000, 48_000}, {480_000, 480_000}} {
 		b.Run(fmt.Sprint(size[0], " of ", size[1]), func(b *testing.B) {
-			s, answer := newLoneServer(api.Standing{Query: "count(oil > 95) > 0", Each: true}), passing(0, size[0], size[1])
+			s, answer := newLoneServer(api.Standing{Request: api.Request{Query: "count(oil > 95) > 0"}, Each: true}), passing(0, size[0], size[1])
 			for s.run(3*time.Second, answer); b.Loop(); {
 				s.run(time.Second, answer)
 			}

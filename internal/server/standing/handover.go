@@ -61,7 +61,7 @@ func (f *fieldClock) spokeBefore(t clock.Time, within time.Duration) bool {
 func (b *Scheduler) NeedsCheck(r Round, reply *api.Reply) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return says(reply, api.Yes) && b.isUnchecked(r)
+	return r.saysYes(reply) && b.isUnchecked(r)
 }
 
 // isUnchecked is rare, since a lone server checks its clock before any reply that is not about its own machine's stations alone.
@@ -158,7 +158,7 @@ func (h *handover) widenGap(end clock.Time) {
 
 // mustWait reports whether a reply would carry a run over a time that no witness has spanned.
 func (b *Scheduler) mustWait(r Round, reply *api.Reply) bool {
-	if !says(reply, api.Yes) {
+	if !r.saysYes(reply) {
 		return false
 	}
 	if b.isUnchecked(r) {

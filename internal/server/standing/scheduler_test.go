@@ -203,7 +203,7 @@ func TestNoEndsARunAlthoughItsServerIsLostBeforeItsNextRegularPost(t *testing.T)
 		r.run(8*time.Second + phase)
 		s, _ := r.schedulers[1].Status(r.clock(1), "q000")
 		asker := r.schedulers[s.Server]
-		asker.Finish(r.clock(s.Server), Round{s.Standing, clock.Never, asker.entries[0], r.clock(s.Server), asker.start, 0}, no, func() {}, nil)
+		asker.Finish(r.clock(s.Server), Round{s.Standing, clock.Never, asker.entries[0], r.clock(s.Server), asker.start, 0, nil}, no, func() {}, nil)
 		r.tick(s.Server)
 		delete(r.schedulers, s.Server)
 		r.run(2 * time.Second)
@@ -298,7 +298,7 @@ func TestAnAlarmHoldsWhenAPausedServerFinishesAnOldRound(t *testing.T) {
 	r.run(8 * time.Second)
 	s, _ := r.schedulers[1].Status(r.clock(1), "q000")
 	paused := r.schedulers[s.Server]
-	round := Round{s.Standing, clock.Never, paused.entries[0], r.clock(s.Server), paused.start, paused.resumedAt}
+	round := Round{s.Standing, clock.Never, paused.entries[0], r.clock(s.Server), paused.start, paused.resumedAt, nil}
 	delete(r.schedulers, s.Server)
 	r.run(3 * time.Second)
 	r.schedulers[s.Server] = paused

@@ -34,8 +34,8 @@ type shift struct {
 
 func newShift(w *world) *shift {
 	w.questions = []api.Standing{
-		{Name: "groups", Query: "max(oil) > 95 by (id)"},
-		{Name: "sensors", Query: "count(oil > 95) > 0", Each: true},
+		{Name: "groups", Request: api.Request{Query: "max(oil) > 95 by (id)"}},
+		{Name: "sensors", Request: api.Request{Query: "count(oil > 95) > 0"}, Each: true},
 	}
 	for i := range w.questions {
 		q := &w.questions[i]

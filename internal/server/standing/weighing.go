@@ -135,6 +135,10 @@ func (r *Round) weighGroups(reply *api.Reply, sides []Side) {
 	slices.Sort(r.cleared)
 }
 
+func (r *Round) saysYes(reply *api.Reply) bool {
+	return says(reply, api.Yes) || r.weighing != nil && slices.ContainsFunc(r.findings, func(f Finding) bool { return f.Verdict == string(api.Yes) })
+}
+
 func has(sorted []string, name string) bool {
 	_, found := slices.BinarySearch(sorted, name)
 	return found

@@ -154,6 +154,21 @@ var bugs = []bug{
 		test("server/standing", "TestNoRunSpansANoUnderAnyFaults"),
 	},
 	{
+		"any no ends an alarm that has a margin",
+		[]edit{{"server/standing/weighing.go", " && (!e.latches() || has(r.Cleared, part.Value))", ""}},
+		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),
+	},
+	{
+		"a margin is judged only by what the decision itself probed",
+		[]edit{{"server/standing/weighing.go", "noes[inside][g.Value] || ", ""}},
+		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),
+	},
+	{
+		"a refusal that lists no sensor clears their alarms",
+		[]edit{{"server/standing/each.go", ">= count.High {", ">= 0 {"}},
+		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),
+	},
+	{
 		"a barrier takes an answer from before it began",
 		[]edit{{"engine/replica/barrier.go", "b.at <= beat.Echo && ", ""}},
 		model(missedBatch),
