@@ -47,7 +47,7 @@ func TestDistantServerIsAskedAndComesToCountAsReady(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		go p.servers[0].monitor(ctx)
 		for i := range 20 {
-			if reply, cause, _ := p.ask(ctx, aQuestion); reply.Status != api.Answer {
+			if reply, cause, _ := p.ask(ctx, aQuestion, nil); reply.Status != api.Answer {
 				t.Errorf("query %d: %v", i, cause)
 			}
 		}

@@ -35,15 +35,36 @@ var longRanking = regexp.MustCompile(`(?is)^\s*(top|bottom)k(\s*\(\s*\d{3}|\b.*\
 // Query returns an answer, or else an error: a *RefusalError, an *api.Error for a mistake in the request
 // or the token, or the context's error. It returns by the request's deadline, or the context's if that is sooner.
 func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, error) {
-	servers := c.streamed
-	if request.Explain || request.List || longRanking.MatchString(request.Query) {
-		servers = c.single
-	}
-	reply, cause, err := servers.ask(ctx, c.signed(request))
+	reply, cause, err := c.poolFor(&request).ask(ctx, c.signed(request), nil)
 	if err != nil {
 		return nil, err
 	}
 	return onlyAnswer(reply, cause)
+}
+
+// QueryJSON is Query for a program that passes replies on. It returns a reply as its server wrote it,
+// since encoding a long one again would take it past the deadline. A refusal's JSON comes with its *RefusalError.
+func (c *Client) QueryJSON(ctx context.Context, request api.Request) ([]byte, error) {
+	written := map[*api.Reply][]byte{}
+	reply, cause, err := c.poolFor(&request).ask(ctx, c.signed(request), written)
+	if err != nil {
+		return nil, err
+	}
+	text := written[reply]
+	if text == nil || reply.ID == api.Unnamed {
+		if text, err = reply.MarshalJSON(); err != nil {
+			return nil, err
+		}
+	}
+	_, err = onlyAnswer(reply, cause)
+	return text, err
+}
+
+func (c *Client) poolFor(request *api.Request) *pool {
+	if request.Explain || request.List || longRanking.MatchString(request.Query) {
+		return c.single
+	}
+	return c.streamed
 }
 
 func (c *Client) signed(request api.Request) api.Request {
@@ -51,8 +72,8 @@ func (c *Client) signed(request api.Request) api.Request {
 	return request
 }
 
-// ask gives a cause with a no_server refusal.
-func (p *pool) ask(ctx context.Context, request api.Request) (reply *api.Reply, cause, err error) {
+// ask gives a cause with a no_server refusal. It notes the JSON of the servers' replies in written, unless that is nil.
+func (p *pool) ask(ctx context.Context, request api.Request, written map[*api.Reply][]byte) (reply *api.Reply, cause, err error) {
 	if request.DeadlineMs < api.MinDeadlineMs || request.DeadlineMs > api.MaxDeadlineMs {
 		return nil, nil, &api.Error{Code: "bad_deadline", Message: fmt.Sprintf(
 			"the deadline must be from %d to %d ms, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, request.DeadlineMs)}
@@ -64,7 +85,9 @@ func (p *pool) ask(ctx context.Context, request api.Request) (reply *api.Reply, 
 		request.DeadlineMs = max(api.MinDeadlineMs, request.DeadlineMs-int(deadline.Sub(sooner).Milliseconds()))
 		deadline = sooner
 	}
-	if reply, err = newRace(p, request, deadline).run(ctx); reply == nil && err == nil {
+	race := newRace(p, request, deadline)
+	race.written = written
+	if reply, err = race.run(ctx); reply == nil && err == nil {
 		return api.NoServerReply(), p.faults(), nil
 	} else if reply != nil {
 		reply.ID = cmp.Or(reply.ID, api.Unnamed)

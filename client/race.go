@@ -28,6 +28,7 @@ type outcome struct {
 	server int
 	reply  *api.Reply
 	err    error
+	text   []byte
 }
 
 // interim is a refusal that a server has sent ahead. Few are ever needed, so it is decoded only then.
@@ -49,6 +50,7 @@ type race struct {
 	outcomes chan outcome
 	best     *api.Reply // the tightest refusal so far
 	interim  atomic.Pointer[interim]
+	written  map[*api.Reply][]byte // nil unless the replies' JSON is wanted
 
 	askedAnother, hastened bool
 }
@@ -233,12 +235,16 @@ func (r *race) send(server int) bool {
 	request.SpentMs = min(max(0, request.DeadlineMs-int(left.Round(time.Millisecond).Milliseconds())), request.DeadlineMs)
 	request.AgeMs = min(request.AgeMs+int((r.allowed-left).Milliseconds()), request.SpentMs)
 	s, inTime := r.pool.servers[server], !r.askedAnother
-	s.ask(&request, r.deadline, r.keepInterim, func(reply *api.Reply, err error) {
+	s.ask(&request, r.deadline, r.keepInterim, func(reply *api.Reply, text []byte, err error) {
 		// Even an idle server refuses as overloaded at the last moment.
 		if inTime && err == nil && reply.Reason == api.Overloaded {
 			s.noteFull()
 		}
-		r.outcomes <- outcome{server, reply, err}
+		o := outcome{server: server, reply: reply, err: err}
+		if r.written != nil {
+			o.text = bytes.Clone(bytes.TrimSpace(text))
+		}
+		r.outcomes <- o
 	})
 	return true
 }
@@ -248,6 +254,9 @@ func (r *race) settles(o outcome) bool {
 	r.standing[o.server] = failed
 	if o.err != nil {
 		return isMistake(o.err)
+	}
+	if r.written != nil {
+		r.written[o.reply] = o.text
 	}
 	if o.reply.Reason == api.Overloaded {
 		// One that comes late from the evidence leaves another server too little time to do better. One without a version was never begun.

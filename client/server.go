@@ -71,15 +71,15 @@ type server struct {
 }
 
 // ask never waits. The server's health has been brought up to date by the time that done is called.
-// interim gets a refusal that was sent ahead, as bytes that it must copy.
-func (s *server) ask(request *api.Request, deadline time.Time, interim func([]byte), done func(*api.Reply, error)) {
+// interim gets a refusal that was sent ahead, as bytes that it must copy, as done must the reply's.
+func (s *server) ask(request *api.Request, deadline time.Time, interim func([]byte), done func(*api.Reply, []byte, error)) {
 	body, err := json.Marshal(request)
 	if err != nil {
-		done(nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"})
+		done(nil, nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"})
 		return
 	}
 	if len(body) > api.MaxRequestBytes { // A server would end the stream, which other queries share.
-		done(nil, &api.Error{Code: "body_too_large", Message: fmt.Sprintf("the request is larger than %d bytes", api.MaxRequestBytes)})
+		done(nil, nil, &api.Error{Code: "body_too_large", Message: fmt.Sprintf("the request is larger than %d bytes", api.MaxRequestBytes)})
 		return
 	}
 	s.owed.Add(1)
@@ -104,7 +104,7 @@ func (s *server) ask(request *api.Request, deadline time.Time, interim func([]by
 			s.setHealth(ready)
 		}
 		s.owed.Add(-1)
-		done(reply, err)
+		done(reply, data, err)
 	})
 }
 

@@ -51,7 +51,7 @@ func ended(ctx context.Context) bool {
 
 func (c *Client) round(ctx context.Context, request api.Request) (*api.Reply, error) {
 	asked := c.now()
-	reply, cause, err := c.single.ask(ctx, c.signed(request))
+	reply, cause, err := c.single.ask(ctx, c.signed(request), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // Relay has other servers answer a query. The token is empty if the caller, who is at that address, gave none.
-type Relay func(ctx context.Context, token, address string, request api.Request) (*api.Reply, error)
+type Relay func(ctx context.Context, token, address string, request api.Request) (reply []byte, _ error)
 
 // Server serves POST /v1/query as a Handler does, for a listener on loopback.
 func (relay Relay) Server() *http.Server {
@@ -58,11 +58,8 @@ func (relay Relay) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	reply, err := relay(r.Context(), secretOf(r), r.RemoteAddr, request)
-	if err != nil {
-		return err
-	}
-	if body, err = reply.MarshalJSON(); err == nil {
-		writeBody(w, http.StatusOK, append(body, '\n'))
+	if err == nil {
+		writeBody(w, http.StatusOK, append(reply, '\n'))
 	}
 	return err
 }

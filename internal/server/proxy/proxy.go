@@ -63,7 +63,7 @@ type proxy struct {
 	complaints rate.Sometimes
 }
 
-func (p *proxy) ask(ctx context.Context, token, address string, request api.Request) (*api.Reply, error) {
+func (p *proxy) ask(ctx context.Context, token, address string, request api.Request) ([]byte, error) {
 	if err := query.CheckTimes(&request); err != nil { // The client would mend them, or use other words.
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (p *proxy) ask(ctx context.Context, token, address string, request api.Requ
 	if held == nil {
 		return nil, rpc.Unavailable(fmt.Sprintf("this proxy has queries of %d tokens in hand, which is the most", mostTokens))
 	}
-	reply, err := held.Query(ctx, request)
+	reply, err := held.QueryJSON(ctx, request)
 	mistake, isMistake := errors.AsType[*api.Error](err)
 	p.clients.release(held, isMistake && mistake.Status == http.StatusUnauthorized)
 	if isMistake {
@@ -83,7 +83,7 @@ func (p *proxy) ask(ctx context.Context, token, address string, request api.Requ
 		if refusal.Cause != nil {
 			p.complaints.Do(func() { slog.Warn("no server replied to a query", "cause", refusal.Cause) })
 		}
-		return refusal.Reply, nil
+		return reply, nil
 	}
 	return reply, err
 }

@@ -16,7 +16,7 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-// echoing is a proxy whose server tells in each reply who asked.
+// echoing is a proxy whose server tells who asked, in a field that the proxy does not know.
 func echoing(t *testing.T) *proxy {
 	t.Helper()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -25,7 +25,7 @@ func echoing(t *testing.T) *proxy {
 		if token := r.Header.Get("Authorization"); token == "Bearer wrong" {
 			http.Error(w, `{"code": "unauthorized"}`, http.StatusUnauthorized)
 		} else {
-			fmt.Fprintf(w, `{"status": "answer", "unit": "%s as %s"}`, token, request.Client)
+			fmt.Fprintf(w, `{"status": "answer", "id": "a-b-c", "asker": "%s as %s"}`, token, request.Client)
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -41,8 +41,8 @@ func TestEachQueryGoesWithItsOwnTokenAndName(t *testing.T) {
 		callers.Go(func() {
 			token, name := []string{"", "ann", "bob"}[n%3], []string{"", "named"}[n%2]
 			want := []string{"", "Bearer ann", "Bearer bob"}[n%3] + " as " + []string{fmt.Sprint("desk/port-", n), "named"}[n%2]
-			if reply, err := p.ask(t.Context(), token, fmt.Sprint("port-", n), api.Request{DeadlineMs: 60_000, Client: name}); err != nil || reply.Unit != want {
-				t.Errorf("want %q, got %+v, %v", want, reply, err)
+			if reply, err := p.ask(t.Context(), token, fmt.Sprint("port-", n), api.Request{DeadlineMs: 60_000, Client: name}); err != nil || !strings.HasSuffix(string(reply), `"`+want+`"}`) {
+				t.Errorf("want %q, got %s, %v", want, reply, err)
 			}
 		})
 	}
