@@ -58,8 +58,8 @@ func (m *modbus) Prepare(request *source.Request) line.Asker {
 	q.counts = !q.registers[0].Heartbeat.Toggles
 	q.seen.mustCount, q.sure.mustCount = q.counts, q.counts
 	q.soleMaster = !slices.ContainsFunc(q.registers, func(r source.Register) bool { return !r.Facts.Has(source.SoleMaster) })
-	if within := q.registers[0].Heartbeat.Within; within > 0 {
-		q.revival = revival{watched: !q.onDemand && !m.network.Options.Visitor && q.period <= within/2, by: -clock.Never}
+	if beat := q.registers[0].Heartbeat; beat.Within > 0 {
+		q.revival = revival{watched: !m.network.Options.Visitor && beat.ShowsEveryStop(request.Kind, q.period), by: -clock.Never}
 		for _, r := range q.registers {
 			q.cache = append(q.cache, cached{poll: r.Poll})
 		}

@@ -6,12 +6,17 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-func (r Register) needs(wire.Spec) (needs []Need) {
+func (r Register) needs(spec wire.Spec) (needs []Need) {
 	switch {
 	case r.Heartbeat.Within == 0:
 		needs = append(needs, Need{"a gateway may go on serving a dead meter's last value", "heartbeat=TABLE/ADDRESS&poll_ms=LONGEST_GAP", ReportsLoss})
 	case !r.givesPoll:
 		needs = append(needs, Need{"a gateway may poll the value less often than its heartbeat", "poll_ms=LONGEST_GAP", ReportsLoss})
+	case r.Poll > 0 && !r.Heartbeat.ShowsEveryStop(spec.Kind, spec.Period):
+		needs = append(needs, Need{
+			"reads on demand, or further apart than half of heartbeat_ms, can miss an outage that leaves the value older than poll_ms",
+			"poll_ms=0 if the value is polled with each beat (or else read it at least twice in each heartbeat_ms)", ReportsLoss,
+		})
 	}
 	if !r.Path.OneMaster { // That option states the same fact.
 		needs = append(needs, Need{Risk: "a reply to another Modbus master may pass for the station's", Fact: SoleMaster})

@@ -3,9 +3,28 @@ package source
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/model/wire"
 )
+
+func TestSlowPollsNeedReadsThatSeeEveryOutage(t *testing.T) {
+	const meter = "modbus://m/holding/1?type=int16&heartbeat=holding/99&heartbeat_ms=3000&masters=one&poll_ms="
+	for _, c := range []struct {
+		spec  wire.Spec
+		lacks bool
+	}{
+		{wire.Spec{Source: meter + "9000", Period: 1500 * time.Millisecond}, false},
+		{wire.Spec{Source: meter + "9000", Period: 1501 * time.Millisecond}, true},
+		{wire.Spec{Source: meter + "9000", Period: time.Second, Kind: wire.Live}, true},
+		{wire.Spec{Source: meter + "9000", Period: time.Second, Kind: wire.Live, Assume: "reports_loss"}, false},
+		{wire.Spec{Source: meter + "0", Period: time.Minute, Kind: wire.Live}, false},
+	} {
+		if needs := NeedsOf(c.spec); (len(needs) > 0) != c.lacks {
+			t.Errorf("%+v needs %v", c.spec, needs)
+		}
+	}
+}
 
 func TestPolledSourceNeedsWhatItNeitherProvesNorStates(t *testing.T) {
 	const meter, beating = "modbus://m/holding/1?type=int16", "modbus://m/holding/1?type=int16&heartbeat=holding/99"

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Gateway is one Modbus address on the network: a device, or a gateway to several.
@@ -60,6 +62,11 @@ type Heartbeat struct {
 	Within time.Duration
 	// Toggles says that going back and forth between two values is a sign of life. Otherwise it must count.
 	Toggles bool
+}
+
+// ShowsEveryStop reports whether a sensor is read often enough for that.
+func (h Heartbeat) ShowsEveryStop(kind wire.Kind, period time.Duration) bool {
+	return kind != wire.Live && period <= h.Within/2
 }
 
 // Path is what a site declares about the way to a unit, which no reply can show.
