@@ -22,6 +22,8 @@ type Policy interface {
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
 	// PrefetchTerms asks memory for what Terms will read.
 	PrefetchTerms(sensor int32)
+	// PutOff says whether Work is to leave all but the demands that are new.
+	PutOff(bool)
 	// Renewals are sensors to contact although no query needs them. It is called several times a second.
 	Renewals(now clock.Time) []int32
 	// Work does all that passes over the members of sets, for about budget visits to sensors, and returns how many it made.
@@ -59,3 +61,5 @@ func (priceless) Work(clock.Time, int) int { return 0 }
 func (priceless) Probed(clock.Time, *evidence.Asked) {}
 
 func (priceless) PrefetchTerms(int32) {}
+
+func (priceless) PutOff(bool) {}

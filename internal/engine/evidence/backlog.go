@@ -37,7 +37,7 @@ type sharedQueue struct {
 	// The newest frame from any station left at newest, and the last was applied at appliedAt.
 	// So one prompt station shows that there is no such queue.
 	newest, appliedAt clock.Time
-	asked             probeCount
+	asked, inFlight   probeCount
 }
 
 func (f *Field) noteWait(now, leftAt clock.Time, from *Process) {
@@ -58,6 +58,9 @@ func (f *Field) QueueWait(now clock.Time, p *Process) time.Duration {
 	}
 	return wait
 }
+
+// ProbesInFlight counts those of all servers. Lost ones fade.
+func (f *Field) ProbesInFlight(now clock.Time) float64 { return f.queue.inFlight.at(now) }
 
 // Congested reports whether a sensor's reports must pass a long queue.
 // Lateness makes the planner want repeats, copies and new promises, which would all lengthen it.

@@ -135,6 +135,8 @@ type Asked struct {
 	// For a question that ranks, Lowest is where its value most likely is.
 	Undercut bool
 	Lowest   float64
+	// Age is how long the query had waited for its round, in a crowd. The policy looks for questions that come at regular times.
+	Age time.Duration
 
 	// Question saves the server that made the note from looking it up.
 	Question *query.Question `msg:"-"`

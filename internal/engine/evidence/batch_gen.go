@@ -140,8 +140,8 @@ func (z *Arrival) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Asked) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Query)
 	o = msgp.AppendBool(o, z.SkipOutOfService)
 	o = msgp.AppendInt32(o, z.Set)
@@ -152,6 +152,7 @@ func (z *Asked) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ahead)
 	o = msgp.AppendBool(o, z.Undercut)
 	o = msgp.AppendFloat64(o, z.Lowest)
+	o = msgp.AppendDuration(o, z.Age)
 	return
 }
 
@@ -244,6 +245,14 @@ func (z *Asked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -258,7 +267,7 @@ func (z *Asked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Asked) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Int32Size + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Int32Size + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.DurationSize
 	return
 }
 

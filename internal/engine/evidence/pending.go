@@ -115,6 +115,9 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if at = at.Add(r.Wait); p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry && p.SentAt <= at.Add(Slack) {
 		return false
 	}
+	if !p.InFlight {
+		s.queue.inFlight.add(asked, 1)
+	}
 	*p = Probe{
 		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
 		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, EarlierAt: p.SentAt, earlierFrom: nearby(p.From - r.From), earlierThrough: nearby(p.Through - r.From),
@@ -185,6 +188,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 			p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
 			s.noteProbe(sensor)
 			state.Process.backlog.add(now, -1)
+			s.queue.inFlight.add(now, -1)
 		}
 	}
 	for _, row := range f.Rows {

@@ -68,8 +68,8 @@ type Config struct {
 	Recalled []*breach.Ledger
 	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
-	// Piece is as in planner.Config.
-	Piece int
+	// Piece and Crowd are as in planner.Config.
+	Piece, Crowd int
 	// ManyLinks, unless it is zero, is how many field links it takes to make them terse.
 	ManyLinks int
 	// FieldBytes, unless it is nil, is what this server's field links have carried.
@@ -170,7 +170,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n.ledger, n.fromLog, n.unlogged.breaches = &breach.Ledger{}, &breach.Ledger{}, &breach.Ledger{}
 	n.nextListing, n.nextEnds, n.nextExpiry, n.nextHandover = now, now, now, now
-	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Witness: config.Witness}, config.Grid.Catalog)
+	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Crowd: config.Crowd, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }
 

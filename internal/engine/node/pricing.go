@@ -16,15 +16,16 @@ const (
 )
 
 // reprice gives the policy its share of the time. What it leaves unused is saved for the next new question.
-// While frames or queries wait, the policy works only beside the planner: stale prices cost only money.
+// While frames or queries wait, the policy works only beside the planner: stale prices cost only money. In a crowd it works only on questions that have no price yet.
 func (n *Node) reprice() {
-	if n.earnVisits(); !n.behind {
+	if n.earnVisits(); !n.behind || n.planner.Crowded() {
 		spent := n.policy.Work(n.now, min(n.visits, tickVisits-n.visited))
 		n.visits, n.visited = n.visits-spent, n.visited+spent
 	}
 }
 
 func (n *Node) earnVisits() {
+	n.policy.PutOff(n.planner.Crowded())
 	if n.now != n.repriced {
 		n.visited = 0
 	}
@@ -34,7 +35,7 @@ func (n *Node) earnVisits() {
 // repriceBeside lets the policy work on another core for as long as plan takes.
 // So Work must not read what the planner writes: the store's probes, links, revisions, totals and trouble.
 func (n *Node) repriceBeside(plan func()) {
-	if n.earnVisits(); !n.behind || n.Stopwatch == nil {
+	if n.earnVisits(); !n.behind || n.Stopwatch == nil || n.planner.Crowded() {
 		plan()
 		return
 	}

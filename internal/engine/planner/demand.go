@@ -47,6 +47,9 @@ func (n *notes) noteDemand(r *round, g *group) {
 	if a.Ranked {
 		asked.Spare, asked.Undercut, asked.Lowest = false, false, r.level(g)
 	}
+	if n.crowd.present {
+		asked.Age = max(0, n.tickedAt.Sub(r.waiters[0].arrived))
+	}
 	// Most new questions never come again, and every server would have to look this one up and pass over its members.
 	if r.lane.rounds > 1 || !asked.Spare || 2*prospect.BatchTime(g.slowest) > asked.Deadline {
 		n.note(asker, g, asked)

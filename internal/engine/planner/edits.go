@@ -31,6 +31,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 	}
 	p.catalog, p.store = catalog, store
 	clear(p.lanes)
+	clear(p.longest)
 	clear(p.reader.layouts)
 	p.Ahead.Use(now, catalog, store)
 	for _, w := range waiters {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"halden.example/bracket/internal/engine/prospect"
@@ -37,6 +38,10 @@ type group struct {
 	// deadbandsBlock says that a sensor which is as narrow as its deadband has told all it can, as if it had been probed.
 	deadbandsBlock bool
 
+	// bar is the least that some sensor of a min is proven not to exceed. skimmed says that those above it count as settled, and thorough forbids that.
+	bar               float64
+	skimmed, thorough bool
+
 	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
 	planned float64
 	plans   int
@@ -62,6 +67,7 @@ type group struct {
 func (rd *reader) readAll(now clock.Time, r *round, g *group) {
 	a := r.lane.Arithmetic
 	rd.spend(maxPart)
+	g.bar, g.skimmed = math.Inf(1), false
 	g.exact, g.rested, g.open, g.loose = a.Empty(), a.Empty(), g.open[:0], g.loose[:0]
 	if g.idle = g.idle[:0]; r.lane.detailed && g.listed == nil {
 		g.listed = make([]listed, len(g.members))
@@ -113,6 +119,10 @@ func (rd *reader) readChanged(now clock.Time, r *round) (changed bool) {
 	for i := range r.groups {
 		g := &r.groups[i]
 		before := g.total
+		if g.skimmed {
+			g.thorough, g.planned, changed = true, 0, true
+			rd.readAll(now, r, g)
+		}
 		rd.readLoose(now, r, g)
 		changed = changed || g.total.Blockers != before.Blockers || g.total.Unreachable < before.Unreachable ||
 			g.total.Waiting() && !before.Waiting() || g.total.Looser(r.lane.Arithmetic, &before)

@@ -102,6 +102,7 @@ func (p *Planner) move(now clock.Time, r *round) bool {
 		}
 		return false
 	}
+	r.nextInstant = p.midSample(r.lane, r.waiters, r.nextInstant)
 	r.instant = evidence.Instant{At: r.nextInstant, Hidden: max(r.instant.Hidden, p.likelyHidden())}
 	r.moves++
 	p.checkAfterMove(r)

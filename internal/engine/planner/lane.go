@@ -38,8 +38,17 @@ type laneKey struct {
 type lane struct {
 	tally.Arithmetic
 	floored, detailed bool
+	class             int
+	// Nearly all its parts are near a boundary from unclearAt until clearAt.
+	unclearAt, clearAt clock.Time
+	// thrifty says that its last round began with few probes, or none.
+	thrifty bool
+	// latest is its last round, which may have ended.
+	latest *round
 	// deadline is the longest that the lane's queries have had.
 	deadline, openingTime time.Duration
+	// shortest is the shortest deadline since it was last queued.
+	shortest time.Duration
 	// slowest is the longest round trip that the inventory gives for a member.
 	slowest time.Duration
 	// layouts has one for each set, from the first round on.
@@ -98,15 +107,28 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 	if w.detailed() {
 		key.caller = caller{w.Client, w.Request.Client, true}
 	}
-	l := p.lanes[key]
+	l := p.busyLane(key, w)
 	if l == nil {
-		l = &lane{Arithmetic: tally.ArithmeticOf(q), floored: key.floored, detailed: w.detailed(), openingTime: openingTime(q), nextRound: now, nextRenewal: now}
-		p.lanes[key] = l
+		l = p.laneOf(now, key, w)
+		p.offerLane(l)
 	}
 	if !l.queued {
-		p.queued, l.queued = append(p.queued, l), true
+		p.queued, l.queued, l.shortest = append(p.queued, l), true, w.deadline()
 	}
+	l.shortest = min(l.shortest, w.deadline())
 	l.deadline, l.used, l.waiters = max(l.deadline, w.deadline()), now, append(l.waiters, w)
+}
+
+func (p *Planner) laneOf(now clock.Time, key laneKey, w *waiter) *lane {
+	l := p.lanes[key]
+	if l == nil {
+		l = &lane{
+			Arithmetic: tally.ArithmeticOf(w.question), class: key.class, floored: key.floored, detailed: w.detailed(),
+			openingTime: openingTime(w.question), nextRound: now, nextRenewal: now, clearAt: -clock.Never,
+		}
+		p.lanes[key] = l
+	}
+	return l
 }
 
 // screen refuses a lane's waiters that are out of time. Of those that a round could take now, it returns the one whose turn is first.
@@ -119,7 +141,7 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 	kept := slices.DeleteFunc(l.waiters[from:], func(w *waiter) bool {
 		unconfirmed := w.arrived > p.confirmed.At
 		// A first round that began in the last third would be wasted, and thousands of refusals must not all leave at the last moment.
-		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.rounds == 0 && w.replyBy.Sub(now) < w.Left/3; {
+		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.rounds == 0 && p.tooLateToBegin(now, l, w); {
 		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/3)):
 			p.send(w, w.question.AtLimits(api.NoQuorum, p.Stretched()), clock.Never)
 		case expired && w.rounds > 0:
@@ -146,13 +168,15 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 		unbroken = unbroken && w.done
 		return w.done
 	})
-	l.waiters = l.waiters[:from+len(kept)]
+	if l.waiters = l.waiters[:from+len(kept)]; len(l.waiters) == 0 {
+		p.backlog.lanes--
+	}
 	return s.first
 }
 
 // open starts a round for the lane's waiters that the confirmed instant suits.
 func (p *Planner) open(now clock.Time, l *lane) {
-	if !p.layOutLane(now, l) {
+	if !p.layOutLane(now, l) || p.awaitsBoundary(now, l) {
 		return
 	}
 	l.screened = screened{}
@@ -173,6 +197,9 @@ func (p *Planner) open(now clock.Time, l *lane) {
 	})
 	if !begun || waiters != nil { // Coordinators space their own rounds.
 		l.nextRound = now.Add(min(max(time.Duration(l.parts)*partSpacing, time.Duration(len(p.rounds)-fewRounds)*roundSpacing), l.deadline/12))
+		if p.crowd.present {
+			l.nextRound = now.Add(min(l.deadline/8, crowdGap))
+		}
 	}
 	// A round's instant suits its newest query. Second tries would lose by that the evidence that has come since their first.
 	slices.SortStableFunc(waiters, func(a, b *waiter) int { return b.ageClass() - a.ageClass() })
@@ -181,7 +208,7 @@ func (p *Planner) open(now clock.Time, l *lane) {
 		for n < len(waiters) && waiters[n].ageClass() == waiters[0].ageClass() {
 			n++
 		}
-		p.begin(now, l, waiters[:n:n], p.inStep(l, waiters[:n], p.instantFor(waiters[:n])), 0)
+		p.begin(now, l, waiters[:n:n], p.inStep(l, waiters[:n], p.midSample(l, waiters[:n], l.cleared(p.instantFor(waiters[:n])))), 0)
 		waiters = waiters[n:]
 	}
 }
@@ -191,8 +218,25 @@ func (w *waiter) ageClass() int {
 	return int(8 * time.Duration(w.Request.AgeMs) * time.Millisecond / w.deadline())
 }
 
+// lifeOf keeps a small lane or layout for a script that asks every few seconds.
+func lifeOf(parts int) time.Duration {
+	if parts <= fewParts {
+		return 2 * idleLife
+	}
+	return idleLife
+}
+
 func (p *Planner) forgetIdle(now clock.Time) {
-	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
+	maps.DeleteFunc(p.lanes, func(key laneKey, l *lane) bool {
+		idle := now.Sub(l.used) > lifeOf(l.parts) && len(l.waiters) == 0
+		if idle && p.longest[key.question] == l {
+			delete(p.longest, key.question)
+		}
+		if l.latest != nil && len(l.latest.waiters) == 0 {
+			l.latest = nil
+		}
+		return idle
+	})
 	maps.DeleteFunc(p.opened, func(_ deal.Round, w *waiter) bool { return now.Sub(w.replyBy) > w.Overtime+endedLife })
 	maps.DeleteFunc(p.wholes, func(_ deal.Round, until clock.Time) bool { return now > until })
 	p.reader.forgetIdle(now)

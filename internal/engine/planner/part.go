@@ -43,6 +43,8 @@ type partTally struct {
 	tally.Tally
 	// heldUp is the members that block or are awaited.
 	heldUp memberMask
+	// probing is those whose probes are on their way.
+	probing memberMask
 }
 
 // tallyPart reads the evidence about one part. It reports false if all its terms are exact.
@@ -70,6 +72,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	if a.Ranked {
 		g.ranked.settle(index, part, nil)
 	}
+	outruns := rd.outruns(r, g)
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
 		have, basis, held := s.View.Held(sensor)
@@ -88,7 +91,9 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 				stride = 1
 			}
 		}
-		if term.Lo != term.Hi {
+		if outruns && held && term.Lo >= g.bar && s.Calm(sensor) {
+			g.skimmed = true
+		} else if term.Lo != term.Hi {
 			out.unsettled |= unread & -unread
 			if g.deadbandsBlock {
 				basis = asIfProbed(&s, a, sensor, term, basis)
@@ -101,6 +106,9 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 					o = prospect.Status{Prospect: prospect.Idle, Changes: o.Changes}
 				}
 				out.awaits = out.awaits || (basis == evidence.Missing || o.Why == api.WhySilent) && rd.store.Sensors[sensor].SilentSince == clock.Never
+				if o.Prospect == prospect.Probing {
+					out.probing |= unread & -unread
+				}
 				if out.include(a, now, sensor, term, &o) {
 					if out.heldUp |= unread & -unread; a.Ranked {
 						g.ranked.hold(index, part, bits.TrailingZeros32(unread), &o, expectedTerm(a, sensor, term, &o))
@@ -113,6 +121,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		plain = a.Join(plain, term)
 	}
 	out.Proven, out.Expected, out.SampledAt = a.Join(out.Proven, plain), a.Join(out.Expected, plain), s.View.TakenAt(oldest)
+	g.lowerBar(out.Proven)
 	if s.SampleGroup.Fed || s.SampleGroup.Kind == wire.Live {
 		out.SampledAt = s.OldestMeasurement(members)
 	}

@@ -75,6 +75,8 @@ type Config struct {
 	Stopwatch func() clock.Time
 	// Piece, unless it is zero, is how many sensors a large round reads between two chances to pause. Simulations make it tiny.
 	Piece int
+	// Crowd, unless it is zero, replaces UsualCrowd. Simulations make it tiny.
+	Crowd int
 }
 
 // shared is what all the parts of a planner work on.
@@ -86,6 +88,7 @@ type shared struct {
 	requests  *evidence.Requests
 	// tickedAt is the time of this tick. The now of a step that has paused is earlier.
 	tickedAt clock.Time
+	crowd    crowd
 	pieces
 }
 
@@ -111,6 +114,9 @@ type Planner struct {
 	clockLosses int
 	edit        edit
 
+	backlog backlog
+	// longest has a busy lane of each question, if it has one.
+	longest map[string]*lane
 	lanes   map[laneKey]*lane
 	queued  []*lane
 	rounds  []*round
@@ -149,7 +155,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 	if config.Stretched == nil {
 		config.Stretched = func() *query.Stretched { return nil }
 	}
-	s := &shared{tickedAt: -clock.Never, requests: config.Requests, confirmed: evidence.Instant{At: -clock.Never}}
+	s := &shared{tickedAt: -clock.Never, requests: config.Requests, crowd: newCrowd(config.Crowd), confirmed: evidence.Instant{At: -clock.Never}}
 	rd, prober := &reader{shared: s, layouts: map[string]*layout{}}, &Prober{shared: s}
 	tg := &tightener{
 		shared: s, reader: rd, prober: prober, mover: &mover{s, rd}, chooser: &chooser{shared: s, reader: rd, prober: prober},
@@ -158,8 +164,8 @@ func New(config Config, catalog *query.Catalog) *Planner {
 	p := &Planner{
 		shared: s, reader: rd, mover: tg.mover, notes: tg.notes, Budgets: new(budget.Accounts), tightener: tg, Prober: prober, Ahead: ondemand.NewAhead(tg),
 		Config: config, catalog: catalog, findingLeft: findingTime, checked: evidence.Instant{At: clock.Never},
-		cleanups: -clock.Never, edit: edit{at: -clock.Never},
-		lanes: map[laneKey]*lane{}, opened: map[deal.Round]*waiter{}, wholes: map[deal.Round]clock.Time{}, shares: shares{used: map[caller]*share{}},
+		cleanups: -clock.Never, backlog: backlog{screenAllAt: -clock.Never}, edit: edit{at: -clock.Never},
+		lanes: map[laneKey]*lane{}, longest: map[string]*lane{}, opened: map[deal.Round]*waiter{}, wholes: map[deal.Round]clock.Time{}, shares: shares{used: map[caller]*share{}},
 	}
 	s.endPiece, s.pieceSize = p.pauseIfDue, p.piece()
 	return p
@@ -175,13 +181,15 @@ func (p *Planner) SetApart(apart bool) { p.apart = apart }
 // Rounds may speak of the confirmed instant. A majority last answered at touchedAt, which is -Never if none is expected to soon.
 func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clock.Time) (behind bool) {
 	p.tickedAt, p.confirmed, p.inTouch = now, confirmed, touchedAt != -clock.Never
+	p.Prober.views.known = false
 	p.cutOff = !p.inTouch || now.Sub(touchedAt) > cutOffAfter
 	if p.store != nil && (p.store.ClockLosses != p.clockLosses || confirmed.At == -clock.Never) {
 		p.steadySince, p.clockLosses = now, p.store.ClockLosses
 	}
 	p.takeFound(now)
+	p.weighCrowd(now)
 	p.behind = p.work(now, touchedAt)
-	if now >= p.cleanups {
+	if now >= p.cleanups && (!p.crowd.present || now >= p.cleanups.Add(crowdLife)) {
 		p.cleanups = now.Add(cleanupEvery)
 		p.forgetIdle(now)
 	}

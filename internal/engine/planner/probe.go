@@ -24,7 +24,26 @@ type Prober struct {
 	// Underway must also be told of the other servers' requests.
 	Underway prospect.Pending
 	// sent counts the probes. A step that has paused finds those of other rounds added.
-	sent int
+	sent  int
+	views probeViews
+}
+
+// probeViews is the last probe's. They serve the next of its sample group, until the next tick.
+type probeViews struct {
+	known         bool
+	sampleGroup   int32
+	now           clock.Time
+	instant       evidence.Instant
+	current, then evidence.View
+}
+
+func (pr *Prober) viewsOf(now clock.Time, instant evidence.Instant, sampleGroup int32) (current, then *evidence.View) {
+	v := &pr.views
+	if !v.known || v.sampleGroup != sampleGroup || v.now != now || v.instant != instant {
+		v.known, v.sampleGroup, v.now, v.instant = true, sampleGroup, now, instant
+		v.current, v.then = pr.store.View(sampleGroup, evidence.Instant{At: now, Hidden: pr.confirmed.Hidden}), pr.store.View(sampleGroup, instant)
+	}
+	return &v.current, &v.then
 }
 
 // probe asks a sensor for its samples from the instant on, outside any plan. A congested field makes do with the promises that it has.
@@ -33,6 +52,7 @@ func (pr *Prober) probe(now, instant clock.Time, sensor int32) {
 	if pr.store.Congested(now, sensor) && pr.store.Sensors[sensor].Promise.Live() && last.Sent && now.Sub(last.SentAt) < congestedRenewal {
 		return
 	}
+	pr.views.known = false // It may be called between ticks.
 	pr.probeAfter(now, evidence.Instant{At: instant}, sensor, 0, 0)
 }
 
@@ -41,9 +61,7 @@ func (pr *Prober) probeAfter(now clock.Time, instant evidence.Instant, sensor in
 	if late := pr.tickedAt.Sub(now); late > 0 { // Its step has paused.
 		now, wait = pr.tickedAt, max(0, wait-late)
 	}
-	sampleGroup := pr.store.Sensors[sensor].SampleGroup
-	current := pr.store.View(sampleGroup, evidence.Instant{At: now, Hidden: pr.confirmed.Hidden})
-	then := pr.store.View(sampleGroup, instant)
+	current, then := pr.viewsOf(now, instant, pr.store.Sensors[sensor].SampleGroup)
 	request := evidence.ProbeRequest{Sensor: sensor, From: then.Of(sensor).First, Through: current.Begun(), Copies: copies}
 	if pr.store.Layout.RequestOf(sensor) == nil {
 		request.Wait = wait

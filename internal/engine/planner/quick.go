@@ -130,6 +130,10 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	} else if vouched, held = rd.joinAll(a, summary.row, members, &t); vouched != 0 || summary.carries && slices.ContainsFunc(members, rd.carried) {
 		stride = 1
 	}
+	inexact := t.unsettled
+	if held && rd.outruns(r, g) && summary.calm(r) {
+		t.unsettled &^= g.outrun(rd.terms[:len(members)], t.proven)
+	}
 	if !held || t.unsettled&^vouched != 0 || t.unsettled != 0 && t.unsettled&rd.probed(summary, members, r.instant.At) != 0 {
 		return false
 	}
@@ -150,7 +154,9 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	if g.addIdle(a, &t); a.Ranked {
 		g.ranked.settle(index, part, rd.terms[:])
 	}
-	if g.memory.sums != nil && (!summary.probed || t.unsettled == 0) { // Whether a probe speaks of the instant can differ within one sample.
+	g.lowerBar(t.proven)
+	// The next round may outrun none.
+	if t.unsettled = inexact; g.memory.sums != nil && inexact&^vouched == 0 && (!summary.probed || inexact == 0) { // Whether a probe speaks of the instant can differ within one sample.
 		g.memory.sums[index] = summedPart{summary.sampleSpan, t, r.urgency(), summary.leastDeadlineMs(lag)}
 		if a.Ranked {
 			rd.rememberRanks(r, g, index)

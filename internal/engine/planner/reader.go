@@ -38,6 +38,6 @@ func (rd *reader) startAfresh(sampleGroups int) {
 func (rd *reader) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(rd.layouts, func(_ string, l *layout) bool {
 		maps.DeleteFunc(l.memories, func(_ string, m *memory) bool { return now.Sub(m.used) > memoryLife })
-		return now.Sub(l.used) > idleLife
+		return now.Sub(l.used) > lifeOf(len(l.parts))
 	})
 }

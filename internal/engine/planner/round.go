@@ -82,6 +82,10 @@ type round struct {
 	witness    Witness
 	// leisure is how long after its instant it may wait, to save field cost.
 	leisure time.Duration
+	// short says that some waiter has a short deadline.
+	short bool
+	// samplesEnd is about when the samples that are current at sampledFor begin to end.
+	sampledFor, samplesEnd clock.Time
 	// step is nil unless one has begun and not ended.
 	step *step
 }
@@ -108,6 +112,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Tim
 	}
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
 	r.resent = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.Request.SpentMs > 0 })
+	r.short = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.deadline() <= shortDeadline })
 	r.decides = slices.ContainsFunc(waiters, (*waiter).decides)
 	r.floor = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.floor, b.floor) }).floor
 	r.nextReread, r.leisure = instant.At.Add(firstReread), leisureOf(waiters)
@@ -117,7 +122,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Tim
 		r.payers, r.lastWaitBy = append(r.payers, w.payer), max(r.lastWaitBy, w.replyBy.Add(min(w.Overtime, w.deadline()/overtimeShare)))
 	}
 	if p.start(now, r, (*Planner).firstLook); len(r.waiters) > 0 || r.step != nil {
-		p.rounds = append(p.rounds, r)
+		p.rounds, l.latest = append(p.rounds, r), r
 	}
 }
 
@@ -148,6 +153,9 @@ func (p *Planner) firstLook(now clock.Time, r *round) {
 		p.leaveFallbacks(now, r, true) // Its plan may not be made by the deadline.
 	}
 	p.advance(now, r, true)
+	if l.thrifty = len(r.probed) <= fewProbes; l.parts <= fewParts {
+		p.backlog.learn(r.took)
+	}
 }
 
 // instantFor is the earliest that suits all the waiters. If they have had to wait, the evidence about it has come
@@ -201,7 +209,7 @@ func (p *Planner) look(now clock.Time, r *round) {
 		if reread {
 			changed = p.reader.readLoose(now, r, g) || changed
 		}
-		changed = p.reader.readOpen(now, r, g) || changed || now >= g.weighAgainAt || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At
+		changed = p.reader.readArrived(now, r, g) || changed || now >= g.weighAgainAt || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At
 	}
 	p.advance(now, r, changed)
 }
@@ -261,6 +269,9 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	r.took = took
 	shared := min(lookShare*time.Duration(len(p.rounds))*r.took, slack(now, r.replyBy))
 	rest := min(workWeight*r.took, max(2*r.took, r.replyBy.Sub(now)/leastLooks))
+	if p.crowd.present && r.short {
+		rest = min(rest, hurriedRest*r.took)
+	}
 	r.nextLook = min(r.replyBy, now.Add(max(gap, rest, shared)))
 }
 

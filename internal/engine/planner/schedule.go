@@ -111,7 +111,9 @@ func openingTime(q *query.Question) (t time.Duration) {
 // work does the tasks that are due, for about one slice of time, and reports whether it left any.
 func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 	p.tasks = p.dueLanes(now, touchedAt, p.dueRounds(now, p.tasks))
+	p.putShortFirst()
 	heap.Init(&p.tasks)
+	p.shares.hurried = p.crowd.hurried
 	p.shares.begin(p.Stopwatch())
 	opened, resumed, pruned := false, false, false
 	p.pauseAt, p.paused = p.shares.began.Add(p.shares.slice), false
@@ -170,12 +172,19 @@ func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 // dueLanes counts use of time from that of the client that has used least, so that a lone client is not held back for it.
 func (p *Planner) dueLanes(now, touchedAt clock.Time, tasks []task) []task {
 	first, least := len(tasks), time.Duration(math.MaxInt64)
+	room, short := p.screenRoom(now), 0
 	for _, l := range p.queued {
-		if w := p.screen(now, l, touchedAt); w != nil && now >= l.nextRound {
+		if l.shortest <= shortDeadline {
+			short++
+		} else if room--; room < 0 {
+			continue
+		}
+		if w := p.screen(now, l, touchedAt); w != nil && p.mayOpen(now, l, w) {
 			tasks = append(tasks, task{lane: l, turn: w.turn(now, weighed(l.openingTime, l.screened.count)), order: len(tasks)})
 			least = min(least, w.clientUsed())
 		}
 	}
+	p.backlog.short = short
 	for i := first; i < len(tasks); i++ {
 		tasks[i].turn -= least
 	}

@@ -18,6 +18,8 @@ type spares [bits.UintSize][]partLists
 func (s *spares) take(l *layout) (lists partLists) {
 	if kept := &s[bits.Len(uint(len(l.parts)))]; len(*kept) > 0 {
 		lists, *kept = (*kept)[len(*kept)-1], (*kept)[:len(*kept)-1]
+	} else if len(l.parts) <= fewParts {
+		lists.open = make([]partTally, 0, len(l.parts))
 	}
 	return lists
 }

@@ -111,10 +111,14 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 	probes, before, dearest := chosen.probes, tg.prober.sent, 0.0
 	pace := prospect.PaceOf(len(probes), r.replyBy.Sub(now)-prospect.BatchTime(g.slowest))
 	r.paced = r.paced || pace.Overlong
+	r.probed = slices.Grow(r.probed, len(probes))
+	hurries := tg.crowd.present && r.short && len(probes) <= hurriedProbes
 	for i, c := range probes {
 		last := &tg.store.Probes[c.Sensor]
 		was := *last
 		switch {
+		case len(probes) > urgentProbes && hurries:
+			tg.prober.probeAfter(now, r.instant, c.Sensor, 0, 0)
 		case len(probes) > urgentProbes:
 			tg.prober.probeAfter(now, r.instant, c.Sensor, tg.prober.Underway.NextTurn(now, pace, i), 0)
 		case payer.account != nil:

@@ -16,6 +16,8 @@ const (
 	fastestPace = 3
 	// The replies to so many probes can wait replyQueue to be applied and read.
 	replyQueue = 50 * time.Millisecond
+	// A plan with less time than briskBelow has none to make up for any delay, so it uses only a quarter.
+	briskBelow = 150 * time.Millisecond
 )
 
 // Pace is when the probes of one large plan leave.
@@ -31,7 +33,11 @@ type Pace struct {
 func PaceOf(probes int, within time.Duration) Pace {
 	takes := TimeToSend(probes)
 	within = max(0, within)
-	return Pace{Overlong: takes > fastestPace*within, gap: max(within/2, within-replyQueue) / time.Duration(max(1, probes))}
+	spread := max(within/2, within-replyQueue)
+	if within < briskBelow {
+		spread = within / 4
+	}
+	return Pace{Overlong: takes > fastestPace*within, gap: spread / time.Duration(max(1, probes))}
 }
 
 // TimeToSend is how long so many probes take to leave at the usual pace.

@@ -76,6 +76,11 @@ type Setting struct {
 	probed bool
 	// inHand says that the station has read all of the sample group's devices, or the one that the setting is for.
 	inHand bool
+	// vouch is what vouchDue has found, which is the same for each sensor.
+	vouch struct {
+		due           clock.Time
+		known, coming bool
+	}
 }
 
 // Set fills in a setting.
@@ -87,7 +92,7 @@ func (s *Setting) Set(store *evidence.Store, now clock.Time, r Round, sampleGrou
 // Complete sets all but the view.
 func (s *Setting) Complete(store *evidence.Store, now clock.Time, r Round, sampleGroup int32) {
 	s.Round, s.Store, s.Now, s.SampleGroup = r, store, now, &store.SampleGroups[sampleGroup]
-	s.Station, s.View.LatestOnly = &store.Stations[s.SampleGroup.Station], r.Floored
+	s.Station, s.View.LatestOnly, s.vouch.known = &store.Stations[s.SampleGroup.Station], r.Floored, false
 	if s.SilentAt, s.silentSince = store.SilentAt(s.SampleGroup.Station); s.Station.Synced {
 		s.resumed, s.LinkTrip = store.Resumed(s.Station.Process), store.LinkTrip(now, s.Station.Process)
 	}

@@ -81,6 +81,9 @@ func (s *Setting) SurelyIdle(sensor int32, basis evidence.Basis) bool {
 	return basis == evidence.Vouched && s.Store.Lag(sensor) <= s.calmLag && (!s.probed || !s.Store.Probes[sensor].Covers(&s.View, s.Instant.At))
 }
 
+// Calm reports whether neither the health nor the speed of a sensor stands in the way of a probe.
+func (s *Setting) Calm(sensor int32) bool { return s.Store.Lag(sensor) <= s.calmLag }
+
 // Status judges a sensor whose evidence is have, resting on basis.
 func (s *Setting) Status(sensor int32, have interval.Interval, basis evidence.Basis) Status {
 	if s.SurelyIdle(sensor, basis) {
@@ -96,7 +99,7 @@ func (s *Setting) Status(sensor int32, have interval.Interval, basis evidence.Ba
 // of narrows a timed sample group's setting to one device, which may have been read while others await their turn.
 func (s *Setting) of(sensor int32) Setting {
 	own := *s
-	own.View = s.View.Of(sensor)
+	own.View, own.vouch.known = s.View.Of(sensor), false
 	own.inHand = s.inHand || own.View.Last == s.View.Last && own.View.InHand()
 	return own
 }

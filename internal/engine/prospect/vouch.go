@@ -20,7 +20,10 @@ func (s *Setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 // WithinPromise is what will be known of a sensor if its promise is vouched for.
 func (s *Setting) WithinPromise(state *evidence.Sensor, have interval.Interval) interval.Interval {
 	promise := s.Store.Expected(state)
-	band := promise.At(s.View.Last).Hull(promise.At(max(s.View.First, promise.Start)))
+	band := promise.At(s.View.Last)
+	if first := max(s.View.First, promise.Start); first != s.View.Last {
+		band = band.Hull(promise.At(first))
+	}
 	if expect := band.Widen(state.Deadband(s.SampleGroup)).Meet(have); state.Promise.Live() && expect.Lo <= expect.Hi {
 		return expect
 	}
@@ -37,7 +40,11 @@ func (s *Setting) vouchProspect(state *evidence.Sensor) Status {
 	o := Status{Prospect: Vouching}
 	switch {
 	case !s.HasVouched():
-		due, coming := s.vouchDue()
+		if !s.vouch.known {
+			s.vouch.due, s.vouch.coming = s.vouchDue()
+			s.vouch.known = true
+		}
+		due, coming := s.vouch.due, s.vouch.coming
 		if o.AskVouch, o.Changes = !coming, due; !coming {
 			o.Changes = s.Now.Add(evidence.Slack) // One that has yet to be asked for cannot be late.
 		} else if doubtAt := s.doubtedAt(state); s.Now >= doubtAt {

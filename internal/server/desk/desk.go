@@ -161,7 +161,9 @@ func (d *Desk) awaitBarrier(now clock.Time, q *Query) (until clock.Time) {
 }
 
 func (d *Desk) settleAndUnlock(q *Query) {
-	delete(d.unsettled, q.ticket)
+	if delete(d.unsettled, q.ticket); q.reply != nil {
+		d.crowd.Leave(q.FirstSent(), q.times)
+	}
 	// An engine that is stuck has no new status, which would otherwise clear these.
 	for len(d.atBarrier) > 0 && d.unsettled[d.atBarrier[0]] == nil {
 		d.atBarrier = d.atBarrier[1:]

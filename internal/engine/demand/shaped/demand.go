@@ -67,7 +67,7 @@ type demand struct {
 func (d *demand) asked(now clock.Time, width float64, deadline time.Duration) bool {
 	gap := now.Sub(d.began)
 	if d.episodes > 0 && gap < d.period-min(jitter, d.period/4) {
-		d.last, d.width, d.deadline = now, min(d.width, width), min(d.deadline, deadline)
+		d.last, d.width, d.deadline = max(d.last, now), min(d.width, width), min(d.deadline, deadline)
 		return false
 	}
 	seconds, regular := max(gap, d.period).Seconds(), (gap-d.lastGap).Abs() <= jitter

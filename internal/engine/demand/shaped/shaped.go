@@ -39,6 +39,8 @@ type Policy struct {
 	pass     pass
 	// late is how long the latest pass had been due.
 	late time.Duration
+	// putOff says that only new demands are to be worked on.
+	putOff bool
 	// held is the memory that the demands take, in members.
 	held int
 	// thresholds counts those of all the demands.
@@ -86,7 +88,8 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 		return
 	}
 	if q.Aggregate != query.Count {
-		p.note(now, keyOf(q, set, width), asked)
+		// Thresholds must be noted in order, so only other demand is dated by its query's arrival.
+		p.note(now.Add(-min(max(asked.Age, 0), asked.Deadline)), keyOf(q, set, width), asked)
 		return
 	}
 	eachTest(q, set, func(k key, test query.Comparison, own *query.OwnTest) {

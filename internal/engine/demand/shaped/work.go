@@ -130,6 +130,9 @@ func (p *Policy) Work(now clock.Time, budget int) (spent int) {
 				p.late = 0
 				break
 			}
+			if p.putOff && p.dueQueue[0].charged != 0 {
+				break
+			}
 			p.begin(now)
 		}
 		stride := s.stride
@@ -153,6 +156,9 @@ func (p *Policy) Work(now clock.Time, budget int) (spent int) {
 	}
 	return spent
 }
+
+// PutOff says whether Work is to leave all but the demands that are new.
+func (p *Policy) PutOff(putOff bool) { p.putOff = putOff }
 
 // stageStep bounds the members of one step, since a visit may turn out to cost many.
 const stageStep = 64

@@ -58,7 +58,7 @@ func newLife(s *server) (*life, error) {
 	config := node.Config{Self: s.number, Machine: uint64(s.number), Policy: w.Policy, Grid: grid, Out: nodeOutputs{l}}
 	if !w.Quick {
 		config.Stopwatch = newStopwatch(w.random.Uint64())
-		config.Piece, config.ManyLinks = w.Piece, w.ManyLinks
+		config.Piece, config.Crowd, config.ManyLinks = w.Piece, w.Crowd, w.ManyLinks
 		config.Witness = func(store *evidence.Store) planner.Witness {
 			return &basis{life: l, store: store, inventory: store.InventoryVersion, terms: map[int32]term{}}
 		}

@@ -40,6 +40,8 @@ const (
 	PartitionSeeds = 100_000_000_000
 	// TerseSeeds may be added too. The field links are then terse, however few they are.
 	TerseSeeds = 10_000_000_000_000
+	// CrowdSeeds may be added last. A query or two are then a crowd, and a few reports a flood.
+	CrowdSeeds = 100_000_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -54,6 +56,8 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 
 // trial takes away the distance between the centres if they are to be sideBySide.
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
+	crowded := seed >= CrowdSeeds
+	seed %= CrowdSeeds
 	terse := seed >= TerseSeeds
 	seed %= TerseSeeds
 	divided := seed >= PartitionSeeds
@@ -91,6 +95,9 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 	site.Seed, site.Seams, site.Trace, site.Piece = seed, seams, trace, pieceFor(seed)
 	if terse {
 		site.ManyLinks = 1
+	}
+	if crowded {
+		site.Crowd = 1 + int(seed/2%4/3)
 	}
 	edited := seed%OnDemandSeeds >= EditSeeds
 	if edited {

@@ -79,6 +79,13 @@ func TestPromisesHoldOnTerseLinks(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldInCrowds(t *testing.T) {
+	runTrials(t, CrowdSeeds+*firstSeed, *seeds/5)
+	for _, kind := range []uint64{OnDemandSeeds, SecondTrySeeds, LateReadSeeds + EditSeeds, LoneSeeds, AnyStopSeeds, PartitionSeeds} {
+		runTrials(t, CrowdSeeds+kind+*firstSeed, max(2, *seeds/20))
+	}
+}
+
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
 	if count == 1 {

@@ -56,7 +56,7 @@ type Site struct {
 	// Quick is for large sites. Messages are not encoded and take one step, work takes no time, and only replies are checked.
 	Quick bool
 	// These are as in node.Config.
-	Piece, ManyLinks int
+	Piece, Crowd, ManyLinks int
 	// CPUTime, unless it is zero, makes each turn of a node last so many times the CPU time that it takes. Runs then differ.
 	CPUTime float64
 	// Unacknowledged leaves Acks empty, which saves memory if no reply is to be explained.

@@ -33,3 +33,11 @@ func (c *Crowd) Join(sent clock.Time, t Timetable) Timetable {
 	t.Engine, t.GiveUp = t.Engine-sooner, t.GiveUp-sooner
 	return t
 }
+
+// Leave is for a query that has been settled. Those that come later need make no room for it.
+func (c *Crowd) Leave(sent clock.Time, t Timetable) {
+	span := sent.Add(t.Deadline).Sample(crowdSpan)
+	if due := &c[uint8(span)]; due.span == span && due.replies > 0 {
+		due.replies--
+	}
+}
