@@ -57,6 +57,8 @@ type Gateway struct {
 	moved                       map[*evidence.Process]bool
 	needs                       []vouchNeed
 	outbox                      outbox
+	offering                    offering
+	promptOffers                int
 	departures                  departures
 	requests                    *evidence.Requests
 	nextCall, cleanups, askedAt clock.Time
@@ -81,7 +83,7 @@ func New(self int, machine uint64, requests *evidence.Requests, witnesses *clock
 		self: self, machine: machine, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{}, local: map[uint64]bool{},
 		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, cleanups: -clock.Never, askedAt: -clock.Never,
 		missedAt: -clock.Never, crowd: crowd{clearAt: -clock.Never, since: -clock.Never}, tellAt: -clock.Never,
-		time: newTimekeepers(witnesses, true), manyLinks: manyLinks,
+		time: newTimekeepers(witnesses, true), manyLinks: manyLinks, promptOffers: usualPrompt,
 	}
 }
 
@@ -96,6 +98,7 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 	}
 	old := g.needs
 	g.dropHeldAcks()
+	g.offering = offering{}
 	g.departures, g.unacknowledged = nil, map[int32]*wire.Report{}
 	g.store, g.needs, g.outbox = store, make([]vouchNeed, len(store.SampleGroups)), outbox{slots: make([]int32, len(store.Stations))}
 	for sampleGroup, was := range from {
@@ -136,6 +139,7 @@ func (g *Gateway) Flush(now, confirmed clock.Time) {
 		return
 	}
 	g.welcome(now, confirmed)
+	g.turnOffers()
 	g.repeatOrders(now)
 	g.depart(now)
 	if now >= g.cleanups && g.accepting {

@@ -6,7 +6,6 @@ import (
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/shape"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -36,18 +35,15 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 	case g.holdAck(now, l, station, f):
 		g.acknowledgeExcused(now, station, f)
 	default:
-		order, first := g.orderFor(station), g.store.Inventory.Stations[station].First
-		if order.Ack = f.Seq; f.Snapshot && g.isNewSite() && g.store.HasFed(station) {
+		waiting, first := len(g.offering.fresh), g.store.Inventory.Stations[station].First
+		if f.Snapshot && g.isNewSite() && g.store.HasFed(station) {
 			g.hear(now, hello{station: f.Station, link: l, opens: true})
 		}
-		pushes := 0
 		for i := range f.Reports {
 			if r := &f.Reports[i]; r.Pushed {
-				pushes++
 				g.policy.PrefetchTerms(first + int32(r.Sensor))
 			}
 		}
-		order.Commands = slices.Grow(order.Commands, pushes)
 		for i := range f.Reports {
 			r := &f.Reports[i]
 			switch sensor := first + int32(r.Sensor); {
@@ -56,8 +52,14 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 				g.unacknowledged[sensor] = r
 			default:
 				delete(g.unacknowledged, sensor)
-				order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
+				g.acknowledge(now, station, sensor, r)
 			}
+		}
+		// An order with nothing but the frame's acknowledgement would cost as much as a contact.
+		if last := len(g.offering.fresh) - 1; last >= waiting {
+			g.offering.fresh[last].frame = f.Seq
+		} else {
+			g.orderFor(station).Ack = f.Seq
 		}
 		g.acknowledgeExcused(now, station, f)
 	}
@@ -91,33 +93,9 @@ func (g *Gateway) acknowledgeLate(now clock.Time, sensor int32) {
 		return
 	}
 	if station := g.store.StationOf(sensor); g.Holds(station) && r.Seq == g.store.Sensors[sensor].Seq {
-		order := g.orderFor(station)
-		order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
+		g.acknowledge(now, station, sensor, r)
 	}
 	delete(g.unacknowledged, sensor)
-}
-
-// acknowledge uses a push's acknowledgement, which is free, to give the sensor a promise that suits today's demand.
-func (g *Gateway) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire.Command {
-	ack, state := wire.Command{Sensor: r.Sensor}, &g.store.Sensors[sensor]
-	if state.OutOfService {
-		return ack
-	}
-	ack.Terms = g.policy.Terms(now, sensor, true)
-	if state.Bad || r.Seq != state.Seq {
-		return ack
-	}
-	switch offer, ok := shape.Choose(&ack.Terms, &r.Profile, state.Limits, r.Sample, r.Values[len(r.Values)-1]); {
-	case !ok:
-	case shape.AsGood(&r.Promise, &offer, &ack.Terms):
-		ack.Terms = wire.Terms{Rule: wire.Unchanged} // Those that the sensor holds evidently serve.
-	default:
-		offer.Number = 2*r.Seq + 1
-		ack.Offer = offer
-		g.store.Offered(sensor, offer)
-		g.requests.Offers = append(g.requests.Offers, evidence.Offer{Sensor: sensor, Promise: offer})
-	}
-	return ack
 }
 
 func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {

@@ -68,7 +68,7 @@ type Config struct {
 	Recalled []*breach.Ledger
 	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
-	// Piece and Crowd are as in planner.Config.
+	// Piece and Crowd are as in planner.Config. A tiny Crowd also makes a few pushes or reports a flood.
 	Piece, Crowd int
 	// ManyLinks, unless it is zero, is how many field links it takes to make them terse.
 	ManyLinks int
@@ -167,6 +167,9 @@ func New(now clock.Time, config Config) (*Node, error) {
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	if config.ManyLinks > 0 {
 		n.gateway.SetManyLinks(config.ManyLinks)
+	}
+	if config.Crowd > 0 {
+		n.gateway.SetPromptOffers(config.Crowd - 1)
 	}
 	n.ledger, n.fromLog, n.unlogged.breaches = &breach.Ledger{}, &breach.Ledger{}, &breach.Ledger{}
 	n.nextListing, n.nextEnds, n.nextExpiry, n.nextHandover = now, now, now, now
