@@ -38,7 +38,7 @@ test-simulated:
 planted:
 	$(SIMULATE) $(GO_TEST) ./internal/lab/sim/planted -plant
 
-# These take too long under the race detector. The simulations among them have no threads to race.
+# These take too long under the race detector. The simulations among them have no threads to race, except in crowds.
 NOT_RACED = clients/python|cmd/bracket|packaging|server/(console|standing)|sim/(chaos|feeding|replay)|cluster|iec104|modbus|opcua|estimate
 raced = $(shell printf '%s\n' $(1) | grep -vE '/($(NOT_RACED))$$')
 # These wait for promtool, and would use up their package's time.
@@ -57,6 +57,7 @@ race-timed:
 
 race-simulated:
 	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race $(call raced,$(SIMULATED_PACKAGES))
+	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race ./internal/lab/sim/chaos -run InCrowds
 
 .PHONY: build
 build:

@@ -75,10 +75,14 @@ func (s *Store) longestBetween(from, to clock.Time) time.Duration {
 	return min(clock.NoLater(from, to.Sub(from)+s.stops.Since(from)).Sub(from), clock.AnyLoss)
 }
 
-func (s *Store) setAnchor(index int32, a anchor) {
+func (s *Store) makeAnchors() {
 	if s.anchors == nil {
 		s.anchors = make([]anchor, len(s.Sensors))
 	}
+}
+
+func (s *Store) setAnchor(index int32, a anchor) {
+	s.makeAnchors()
 	s.anchors[index], s.Sensors[index].anchored = a, true
 }
 

@@ -185,13 +185,14 @@ func (s *Station) Related() bool { return s.sampling.Known() }
 func (s *Station) RelatedBy(instant clock.Time) bool { return instant >= s.firstAt }
 
 // observe relates a station's clock to this server's by a frame that left when it read sampling.
-func (s *Store) observe(now clock.Time, station int32, dated dating, sampling clock.Time) {
+// It reports whether the caller must move RelatedAt on, which belongs to all stations.
+func (s *Store) observe(now clock.Time, station int32, dated dating, sampling clock.Time) (related bool) {
 	state, left, lost := &s.Stations[station], dated.left, s.losses.Since(dated.echo)
 	before, at, heard := state.sampling, min(now, left.Latest), sampling.Add(-dated.held)
 	if left.Earliest = left.Earliest.Add(-lost); lost >= longLoss && !before.Known() {
 		// The station takes the answer to this frame for a sign that its clock is watched.
 		s.noteLead(station, Lead{From: sampling, Ahead: sampling.Sub(dated.left.Earliest)}, sampling.Sub(dated.left.Latest))
-		return
+		return false
 	}
 	gained := state.sampling.Observe(left.Earliest, left.Latest, sampling)
 	state.last = clock.Relation{}
@@ -201,7 +202,7 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 	wasLeast, wasMost := before.Theirs(now)
 	least, most := state.sampling.Theirs(now)
 	if !before.Known() {
-		state.first, state.firstAt, s.RelatedAt, at, wasLeast, wasMost = heard, now, now, now, least, most
+		state.first, state.firstAt, related, at, wasLeast, wasMost = heard, now, true, now, least, most
 	}
 	s.noteLead(station, Lead{From: sampling, Ahead: most.Sub(now)}, least.Sub(now))
 	if most < wasMost {
@@ -212,7 +213,7 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 		state.floors.keep(ceiling{now.Sub(wasLeast), now, heard, true})
 	}
 	if least.Sub(wasLeast) > usualRise {
-		s.RelatedAt = now
+		related = true
 	}
 	if gained != 0 || !before.Known() {
 		state.earlier = before
@@ -224,6 +225,7 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 	if gained < 0 {
 		s.forgetProbes(station) // They named samples that are still to come.
 	}
+	return related
 }
 
 // ClockLost allows for this server's clock having stood still. New round trips narrow the doubt again.

@@ -197,7 +197,9 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 	state.beforeEdit = nil
 	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest.Add(-x.QuietFor)
 	if x.Timed {
-		s.observe(now, station, dating{left: Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest}, echo: echo}, x.Earliest)
+		if s.observe(now, station, dating{left: Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest}, echo: echo}, x.Earliest) {
+			s.RelatedAt = now
+		}
 		state.leads.adopt(x.Leads, x.StoppedBy)
 	}
 	for i := range x.Sensors {

@@ -155,8 +155,21 @@ func (s *Station) heldUp(now clock.Time, left Moment, f *wire.Frame) time.Durati
 	return min(max(0, took-s.Process.RoundTrip-usualDelay), wire.Heartbeat)
 }
 
+// answers is what a frame means for the field as a whole.
+type answers struct {
+	leftAt clock.Time
+	probes float64
+}
+
+func (s *Store) noteAnswers(now clock.Time, from *Process, a answers) {
+	if s.noteWait(now, a.leftAt, from); a.probes > 0 {
+		from.backlog.add(now, -a.probes)
+		s.queue.inFlight.add(now, -a.probes)
+	}
+}
+
 // answered notes that a station has spoken.
-func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Frame) {
+func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Frame) (a answers) {
 	state, own := &s.Stations[station], &s.Inventory.Stations[station]
 	if len(f.Rows) > 0 || state.OnDemand {
 		s.revise(station)
@@ -173,7 +186,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 		s.changed(station)
 	}
 	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now.Add(-state.heldUp(now, left, f))
-	s.noteWait(now, left.Latest.Add(-state.timeOnTheWay(f.Sampling, left)), state.Process)
+	a.leftAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left))
 	if f.Snapshot {
 		s.forgetProbes(station)
 	}
@@ -187,8 +200,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 			// A push, or the reply to another probe, may begin too late to stand in for this one's.
 			p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
 			s.noteProbe(sensor)
-			state.Process.backlog.add(now, -1)
-			s.queue.inFlight.add(now, -1)
+			a.probes++
 		}
 	}
 	for _, row := range f.Rows {
@@ -198,6 +210,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 			}
 		}
 	}
+	return a
 }
 
 // answeredByRow reports whether a row's reading of a sample is all that the probe will get.

@@ -66,12 +66,14 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 	s.countBytes(now, b.Bytes)
 	s.Totals.StationCost += float64(b.Bare)
 	s.noteGap(gateway, b.Gap)
+	s.gathering.work += b.Size()
 	for i := range b.Arrivals {
 		a, p := &b.Arrivals[i], s.process(b.Arrivals[i].Process)
 		dated := a.dating(sealed)
 		left := dated.left
 		p.AnswerDue = clock.Never
 		if p.HeardAt = max(p.HeardAt, left.Latest); a.Move > p.Move {
+			s.applyGathered(to)
 			p.Gateway, p.Move, p.MovedAt = gateway, a.Move, now
 			p.setGap(b.Gap)
 			to.Moved(p)
@@ -81,6 +83,10 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 		}
 		s.countDevices(p, a)
 		frames := a.Frames
+		if s.gathers() {
+			s.gather(frames, p, dated)
+			continue
+		}
 		for j, next := 0, s.prefetchFirst(frames); j < len(frames); j++ {
 			c := next
 			next = s.prefetchFirst(frames[j+1:])
@@ -215,12 +221,14 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 		c.Synced = true
 		edited := s.Stations[c.station].beforeEdit != nil
 		s.takeBack(c.station, r)
-		s.observe(now, c.station, r.dating, r.Sampling)
+		if s.observe(now, c.station, r.dating, r.Sampling) {
+			s.RelatedAt = now
+		}
 		vouchCost := s.apply(r.left, c.station, r.Frame, func(sensor int32, text string) { to.Alarm(s.Inventory.ID(sensor), text) })
 		if edited {
 			s.voidOutlived(c.station)
 		}
-		s.answered(now, r.left, c.station, r.Frame)
+		s.noteAnswers(now, r.from, s.answered(now, r.left, c.station, r.Frame))
 		s.count(c.station, r.Frame, vouchCost)
 	}
 	to.Frame(now, r.from, c.station, r.Frame, Taken)

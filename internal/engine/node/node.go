@@ -329,7 +329,9 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		n.store.Absent(now)
 	}
 	n.tellBuilt()
+	n.store.GatherFrames(n.Crowd)
 	behind = r.Advance(now)
+	n.store.FinishFrames(outputs{n})
 	n.drainBudgets()
 	if n.takeGrid() {
 		r.Advance(now)

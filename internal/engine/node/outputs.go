@@ -38,6 +38,9 @@ func (n outputs) Held(stream replica.Identity, e replica.Entry) {
 }
 
 func (n outputs) Apply(stream replica.Identity, e replica.Entry) (work int) {
+	if e.Batch.Ledger != nil {
+		n.store.FinishFrames(n) // The ledger changes limits, which the earlier frames must not meet.
+	}
 	n.takeStable(e.Batch.Ledger)
 	n.store.Take(n.now, stream.Server, e.Sealed, e.Batch, n)
 	return n.store.Work(e.Batch)

@@ -142,7 +142,8 @@ func TestCopyOfASilentStationDoesNotRestartItsSilence(t *testing.T) {
 }
 
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
-	for seed := range testtool.Sample(10) {
+	for seed := range testtool.Sample(16) {
+		seed += seed % 2 * CrowdSeeds // Those have helpers on other goroutines.
 		var first, second strings.Builder
 		_, _ = Trial(seed, Seams{}, &first)
 		_, _ = Trial(seed, Seams{}, &second)
