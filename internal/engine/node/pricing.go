@@ -42,8 +42,11 @@ func (n *Node) repriceBeside(plan func()) {
 	var planned atomic.Bool
 	var policy sync.WaitGroup
 	policy.Go(func() {
-		for spent := visitStep; spent >= visitStep && n.visits > 0 && !planned.Load(); n.visits -= spent {
-			spent = n.policy.Work(n.now, visitStep)
+		// The first step is always taken, so that a small site's prices do not depend on which goroutine ran first.
+		for more := n.visits > 0; more; {
+			spent := n.policy.Work(n.now, visitStep)
+			n.visits -= spent
+			more = spent >= visitStep && n.visits > 0 && !planned.Load()
 		}
 	})
 	plan()

@@ -18,7 +18,7 @@ func TestSumDoesNotTakeItsOwnProbesForNarrowPromises(t *testing.T) {
 		for _, sensor := range all.Members[:40] {
 			state := &s.store.Sensors[sensor]
 			sample := s.store.View(state.SampleGroup, evidence.Instant{At: s.now}).Last
-			state.Latest, state.LatestSample, s.store.Probes[sensor] = interval.Point(50), sample, evidence.Probe{Sent: true, Through: sample}
+			state.Latest, state.LatestSample, state.Replied = interval.Point(50), sample, true
 		}
 		s.Probed(s.now, &evidence.Asked{Question: asked.Question, Width: asked.Width, Dearest: 1})
 		s.Policy.Asked(s.now, &asked)

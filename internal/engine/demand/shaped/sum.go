@@ -197,7 +197,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		held := max(0, state.Latest.Width()-fixed)
 		if state.LatestSample != v.asked {
 			held = p.heldAt(state, v.asked)
-		} else if probe := &p.store.Probes[s.members[i]]; held == 0 && s.price.lastDearest > 0 && probe.Sent && probe.Through >= v.asked {
+		} else if held == 0 && s.price.lastDearest > 0 && state.Replied {
 			// Episodes do not begin with samples, so the last one's probes may have hidden the very excess that caused them.
 			held = p.heldAt(state, v.next)
 		}
