@@ -32,6 +32,9 @@ type plainReply Reply
 // MarshalJSON writes an infinite bound as null.
 // Hot paths call it directly, which skips the second pass that json.Marshal makes over a marshaler's output.
 func (r Reply) MarshalJSON() ([]byte, error) {
+	if quick := r.quickJSON(); quick != nil {
+		return quick, nil
+	}
 	if !math.IsInf(r.Low, 0) && !math.IsInf(r.High, 0) {
 		return json.Marshal((*plainReply)(&r))
 	}

@@ -51,6 +51,9 @@ func (h *Handler) revocationOf(r *http.Request) func() error {
 }
 
 func decodeRequest(body []byte) (api.Request, error) {
+	if request, ok := quickRequest(body); ok {
+		return request, nil
+	}
 	var request api.Request
 	err := rpc.DecodeJSON(body, &request)
 	return request, err
