@@ -3,6 +3,7 @@
 
 From the project's root: known/run.py dist/bracket [CASE...]
 A case in known/mended must hold instead, every time that it is tried.
+Some cases need the last release. That is built from git, unless OLD_BRACKET names a build of it.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,6 +22,30 @@ SECONDS_EACH = 200
 # A case must hold this often in a row before its bug is taken to be gone.
 TRIES = 3
 SOMETIMES = "# Shows its bug only now and then."
+LAST_RELEASE = "d92c87f0"
+
+
+def build_last_release(folder: Path) -> Path | None:
+    """Returns None if the history lacks it, as that of a shallow clone does."""
+    source = subprocess.run(["git", "archive", LAST_RELEASE], cwd=HERE.parent, capture_output=True, check=False)
+    if source.returncode != 0:
+        return None
+    subprocess.run(["tar", "-x"], cwd=folder, input=source.stdout, check=True)
+    subprocess.run(["go", "build", "-buildvcs=false", "-trimpath", "-o", "old-bracket", "./cmd/bracket"], cwd=folder, check=True)
+    return folder / "old-bracket"
+
+
+def runnable(cases: list[Path], folder: Path) -> list[Path]:
+    """Sets OLD_BRACKET if some case needs it, or leaves those cases out."""
+    needy = [case for case in cases if "OLD_BRACKET" in case.read_text()]
+    if not needy or os.environ.get("OLD_BRACKET"):
+        return cases
+    if old := build_last_release(folder):
+        os.environ["OLD_BRACKET"] = str(old)
+        return cases
+    for case in needy:
+        print(f"{case.stem}: SKIPPED: git has no commit {LAST_RELEASE}. Fetch it, or name a build of it in OLD_BRACKET.", flush=True)
+    return [case for case in cases if case not in needy]
 
 
 def outcome(case: Path, binary: Path, port: int) -> str:
@@ -56,10 +82,9 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=19000, help=f"the first; each case takes {PORTS_EACH}")
     parser.add_argument("--jobs", type=int, default=max(3, len(os.sched_getaffinity(0)) // 4), help="cases mostly wait")
     args = parser.parse_intermixed_args()
-    with ThreadPoolExecutor(args.jobs) as pool:
-        runs = [
-            pool.submit(surprise, case, args.binary.resolve(), args.port + i * PORTS_EACH) for i, case in enumerate(args.cases)
-        ]
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(args.jobs) as pool:
+        cases = runnable(args.cases, Path(folder))
+        runs = [pool.submit(surprise, case, args.binary.resolve(), args.port + i * PORTS_EACH) for i, case in enumerate(cases)]
     if surprises := [text for run in runs if (text := run.result())]:
         sys.exit("\n".join(surprises))
 
