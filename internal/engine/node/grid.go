@@ -120,6 +120,9 @@ func (n *Node) takeGrid() bool {
 	if l := n.Grid.Ledger; l != nil && l.Revision > n.ledger.Revision {
 		n.learn(n.ledger.Lacking(l)) // An edit or a restore brings breaches with its inventory, and the servers agree on the two apart.
 	}
+	if n.isSite() && !onlyMarked {
+		n.carryBreaches()
+	}
 	store, policy := n.store, n.policy
 	var sampleGroups []int32
 	if n.Grid.layout.ID == store.Layout.ID {
@@ -142,4 +145,11 @@ func (n *Node) takeGrid() bool {
 	n.replica.Using(n.Grid.Version)
 	n.Out.Using(n.Grid)
 	return true
+}
+
+// carryBreaches keeps what this server knows of the sources that the new grid has respelt.
+// At level 1 the log keeps only what its leader saw before the edit, and an older leader's keeps nothing.
+func (n *Node) carryBreaches() {
+	known := slices.Concat(n.ledger.Breaches, n.Unlogged())
+	n.Learn(n.now, &Findings{Amendment: breach.Amendment{Breaches: breach.Carried(known, n.Grid.Site.Site())}})
 }

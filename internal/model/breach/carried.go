@@ -8,8 +8,8 @@ func (k Key) Becomes(next Key) bool {
 }
 
 // Carried has the breaches whose keys the next rows change, as by adding an option, under their new keys.
-func (l *Ledger) Carried(next Rows) (all []Breach) {
-	for _, b := range l.Breaches {
+func Carried(some []Breach, next Rows) (all []Breach) {
+	for _, b := range some {
 		if row := next.Sensor(b.ID); row != nil && b.Becomes(KeyOf(row)) {
 			b.Key = KeyOf(row)
 			all = append(all, b)

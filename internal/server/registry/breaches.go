@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // amendmentFormat is the first byte of an entry that amends the breaches.
@@ -22,25 +23,38 @@ func (s *State) amended(data []byte) (State, error) {
 	next := *s
 	var a breach.Amendment
 	_, err := a.UnmarshalMsg(data)
+	a.Breaches = append(a.Breaches, s.carried(a.Breaches)...)
 	next.Breaches = s.Breaches.Amended(a.Under(s.Site))
 	return next, err
+}
+
+// carried follows the edits of sources, as an entry is applied. Every server must have the same ledger, so that waits for level 2.
+func (s *State) carried(some []breach.Breach) []breach.Breach {
+	if s.LevelInForce() < wire.Level2 {
+		return nil
+	}
+	return breach.Carried(some, s.Site)
 }
 
 // breachesAfter takes the state that a change has otherwise led to.
 // A backup only adds to them, since it cannot show that an excursion has ended.
 func (s *State) breachesAfter(c *Change) *breach.Ledger {
-	ledger := s.Breaches.Under(s.Site, s.InventoryVersion)
-	if c.Restore == nil {
-		return ledger
+	added := s.carried(s.Breaches.Breaches)
+	if c.Restore != nil {
+		added = append(added, c.Restore.Breaches...)
 	}
-	return ledger.Amended(breach.Amendment{Breaches: c.Restore.Breaches}.Under(s.Site))
+	return s.Breaches.Under(s.Site, s.InventoryVersion).Amended(breach.Amendment{Breaches: added}.Under(s.Site))
 }
 
-// KeepFormerLimits adds the limits that a change narrows on its way to the next site, and the breaches of the sources that it respells.
+// KeepFormerLimits adds the limits that a change narrows on its way to the next site, and at level 1 the breaches of the sources that it respells.
 // They travel as a backup's breaches do, so that programs of level 1 apply them too.
 func (s *State) KeepFormerLimits(c *Change, next *inventory.Site) {
 	ledger := s.breachesAfter(c)
-	if kept := slices.Concat(ledger.Carried(next), ledger.Narrowed(s.Site, next, s.InventoryVersion+1)); len(kept) > 0 {
+	kept := ledger.Narrowed(s.Site, next, s.InventoryVersion+1)
+	if s.LevelInForce() < wire.Level2 {
+		kept = append(breach.Carried(ledger.Breaches, next), kept...)
+	}
+	if len(kept) > 0 {
 		c.Restore = cmp.Or(c.Restore, &Restore{})
 		c.Restore.Breaches = slices.Concat(c.Restore.Breaches, kept)
 	}
