@@ -33,6 +33,7 @@ func (s *server) repeatQuestions(ctx context.Context) {
 		case <-ticks.C:
 		}
 		s.standing.Use(func() []api.Standing { return s.registry.State().Questions })
+		s.standing.UseGroups(func() uint64 { return s.registry.State().GroupsVersion })
 		s.standing.NoteClocks(s.clocks)
 		began, lead := clock.Now(), leads.least(wallLead())
 		condition := s.condition()

@@ -15,6 +15,7 @@ import (
 type Site struct {
 	slices  []*Inventory
 	rosters Rosters
+	groups  Groups
 
 	ids, stations, quantities *SiteColumn
 	// labels is sorted by name.

@@ -16,7 +16,7 @@ func (s *Site) WithSlices(all []*Inventory) (*Site, error) {
 	if err := next.check(); err != nil {
 		return nil, err
 	}
-	next.rosters = next.rostersAfter(s)
+	next.rosters, next.groups = next.rostersAfter(s), s.groups
 	for partition, v := range all {
 		if !s.Shares(next, uint64(partition)) {
 			next.slices[partition] = v.WithRosters(next.rosters)

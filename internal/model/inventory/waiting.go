@@ -64,7 +64,7 @@ func (s *Site) WithFactsInForce() *Site {
 	if slices.Equal(all, s.slices) {
 		return s
 	}
-	return newSite(all, s.rosters)
+	return newSite(all, s.rosters).WithGroups(s.groups)
 }
 
 // WithFactsWaiting is p as level 1 stores it, or p itself if it has no column of assume.

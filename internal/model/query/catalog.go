@@ -225,7 +225,7 @@ func (c *Catalog) questionOf(sel *selection, sums []*selection, st *statement, u
 	if q.Aggregate.Ranks() {
 		q.findRankLimits(sel)
 	}
-	if err := c.limitGroups(q, st.decision, m); err != nil {
+	if err := c.limitGroups(q, st, m); err != nil {
 		return nil, err
 	}
 	if q.Size = (Size{SelectionBytes: sel.bytes(), OwnBytes: q.bytes()}); c.isWhole() {

@@ -14,10 +14,11 @@ type Edit struct {
 	unchanged map[[2]*inventory.Inventory]bitSet
 }
 
-// Spares reports whether a query has the same sensors after the change as before it, in the same groups and with the same rows.
+// Spares reports whether a query has the same sensors after the change as before it, in the same groups and with the same rows and limits.
 // Nothing is known of a version that lies between the two, so that spares no question.
 func (e *Edit) Spares(before, after *Question) bool {
-	if after.InventoryVersion > before.InventoryVersion+1 {
+	sameLimit := func(a, b groupLimit) bool { return a.value == b.value }
+	if after.InventoryVersion > before.InventoryVersion+1 || !slices.EqualFunc(before.groupLimits, after.groupLimits, sameLimit) {
 		return false
 	}
 	if before.Parts != nil || after.Parts != nil {

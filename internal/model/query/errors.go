@@ -17,6 +17,7 @@ const (
 	CodeMalformed       = "malformed_query"
 	CodeUnknownQuantity = "unknown_quantity"
 	CodeUnknownLabel    = "unknown_label"
+	CodeUnknownValue    = "unknown_value"
 	CodeNoMatch         = "no_match"
 	CodeMixedUnits      = "mixed_units"
 	CodeMissingNumber   = "missing_number"

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -66,7 +67,7 @@ func (c *Catalog) number(name string, sets []*Set, divides bool, m *meter) (*num
 func (c *Catalog) refuseArithmetic(st *statement) error {
 	for _, word := range st.numbersAsWritten {
 		for at, r := range word {
-			if strings.ContainsRune("/+-", r) && c.numberColumn(word[:at]) != nil {
+			if strings.ContainsRune("/+-", r) && (c.numberColumn(word[:at]) != nil || c.adviseOnGroups(word[:at]) != "") {
 				return mistake(CodeMissingNumber, "%.80s looks like arithmetic, but a number can only have a factor, as in 0.5 * %.80s; if you mean a column, write %.80s",
 					word, word[:at], inventory.ColumnName(word))
 			}
@@ -95,7 +96,7 @@ func readNumber(name string, column *inventory.Column) *number {
 }
 
 func (c *Catalog) noSuchNumber(name string, sets []*Set) error {
-	advice := hint(name, c.site.NumberNames())
+	advice := cmp.Or(c.adviseOnGroups(name), hint(name, slices.Concat(c.site.NumberNames(), c.site.Groups().Names())))
 	if slices.Contains(c.site.LabelNames(), name) {
 		advice = "; the column of that name is a label"
 	} else if _, found := c.site.Quantities().LookAlike(name); found {

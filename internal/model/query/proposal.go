@@ -15,18 +15,20 @@ type Proposal struct {
 	// catalogs are made when they are first needed. inUse saves work on the slices that it shares.
 	catalogs map[*inventory.Site]*Catalog
 	inUse    *Catalog
+	// regrouped says that the groups' numbers differ.
+	regrouped bool
 }
 
-// Propose does no work yet.
+// Propose resolves nothing yet.
 func Propose(before, after *inventory.Site, inUse *Catalog) *Proposal {
-	return &Proposal{before, after, map[*inventory.Site]*Catalog{}, inUse}
+	return &Proposal{before, after, map[*inventory.Site]*Catalog{}, inUse, !slices.Equal(before.Groups(), after.Groups())}
 }
 
 // CheckQuestion returns the mistake that the change would make of a sound query, or says how it would change its meaning.
 // A query may lose all its sensors, since retiring or moving those is an ordinary change.
 func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
 	st, _ := parse(text)
-	if st == nil || !skipOutOfService && !slices.ContainsFunc(st.columns(), p.touches) {
+	if st == nil || !skipOutOfService && !slices.ContainsFunc(st.columns(), p.touches) && (!p.regrouped || !st.hasNamedLimit()) {
 		return nil
 	}
 	for _, o := range st.operands {

@@ -69,6 +69,9 @@ const (
 	ApplyInventory = "PUT /v1/inventory"
 	PatchInventory = "PATCH /v1/inventory"
 	SetCells       = "POST /v1/inventory/set"
+	SetGroup       = "POST /v1/groups/set"
+	RemoveGroup    = "POST /v1/groups/remove"
+	PatchGroups    = "PATCH /v1/groups"
 	Restore        = "PUT /v1/backup"
 	TakeOut        = "PUT /v1/out-of-service/{name}"
 	PutBack        = "DELETE /v1/out-of-service/{name}"
@@ -87,7 +90,7 @@ const ShowLevels = "GET /v1/level"
 
 // changesWithParameters read their own. Every other change refuses all, so that none is made in spite of a dry_run.
 // The leader checks that, since the server that took the request may be of a release that knows more of them.
-var changesWithParameters = []string{ApplyInventory, PatchInventory, SetCells, Restore}
+var changesWithParameters = []string{ApplyInventory, PatchInventory, SetCells, SetGroup, RemoveGroup, PatchGroups, Restore}
 
 // Admin turns each request for a change into an entry of the registry's log.
 type Admin struct {
@@ -115,6 +118,9 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(ApplyInventory, a.applyInventory)
 	a.whenLeading(PatchInventory, a.patchInventory)
 	a.whenLeading(SetCells, a.setCells)
+	a.whenLeading(SetGroup, a.setGroup)
+	a.whenLeading(RemoveGroup, a.removeGroup)
+	a.whenLeading(PatchGroups, a.patchGroups)
 	a.whenLeading(Restore, a.restore)
 	a.whenLeading(TakeOut, a.takeOut)
 	a.whenLeading(PutBack, a.putBack)

@@ -44,7 +44,7 @@ func TestEntriesHaveTheOldAndNewValues(t *testing.T) {
 	a := auditedAdmin(t)
 	const defaults = "period_ms=1000 cost=1 latency_ms=50"
 	for i, step := range []struct{ operation, name, parameters, body, want string }{
-		{SetCells, "", "", `{"where": "{id=\"a\"}", "set": {"feeder": "17", "max": "10.5"}}`, "sensor a max 10>10.5; sensor a feeder >17"},
+		{SetCells, "", "new_value=true", `{"where": "{id=\"a\"}", "set": {"feeder": "17", "max": "10.5"}}`, "sensor a max 10>10.5; sensor a feeder >17"},
 		{PatchInventory, "", "", "id,station,number:rating\nb,far,40\n", "sensor b number:rating >40; sensor b station default>far"},
 		{TakeOut, "b", "", `{"reason": "under repair"}`, "sensor b out_of_service >under repair"},
 		{ApplyInventory, "", "if_version=4&retire=1", "id,quantity,min,max,feeder\na,load,0,10.5,\nc,load,0,1,2\n", "sensor a feeder 17>; " +

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -89,6 +90,9 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := r.toGroups(state, inventory.Groups{}.With(saved.Groups), change); err != nil {
+			return nil, rpc.Mistake("bad_backup", "%v", err)
+		}
 		change.Restore, change.Revoked = &registry.Restore{Breaches: saved.Breaches}, state.NotYetRevoked(saved.Revoked)
 		if !rehearsal {
 			change.Restore.Clusters, change.Restore.Group = saved.Clusters, saved.Group
@@ -102,7 +106,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		foreign := !slices.Contains(saved.Clusters, a.Cluster.Status().Cluster)
 		if foreign {
 			change.Edit, change.Restore.Edits = state.NewForeignRestore(call.Caller, r.Changes.Cells()), saved.Edits
-		} else if r.Changes.Empty() {
+		} else if r.Changes.Empty() && len(r.Groups) == 0 {
 			change.Edit = nil
 		}
 		// The releases whose backups name no cluster revoked a token by dropping it, and kept no trace of that.
@@ -119,7 +123,8 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, err
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
-		return change, r.refuseLoss(state, state.CheckRestorable(r.Changes), "Keep the inventory and add any missing tokens and questions anew")
+		loss := cmp.Or(state.CheckRestorable(r.Changes), r.checkGroupsRestorable(state))
+		return change, r.refuseLoss(state, loss, "Keep the inventory and add any missing tokens and questions anew")
 	})
 	if err == nil && r.TokensRevoked != nil {
 		err = outlastTokens(ctx, r.Changed)

@@ -18,7 +18,7 @@ func TestOperatorWithAScopeLeavesColumnsForTheSite(t *testing.T) {
 		return &registry.Change{SetTokens: true, Tokens: []registry.Token{operator}}, nil
 	}))
 	set := func(by registry.Token, column int, value string) int {
-		return a.Peers.Perform(t.Context(), &rpc.Call{Operation: SetCells, Caller: by.Name, Token: by.Hash, Body: fmt.Appendf(nil, `{"where": "{id=\"a\"}", "set": {"label:remark_%d": %q}}`, column, value)}).Status
+		return a.Peers.Perform(t.Context(), &rpc.Call{Operation: SetCells, Parameters: "new_value=true", Caller: by.Name, Token: by.Hash, Body: fmt.Appendf(nil, `{"where": "{id=\"a\"}", "set": {"label:remark_%d": %q}}`, column, value)}).Status
 	}
 	added := 0
 	for set(operator, added, "x") == http.StatusOK {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/sheet"
@@ -48,8 +50,12 @@ func (a *Admin) setCells(ctx context.Context, call *rpc.Call) (any, error) {
 
 // patch reads the patch against the latest inventory, so patches that are sent together all take effect.
 func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.Site) (*inventory.Patch, *inventory.Site, error)) (any, error) {
-	r := replacement{ifVersion: anyVersion}
-	if err := r.parameters().Read(call.Parameters); err != nil {
+	r, mayBeNew := replacement{ifVersion: anyVersion}, call.Operation != SetCells
+	parameters := r.parameters()
+	if !mayBeNew {
+		parameters[newValue] = &mayBeNew
+	}
+	if err := parameters.Read(call.Parameters); err != nil {
 		return nil, err
 	}
 	return a.changeInventory(ctx, call, &r, func(state *registry.State) (*registry.Change, error) {
@@ -64,6 +70,11 @@ func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.
 		if err := cmp.Or(checkMayChange(call, state, next, r.Changes), r.checkPartOfExport(state, patch, a.Cluster.Status().Cluster, call.Caller)); err != nil {
 			return nil, err
 		}
+		if !mayBeNew {
+			if err := checkValuesKnown(state.Site, patch); err != nil {
+				return nil, err
+			}
+		}
 		if err := cmp.Or(state.CheckGrowth(next), state.CheckSize(next)); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}
@@ -74,6 +85,24 @@ func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.
 		change.Patch, err = patch.MarshalBinary()
 		return change, err
 	})
+}
+
+// newValue is the parameter that allows a value of a label which the site does not know.
+const newValue = "new_value"
+
+// checkValuesKnown keeps a typing mistake from making a feeder. It takes a patch that gives every sensor the same labels.
+func checkValuesKnown(site *inventory.Site, patch *inventory.Patch) error {
+	for _, label := range slices.Sorted(maps.Keys(patch.Labels)) {
+		value := patch.Labels[label][0]
+		if value == "" || inventory.IsNumberColumn(label) || label == inventory.WaitingFacts {
+			continue
+		}
+		values, _ := query.ValuesOf(site, label) // A new label has none.
+		if _, known := values.Find(value); !known {
+			return values.Unknown(value)
+		}
+	}
+	return nil
 }
 
 // checkPartOfExport guards the edits made since an export. A patch with no stamp holds only cells that were meant.

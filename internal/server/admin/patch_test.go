@@ -55,10 +55,10 @@ func TestSetChangesTheSensorsThatASelectorFinds(t *testing.T) {
 		}
 	}
 	const switching = `{"where": "{station=~\"st1|st6\"}", "set": {"Feeder": " 9", "max": "12.5"}}`
-	if mustPerform(t, a, SetCells, "dry_run=true", switching) != before {
+	if mustPerform(t, a, SetCells, "dry_run=true&new_value=true", switching) != before {
 		t.Fatal("a mistake or a dry run changed something")
 	}
-	for v, i := range mustPerform(t, a, SetCells, "", switching).Site.Rows() {
+	for v, i := range mustPerform(t, a, SetCells, "new_value=true", switching).Site.Rows() {
 		s := v.List()[i]
 		if chosen := s.Station == "st1" || s.Station == "st6"; chosen != (v.Label(i, "feeder") == "9") || chosen != (s.Limits.Hi == 12.5) {
 			t.Errorf("%+v has feeder %s", s, v.Label(i, "feeder"))

@@ -21,6 +21,7 @@ type Applied struct {
 	DryRun  bool              `json:"dry_run"`
 	Sensors int               `json:"sensors"`
 	Changes inventory.Changes `json:"changes"`
+	Groups  []GroupChange     `json:"groups,omitempty"`
 	// NewNumericLabels names the new labels that hold only numbers, in case one was meant as a factor or an offset.
 	NewNumericLabels []string `json:"new_numeric_labels,omitempty"`
 	// Lacks is what a server with credentials would have refused the new and edited sources for.
@@ -61,7 +62,7 @@ func (r *replacement) parameters() rpc.Parameters {
 }
 
 func (r *replacement) compare(old, next *inventory.Site) {
-	r.next = next
+	r.next = next.WithGroups(old.Groups())
 	r.Sensors, r.Changes, r.NewNumericLabels = next.Size(), old.ChangesTo(next), sheet.NewNumericLabels(old, next)
 }
 
@@ -142,10 +143,12 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 			return nil, nil
 		}
 		change, err := plan(state)
-		if err != nil || r.Changes.Empty() {
+		if err != nil || r.Changes.Empty() && len(r.Groups) == 0 {
 			return change, err
 		}
-		change.LeadsTo(r.next, r.Changes)
+		if change.LeadsTo(r.next, r.Changes); r.Changes.Empty() {
+			return change, a.checkNumbersKept(ctx, state, r.next)
+		}
 		if err := a.room(ctx, call, state.Site)(r.next.Extent()); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}

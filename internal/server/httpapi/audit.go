@@ -71,7 +71,7 @@ func readTrailSearch(rawQuery string, now time.Time) (s trail.Search, err error)
 	return s, nil
 }
 
-// shownToOperator is the standing questions, and the sensors that are in its scope now.
+// shownToOperator is the standing questions, the groups, and the sensors that are in its scope now.
 func shownToOperator(who *registry.Token, state *registry.State) func(trail.Kind, string) bool {
 	inScope := sync.OnceValue(func() map[string]bool {
 		inside := map[string]bool{}
@@ -85,6 +85,6 @@ func shownToOperator(who *registry.Token, state *registry.State) func(trail.Kind
 		return inside
 	})
 	return func(kind trail.Kind, name string) bool {
-		return kind == trail.Question || kind == trail.Sensor && (who.Scope == "" || inScope()[name])
+		return kind == trail.Question || kind == trail.Group || kind == trail.Sensor && (who.Scope == "" || inScope()[name])
 	}
 }

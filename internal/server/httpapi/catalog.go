@@ -77,14 +77,16 @@ func quantityOf(site *inventory.Site, name string) Quantity {
 		}
 	}
 	for _, label := range site.LabelNames() {
-		// Shorter values come first, which puts 9 before 10.
-		slices.SortFunc(valuesOf[label], func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
+		slices.SortFunc(valuesOf[label], shorterFirst)
 		if values := slices.Compact(valuesOf[label]); len(values) > 0 {
 			q.Labels = append(q.Labels, Label{label, len(values), values[:min(len(values), maxLabelValues)]})
 		}
 	}
 	return q
 }
+
+// shorterFirst puts 9 before 10.
+func shorterFirst(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
 func valuesAmong(column *inventory.Column, sensors []int32) (values []string) {
 	seen := map[int32]bool{}

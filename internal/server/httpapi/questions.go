@@ -21,9 +21,10 @@ type QuestionList struct {
 // Serving reports whether this server should take its share of the standing questions.
 func (h *Handler) Serving() bool { return h.unready() == nil }
 
-// scheduler has the registry's latest questions, so that one is shown as soon as its change is confirmed.
+// scheduler has the registry's latest questions and limits, so that a change shows as soon as it is confirmed.
 func (h *Handler) scheduler() *standing.Scheduler {
 	h.Standing.Use(func() []api.Standing { return h.Registry.State().Questions })
+	h.Standing.UseGroups(func() uint64 { return h.Registry.State().GroupsVersion })
 	return h.Standing
 }
 

@@ -88,6 +88,9 @@ func (s *State) Describe(c *Change) (*trail.Draft, error) {
 	}
 	describeAll(draft, trail.Question, s.Questions, next.Questions, func(q api.Standing) (string, string, any) { return q.Name, q.Name, q })
 	s.describeAcknowledgements(draft, next.Acknowledgements)
+	for _, n := range c.Groups {
+		draft.Set(trail.Group, fmt.Sprint(n.Group), n.Name, s.Site.Groups().Cell(n.Group, n.Name), n.Cell)
+	}
 	return draft, s.describeSensors(draft, c)
 }
 

@@ -18,7 +18,7 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-// backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, 4 no breaches, and 5 no level or audit trail.
+// backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, 4 no breaches, and 5 no level, audit trail or groups.
 // A site at level 1 still writes 5, so that it can go back to the release before.
 const backupFormat, levelOneFormat = 6, 5
 
@@ -41,7 +41,8 @@ type Backup struct {
 	Level     uint32          `json:"level,omitempty"`
 	Roles     Mappings        `json:"roles,omitempty"`
 	// Audit is for trail.Load.
-	Audit []byte `json:"audit,omitempty"`
+	Audit  []byte           `json:"audit,omitempty"`
+	Groups inventory.Groups `json:"groups,omitempty"`
 	// Inventory is CSV, with the out-of-service marks.
 	Inventory string `json:"inventory"`
 }
@@ -61,7 +62,7 @@ func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
 		b.Breaches = s.Breaches.Breaches
 	}
 	if s.LevelInForce() >= wire.Level2 {
-		b.Format, b.Level, b.Audit = backupFormat, s.LevelInForce(), s.Trail.Save()
+		b.Format, b.Level, b.Audit, b.Groups = backupFormat, s.LevelInForce(), s.Trail.Save(), s.Site.Groups()
 	}
 	b.Roles = s.Mappings
 	f := &BackupFile{head: b, site: s.Site}

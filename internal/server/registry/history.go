@@ -122,9 +122,9 @@ func (h History) sinceFileOf(by string) History {
 	return h
 }
 
-// editsToSave leaves out a split or a restore that changed no cell, so that a restored cluster gives back the edits that it was given.
+// editsToSave leaves out a split, a restore or a change of groups that changed no cell, so that a restored cluster gives back the edits that it was given.
 func (s *State) editsToSave() History {
-	idle := func(e Edit) bool { return e.Split || e.Foreign && len(e.Cells) == 0 && !e.Everything }
+	idle := func(e Edit) bool { return e.Split || !e.OwnFile && len(e.Cells) == 0 && !e.Everything }
 	return s.Inherited.with(slices.DeleteFunc(slices.Clone(s.History), idle)...)
 }
 

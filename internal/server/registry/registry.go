@@ -45,6 +45,8 @@ func totalBytes(all ...[]byte) (total int) {
 type State struct {
 	// Revision counts all changes, and InventoryVersion those that set the inventory. Zero means never.
 	Revision, InventoryVersion uint64
+	// GroupsVersion is the version of the inventory that last changed a group's number.
+	GroupsVersion uint64
 	// LastChange is the Change.ID that made this revision.
 	LastChange uint64
 	// EarlierChanges has that of the latest revisions before it, as far as this server knows them.
@@ -106,6 +108,8 @@ type Change struct {
 	Patch []byte
 	// Mark takes one sensor out of service, or puts it back.
 	Mark *Mark
+	// Groups sets or removes numbers of groups, from level 2.
+	Groups []inventory.GroupNumber
 	// Edit joins the history. It comes alone when a file changes nothing but shows that its author has caught up.
 	// A new inventory, patch or mark without one ends the history, which must have no gap.
 	Edit *Edit
@@ -184,6 +188,8 @@ type snapshot struct {
 	SignIns          []Token
 	Mappings         Mappings
 	EverMapped       bool
+	Groups           inventory.Groups
+	GroupsVersion    uint64
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -262,6 +268,7 @@ func (r *Registry) Snapshot() []byte {
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 		Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
+		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -325,6 +332,9 @@ func (s *State) after(data []byte) (State, error) {
 	if next.Site, err = c.appliedTo(s.Site); err != nil {
 		return next, err
 	}
+	if len(c.Groups) > 0 {
+		next.Site, next.GroupsVersion = next.Site.WithGroups(s.Site.Groups().With(c.Groups)), s.InventoryVersion+1
+	}
 	if next.Site != s.Site {
 		next.InventoryVersion++
 	}
@@ -377,14 +387,18 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		s.Slices = [][]byte{s.Inventory}
 	}
 	site, err := inventory.UnmarshalSite(s.Slices, s.Rosters, held)
+	if err != nil {
+		return State{}, err
+	}
 	return State{
-		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Site: site, History: s.History,
+		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Site: site.WithGroups(s.Groups), History: s.History,
 		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements,
-	}, err
+		GroupsVersion: s.GroupsVersion,
+	}, nil
 }
 
 func decode(data []byte, into any) error {

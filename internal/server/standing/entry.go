@@ -9,6 +9,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 )
 
 // holdersWait is how long a result may lack a majority before its question is asked again, as after a round by every server at once.
@@ -22,6 +23,8 @@ type entry struct {
 	digest, hash uint64
 	own, begun   bool
 	rounds       int
+	// namedLimit says that it may be judged by a group's number.
+	namedLimit bool
 	// latest is what this server has held since takenAt, and shown the last result that it knows enough servers to hold.
 	latest, shown *result
 	takenAt       clock.Time
@@ -45,7 +48,7 @@ func newEntry(q api.Standing) *entry {
 	// The JSON leaves out unused fields, so a release with more of them has the same digest. A question came as JSON, so this cannot fail.
 	whole, _ := json.Marshal(q)
 	return &entry{
-		question: q, digest: xxhash.Sum64(whole), hash: xxhash.Sum64String(q.Query),
+		question: q, digest: xxhash.Sum64(whole), hash: xxhash.Sum64String(q.Query), namedLimit: query.HasNamedLimit(q.Query),
 		newestAt: -clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{},
 	}
 }

@@ -93,6 +93,7 @@ type Scheduler struct {
 	// start names one unbroken stretch of this server's clock.
 	start         uint64
 	edition, list uint64
+	groupsVersion uint64
 	questions     []api.Standing
 	entries       []*entry // in the order of questions
 	byName        map[string]*entry
@@ -187,7 +188,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	b.checkBriefing(now, c)
 	b.share(now)
 	for _, e := range b.entries {
-		if e.own && now >= b.askFrom && !e.begun && !e.awaitsHolders(now, b.asking) && (e.due(now) || e.newestAt < b.backAt) {
+		if e.own && now >= b.askFrom && !e.begun && !e.awaitsHolders(now, b.asking) && (e.due(now) || e.newestAt < b.backAt || b.hasOldLimits(e, e.latest)) {
 			e.begun = true
 			work.Rounds = append(work.Rounds, Round{e.question, clock.Never, e, now, b.start, b.resumedAt, b.beginWeighing(e)})
 		}

@@ -23,7 +23,7 @@ func Groups(r *api.Reply) []api.Group {
 
 // status has a part for each of the reply's groups, in their order, and then one for each uncleared group that has gone.
 func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
-	current := b.current(now, e)
+	current := b.current(now, e) && !b.hasOldLimits(e, e.shown)
 	s := api.StandingStatus{Standing: e.question, Problem: "this server knows of no recent result"}
 	r := cmp.Or(e.shown, new(result))
 	if current {

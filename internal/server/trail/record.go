@@ -51,6 +51,7 @@ type Kind string
 // The kinds.
 const (
 	Sensor   Kind = "sensor"
+	Group    Kind = "group"
 	Question Kind = "question"
 	Token    Kind = "token"
 	Role     Kind = "role"

@@ -8,6 +8,7 @@ type Commands struct {
 	Costs     costsCommand     `cmd:"" help:"Show the field cost that each question and each client has caused."`
 	Audit     auditCommand     `cmd:"" help:"Show who changed what, and when, with the old and new values."`
 	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`
+	Group     groupCommand     `cmd:"" help:"Set, remove or list the numbers that belong to a group, such as a feeder's capacity."`
 	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, put it back, or run a device on the sensor link."`
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
 	Role      roleCommand      `cmd:"" help:"Say which role each group's members get when they sign in."`

@@ -32,6 +32,21 @@ type changeFlags struct {
 	DryRun    bool  `help:"Show what would change, and change nothing."`
 	IfVersion *uint `placeholder:"N" help:"Overwrite any edit up to this version, and refuse unless the inventory is still at it."`
 	JSON      bool  `name:"json" help:"Print JSON, with every change."`
+	// ofGroups says that the command changes no sensor.
+	ofGroups bool
+}
+
+// newValueFlag is for the commands in which a typing mistake could make a group.
+type newValueFlag struct {
+	NewValue bool `help:"Allow a value of a label that the site does not have yet, such as a new feeder."`
+}
+
+// parameters leaves out what an older leader would refuse, unless it is needed.
+func (f newValueFlag) parameters() url.Values {
+	if f.NewValue {
+		return url.Values{"new_value": {"true"}}
+	}
+	return url.Values{}
 }
 
 // replaceFlags is for those that do so from a file.
@@ -65,7 +80,7 @@ func (f *changeFlags) change(ctx context.Context, subject, method, path string, 
 	if f.JSON {
 		err = cli.PrintJSON(applied)
 	} else {
-		printApplied(&applied)
+		f.printApplied(&applied)
 		err = printRestored(&applied)
 	}
 	if err != nil {
@@ -74,17 +89,22 @@ func (f *changeFlags) change(ctx context.Context, subject, method, path string, 
 	return cli.Confirmed(applied.Changed)
 }
 
-func printApplied(a *admin.Applied) {
+func (f *changeFlags) printApplied(a *admin.Applied) {
+	summary := fmt.Sprintf("%v, leaving %d sensors", a.Changes, a.Sensors)
+	if f.ofGroups {
+		summary = fmt.Sprintf("%d of the groups' numbers changed", len(a.Groups))
+	}
 	if a.DryRun {
-		fmt.Printf("Dry run against version %d, nothing was changed: %v, leaving %d sensors.\n", a.InventoryVersion, a.Changes, a.Sensors)
+		fmt.Printf("Dry run against version %d, nothing was changed: %s.\n", a.InventoryVersion, summary)
 	} else {
-		fmt.Printf("Inventory version %d: %v, leaving %d sensors.\n", a.InventoryVersion, a.Changes, a.Sensors)
+		fmt.Printf("Inventory version %d: %s.\n", a.InventoryVersion, summary)
 	}
 	cli.PrintTable("CHANGE\tSENSOR\tDETAIL", slices.Concat(
 		cli.RowsOf(a.Changes.Added, cli.ShownRows, func(id string) []any { return []any{"added", id} }),
 		cli.RowsOf(a.Changes.Edited, cli.ShownRows, func(e inventory.Edit) []any { return []any{"edited", e.ID, strings.Join(e.Columns, ", ")} }),
 		cli.RowsOf(a.Changes.Moved, cli.ShownRows, func(m inventory.Move) []any { return []any{"moved", m.ID, "from " + m.From + " to " + m.To} }),
 		cli.RowsOf(a.Changes.Retired, cli.ShownRows, func(id string) []any { return []any{"retired", id} })))
+	printGroupChanges(a.Groups)
 	if len(a.Lacks) > 0 {
 		fmt.Printf("\n%s\n%v", lack.ForATrial, a.Lacks)
 	}
@@ -115,6 +135,7 @@ func (c *inventoryPatchCommand) Run(ctx context.Context) error {
 
 type inventorySetCommand struct {
 	changeFlags
+	newValueFlag
 	Selector string   `arg:"" help:"The sensors to change, such as '{section=\"17c\"}' or '{source=~\"modbus://.*\"}'."`
 	Cells    []string `arg:"" name:"column=value" sep:"none" help:"Their new cells, such as feeder=18. An empty value removes a label, or restores a default. assume+=WORD adds a fact to the sources that it suits."`
 }
@@ -142,7 +163,7 @@ func (c *inventorySetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, c.Selector, http.MethodPost, "/v1/inventory/set", url.Values{}, body)
+	return c.change(ctx, c.Selector, http.MethodPost, "/v1/inventory/set", c.parameters(), body)
 }
 
 type inventoryExportCommand struct {

@@ -125,6 +125,7 @@ func (s *site) wish(random *rand.Rand, operator int, caller string) *rpc.Call {
 	wishes := []*rpc.Call{
 		call(admin.SetCells, "", `{"where": "{id=\"%s\"}", "set": {"max": "%d"}}`, sensor, 10+random.IntN(1e9)),
 		call(admin.PatchInventory, "", "id,max\n%s,%d\n", sensor, 10+random.IntN(1e9)),
+		call(admin.SetGroup, "", `{"label": "id", "value": %q, "numbers": {"capacity": %d}}`, sensor, random.IntN(1e9)),
 		call(admin.TakeOut, sensor, `{"reason": %q}`, caller),
 		call(admin.PutQuestion, caller, `{"query": "max(load)", "accuracy": 1}`),
 		call(admin.AddToken, caller, `{"name": %q}`, caller),
@@ -225,7 +226,7 @@ func (s *site) replay(entries []trail.Entry) map[string]string {
 						set(field, "", value)
 					}
 				}
-			case "max", "out_of_service", "query", "role", "address":
+			case "max", "capacity", "out_of_service", "query", "role", "address":
 				set(c.Field, c.Old, c.New)
 			}
 		}
@@ -241,6 +242,9 @@ func cellsOf(p *process) map[string]string {
 	}
 	for id, reason := range state.Site.OutOfService() {
 		cells["sensor "+id+" out_of_service"] = reason
+	}
+	for _, n := range state.Site.Groups() {
+		cells[fmt.Sprint("group ", n.Group, " ", n.Name)] = n.Cell
 	}
 	for _, q := range state.Questions {
 		cells["question "+q.Name+" query"] = q.Query

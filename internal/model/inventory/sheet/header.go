@@ -19,6 +19,8 @@ const (
 	zipSignature = "PK\x03\x04"
 )
 
+var errSpreadsheet = errors.New(`this is a spreadsheet or an archive; save the sheet as "CSV UTF-8"`)
+
 // header is the row that names the columns.
 type header struct {
 	line      int
@@ -63,7 +65,7 @@ func readHeading(text string) heading {
 // findHeader consumes lines up to and including the first that names every required column.
 func findHeader(in *bufio.Reader, required []*inventory.Field) (header, error) {
 	if start, _ := in.Peek(len(zipSignature)); string(start) == zipSignature {
-		return header{}, errors.New(`this is a spreadsheet or an archive; save the sheet as "CSV UTF-8"`)
+		return header{}, errSpreadsheet
 	}
 	var closest header
 	for line := 1; line <= maxTitleLines; line++ {

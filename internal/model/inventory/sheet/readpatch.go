@@ -110,11 +110,15 @@ func checkNewLabel(v *inventory.Site, name string) error {
 	}
 	for _, meant := range append(v.LabelNames(), inventory.FieldQuantity, inventory.FieldMin, inventory.FieldMax) {
 		isLimit := (meant == inventory.FieldMin || meant == inventory.FieldMax) && strings.HasPrefix(name, meant+"imum")
-		if isLimit || slices.Contains(strings.Split(name, "_"), meant) || levenshtein.ComputeDistance(name, meant) <= min(len(meant)/3, 2) {
+		if isLimit || mayMean(name, meant) {
 			return errLooksLike(name, meant)
 		}
 	}
 	return nil
+}
+
+func mayMean(name, meant string) bool {
+	return slices.Contains(strings.Split(name, "_"), meant) || levenshtein.ComputeDistance(name, meant) <= min(len(meant)/3, 2)
 }
 
 // reviewPatch judges only what the patch changes, since the rest is stored.
