@@ -21,7 +21,10 @@ It travels in a JSON field of its own, which an old leader refuses. Sent as a ce
 **A label named `assume`.** While a site has one, the plain heading means the label, so its files go on applying. The alternative, as for `read`, was to make it say `label:assume`, which breaks its scripts at the upgrade.
 
 **Breaches.** They are keyed by the source's text, and old servers drop them when that changes. A key without the options would have made old and new ledgers differ.
-So the leader logs them again under the new key, in the way that a backup's travel. The station moves its own too, which covers a breach that was logged between the leader's look and its commit, unless that station is lost as well.
+So the leader logs them again under the new key, in the way that a backup's travel. The station moves its own too.
+That lost a breach which was logged between the leader's look and its commit, if the station died as well. From level 2, each entry carries breaches over as it is applied, and so does a late amendment.
+Level 1 cannot, since old servers must reach the same ledger, and it is just where sites add these options. There each node logs again what it knows as it takes the new inventory, which also covers an old leader's edit.
+What is left at level 1 is the loss of every new server before that entry commits.
 
 **A wrong first version.** Stating a fact put the whole row under today's rules for sources. One stored pair of twins then refused the `set` for the whole site, and the check of origins took much of its time.
 
