@@ -177,10 +177,10 @@ func (c *committer) prepared(ctx context.Context, call *rpc.Call, prepare func(*
 // whileDisksWork ends after majorityWait at the earliest, once disks are known to have failed.
 func (c *committer) whileDisksWork(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	giveUp := time.Now().Add(majorityWait)
+	giveUp, member := time.Now().Add(majorityWait), c.Cluster
 	return while(ctx, func() bool {
 		// The others could commit without this server's disk, but theirs have often filled up with it.
-		status := c.Cluster.Status()
+		status := member.Status()
 		return time.Now().Before(giveUp) || status.DiskFault == "" && !status.Unwritable()
 	}), cancel
 }
