@@ -130,7 +130,7 @@ groups:
         labels:
           severity: '{{ or $labels.severity "critical" }}'
         annotations:
-          summary: "The decision {{ $labels.question }} {{ $labels.group }}{{ $labels.sensor }} holds. `bracket question list` shows its interval."
+          summary: 'The decision {{ $labels.question }} {{ or $labels.group $labels.sensor "" }} holds. `bracket question show {{ $labels.question }}` says more.'
           interval: >-
             {{ $alarm := printf "{site=%q,question=%q,part=%q}" (or $labels.site "") $labels.question (or $labels.group $labels.sensor "") -}}
             {{ with query (print "min(bracket_question_alarm_low" $alarm ")") }}{{ . | first | value }} to
@@ -143,7 +143,7 @@ groups:
       # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
       - alert: BracketQuestionCannotTell
         expr: >-
-          group by (site, question, group) (label_replace(max by (site, question, group, exported_group) (bracket_question_answered) == 0,
+          group by (site, question, group) (label_replace(max by (site, question, group, exported_group, sensor) (bracket_question_answered) == 0,
           "group", "$1", "exported_group", "(?s)(.+)"))
         for: 30s
         labels: {severity: warning}

@@ -12,7 +12,7 @@ tests:
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
       - eval_time: 80s
         alertname: BracketQuestionCannotTell
         exp_alerts:
@@ -31,7 +31,7 @@ tests:
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
   - name: a server that has not been upgraded holds
     interval: 10s
     input_series:
@@ -41,7 +41,7 @@ tests:
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
   - name: feeders 17 and 18 each have a dead meter, the others of 17 say yes, and all of 19 does
     interval: 10s
     input_series:
@@ -112,16 +112,16 @@ tests:
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: warning, question: hot, sensor: t"1, desk: south}
-            exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question list` shows its interval.", interval: unknown}
+            exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question show hot` says more.", interval: unknown}
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: 401.5 to 410}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: 401.5 to 410}
       - eval_time: 30m
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: warning, question: hot, sensor: t"1, desk: "{{ 1 }}"}
-            exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question list` shows its interval.", interval: unknown}
+            exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question show hot` says more.", interval: unknown}
           - exp_labels: {severity: critical, question: over, group: "17"}
-            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval.", interval: unknown}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
   - name: after a rebuild, a sensor that cannot pass ends its alert, and one that may does not
     interval: 1m
     input_series:
@@ -130,9 +130,15 @@ tests:
       - {series: 'bracket:alarm:labels{question="hot", part="t2", sensor="t2", severity="critical"}', values: 0}
       - {series: 'bracket_question_others_clear{instance="one", question="hot"}', values: _ 1x20}
       - {series: 'bracket_question_answered{instance="one", question="hot", sensor="t2"}', values: _ 0x20}
+      - {series: 'bracket_question_answered{instance="one", question="hot"}', values: _ 1x20}
     alert_rule_test:
+      - eval_time: 15m
+        alertname: BracketQuestionCannotTell
+        exp_alerts:
+          - exp_labels: {severity: warning, question: hot}
+            exp_annotations: {summary: "Bracket cannot tell hot . `bracket history --question hot` says why."}
       - eval_time: 15m
         alertname: BracketQuestionHolds
         exp_alerts:
           - exp_labels: {severity: critical, question: hot, sensor: t2}
-            exp_annotations: {summary: "The decision hot t2 holds. `bracket question list` shows its interval.", interval: unknown}
+            exp_annotations: {summary: "The decision hot t2 holds. `bracket question show hot` says more.", interval: unknown}

@@ -27,7 +27,7 @@ func needLevel2(state *registry.State, what string) error {
 	if state.LevelInForce() >= wire.Level2 {
 		return nil
 	}
-	return rpc.Conflict("%s level %d, and this site is at level %d; nothing was changed. Upgrade every program, and run `bracket level raise %[2]d`",
+	return rpc.Fail(http.StatusConflict, "old_level", "%s level %d, and this site is at level %d; nothing was changed. Upgrade every program, and run `bracket level raise %[2]d`",
 		what, wire.Level2, state.LevelInForce())
 }
 

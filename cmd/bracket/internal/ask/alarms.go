@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"halden.example/bracket/api"
@@ -34,7 +35,7 @@ func (c *questionShowCommand) Run(ctx context.Context) error {
 	for i, part := range s.Parts {
 		latest, hold := "", ""
 		if b := bounds[i]; !math.IsInf(b.High-b.Low, 0) {
-			latest = fmt.Sprintf("%.6g to %.6g", b.Low, b.High)
+			latest = strings.TrimSpace(intervalText(b.Low, b.High, ""))
 		}
 		if part.Hold != 0 {
 			hold = fmt.Sprint(part.Hold)
