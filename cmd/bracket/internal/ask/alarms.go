@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -31,6 +32,12 @@ func (c *questionShowCommand) Run(ctx context.Context) error {
 		return cli.PrintJSON(s)
 	}
 	fmt.Printf("%s: %s\n", s.Name, s.Query)
+	if settings := alarmSettings(&s.Standing); settings != nil {
+		fmt.Println(strings.Join(settings, ", "))
+	}
+	if s.Reply == nil {
+		fmt.Printf("There is no reply: %s.\n", s.Problem)
+	}
 	bounds, rows := standing.Bounds(&s), make([][]any, len(s.Parts))
 	for i, part := range s.Parts {
 		latest, hold := "", ""
@@ -44,6 +51,19 @@ func (c *questionShowCommand) Run(ctx context.Context) error {
 	}
 	cli.PrintTable("ALARM\tSTATE\tLATEST\tHOLD\tACKNOWLEDGED", cli.RowsOf(rows, len(rows), func(row []any) []any { return row }))
 	return nil
+}
+
+func alarmSettings(q *api.Standing) (settings []string) {
+	if q.ClearMargin > 0 {
+		settings = append(settings, fmt.Sprint("margin ", q.ClearMargin))
+	}
+	if q.Severity != "" {
+		settings = append(settings, "severity "+q.Severity)
+	}
+	for _, name := range slices.Sorted(maps.Keys(q.Labels)) {
+		settings = append(settings, fmt.Sprintf("%s=%q", name, q.Labels[name]))
+	}
+	return settings
 }
 
 func partName(part api.Part) string {
