@@ -71,7 +71,7 @@ func (l *loop) run() {
 			done = l.overtime.await(timer)
 		}
 		began := clock.Now()
-		behind := l.steps.time(l.Turn)
+		behind := l.steps.time(l.Turn, busy || l.overtime == nil)
 		done()
 		busy = behind || clock.Now().Sub(began) > briefTurn
 		if !behind {

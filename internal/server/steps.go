@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -21,17 +22,21 @@ type longestStep struct {
 	elapsed, cpu time.Duration
 }
 
-// time runs a turn. If its goroutine changes threads meanwhile, all of it counts as CPU time.
-func (s *steps) time(turn func() bool) bool {
-	began := clock.Now()
-	thread, used := clock.ThreadTime()
-	behind := turn()
-	now := clock.Now()
-	cpu := now.Sub(began)
-	if lastThread, lastUsed := clock.ThreadTime(); lastThread == thread && thread != 0 {
-		cpu = min(cpu, lastUsed-used)
+// time runs a turn. All of it counts as CPU time, unless the kernel is asked and its goroutine stays on one thread.
+// Asking costs more than the turn of an idle partition does.
+func (s *steps) time(turn func() bool, askKernel bool) (behind bool) {
+	began, cpu := clock.Now(), time.Duration(math.MaxInt64)
+	if askKernel {
+		thread, used := clock.ThreadTime()
+		behind = turn()
+		if lastThread, lastUsed := clock.ThreadTime(); lastThread == thread && thread != 0 {
+			cpu = lastUsed - used
+		}
+	} else {
+		behind = turn()
 	}
-	s.note(now, now.Sub(began), cpu)
+	now := clock.Now()
+	s.note(now, now.Sub(began), min(cpu, now.Sub(began)))
 	return behind
 }
 

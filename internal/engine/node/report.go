@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
 )
@@ -101,6 +103,10 @@ func (n *Node) watchField() {
 		return
 	}
 	n.store.ForgetProcesses(n.now)
+	overdue := func(p *evidence.Process) bool { return p.Stations > 0 && n.now >= p.OverdueAt() }
+	if len(n.lost) == 0 && !slices.ContainsFunc(n.store.Processes, overdue) {
+		return
+	}
 	var lost, returned []string
 	for i := range n.store.Stations {
 		s := &n.store.Stations[i]
