@@ -132,7 +132,7 @@ func (g security) shareRevocations(ctx context.Context, changes *admin.Admin, tr
 
 func rightsUnder(identity *creds.Identity) func(tls.ConnectionState) fieldlink.Allow {
 	return func(state tls.ConnectionState) fieldlink.Allow {
-		party := creds.PartyOf(state)
+		party := creds.TakeParty(state)
 		return func(frames []wire.Frame) error {
 			if identity.Revoked(state) {
 				return errors.New("the certificate of " + party.Name + " has been revoked")

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 const (
@@ -35,6 +36,21 @@ func PartyOf(state tls.ConnectionState) Party {
 		return Party{}
 	}
 	return partyIn(state.VerifiedChains[0][0])
+}
+
+// TakeParty is PartyOf for a connection that was accepted, and may be called only once for it.
+// It lets go of the certificate's parsed stations, which every collection of garbage would read for as long as the connection lasts.
+// No other connection shares them, since a listener resumes no session.
+func TakeParty(state tls.ConnectionState) Party {
+	party := PartyOf(state)
+	if len(party.Stations) > 0 {
+		state.VerifiedChains[0][0].URIs = nil
+	}
+	all := strings.Join(party.Stations, "") // Each name would keep its whole URL.
+	for i, station := range party.Stations {
+		party.Stations[i], all = all[:len(station)], all[len(station):]
+	}
+	return party
 }
 
 // SpeaksFor reports whether the party may speak for that station.
