@@ -38,6 +38,31 @@ func (s *Store) PrefetchSensor(sensor int32) {
 	prefetch.Of(&s.Probes[sensor])
 }
 
+// prefetchStations does so for those of a batch's first frames. On a large site none is in any cache, and each frame would wait for a dozen lines in turn.
+func (s *Store) prefetchStations(b *Batch) {
+	const most = 32
+	cursors := make([]*Cursor, 0, most)
+	for i := range b.Arrivals {
+		frames := b.Arrivals[i].Frames
+		for j := range min(len(frames), most-len(cursors)) {
+			if c := s.byName[frames[j].Station]; c != nil {
+				prefetch.Of(c)
+				cursors = append(cursors, c)
+			}
+		}
+	}
+	for _, c := range cursors {
+		if station := c.station; station >= 0 {
+			prefetch.Of(&s.Stations[station])
+			prefetch.Of(&s.Inventory.Stations[station])
+			prefetch.Each(&s.Revisions[station], &s.revisedWhole[station], &s.shared.Stations[station], c)
+			if all := c.leads.all; len(all) > 0 {
+				prefetch.Of(&all[len(all)-1])
+			}
+		}
+	}
+}
+
 // prefetchFirst does so for the first of some frames, if there is one, and returns its cursor.
 func (s *Store) prefetchFirst(frames []wire.Frame) (c *Cursor) {
 	if len(frames) > 0 {

@@ -66,7 +66,9 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 	s.countBytes(now, b.Bytes)
 	s.Totals.StationCost += float64(b.Bare)
 	s.noteGap(gateway, b.Gap)
-	s.gathering.work += b.Size()
+	if s.gathering.work += b.Size(); !s.gathers() {
+		s.prefetchStations(b)
+	}
 	for i := range b.Arrivals {
 		a, p := &b.Arrivals[i], s.process(b.Arrivals[i].Process)
 		dated := a.dating(sealed)
