@@ -44,7 +44,9 @@ def runnable(cases: list[Path], folder: Path) -> list[Path]:
         os.environ["OLD_BRACKET"] = str(old)
         return cases
     for case in needy:
-        print(f"{case.stem}: SKIPPED: git has no commit {LAST_RELEASE}. Fetch it, or name a build of it in OLD_BRACKET.", flush=True)
+        print(
+            f"{case.stem}: SKIPPED: git has no commit {LAST_RELEASE}. Fetch it, or name a build of it in OLD_BRACKET.", flush=True
+        )
     return [case for case in cases if case not in needy]
 
 
