@@ -49,10 +49,10 @@ func describeReply(r *api.Reply) string {
 }
 
 // blockerTable keeps the interval on the screen when a whole region blocks. The stations that have been silent longest come first.
-// A reply names only its first blockers, and a station with none of those gets a row only if it is silent.
+// A reply names only its first blockers, and a station with none of those gets a row only if it is more than slow.
 func blockerTable(r *api.Reply) string {
-	const mostStations, mostSensors = 10, 8
-	shown := slices.DeleteFunc(slices.Clone(r.BlockedStations), func(b api.BlockedStation) bool { return len(b.Sensors) == 0 && b.SilentMs == 0 })
+	const mostStations, mostSensors, onlySlowMs = 10, 8, 2000
+	shown := slices.DeleteFunc(slices.Clone(r.BlockedStations), func(b api.BlockedStation) bool { return len(b.Sensors) == 0 && b.SilentMs < onlySlowMs })
 	slices.SortStableFunc(shown, func(a, b api.BlockedStation) int { return cmp.Compare(b.SilentMs, a.SilentMs) })
 	shown = shown[:min(len(shown), mostStations)]
 	text := replyTable("STATION\tSILENT FOR\tBLOCKING SENSORS", shown, func(b api.BlockedStation) []any {

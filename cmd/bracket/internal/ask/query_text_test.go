@@ -58,7 +58,7 @@ func TestRefusalThatManyStationsBlockIsBrief(t *testing.T) {
 		r.BlockedStations[i].Station = "s" + strconv.Itoa(i)
 		r.BlockedStations[i/25].Sensors = append(r.BlockedStations[i/25].Sensors, r.Blockers[i])
 	}
-	r.BlockedStations[70].SilentMs = 9000
+	r.BlockedStations[70].SilentMs, r.BlockedStations[80].SilentMs = 9000, 350
 	got := strings.Join(strings.Fields(describeReply(r)), " ")
 	want := "SENSORS s70 9s (not named) s0 0s m0 m1 m2 m3 m4 m5 m6 m7 and 17 more s1"
 	if !strings.Contains(got, want) || !strings.HasSuffix(got, "m82 and 17 more and at least 95 more stations; --json gives the reply's whole list") {
