@@ -42,6 +42,7 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	}
 
 	d.call(t, 200, "PUT /v1/out-of-service/temperature-0", `{"reason": "under repair"}`)
+	d.call(t, 200, "GET /v1/sensors?out_of_service=true&find=repair&limit=5", "")
 	exact := `{"query": "sum(temperature)", "accuracy": 0, "deadline_ms": 2000`
 	if reply := d.call(t, 200, "POST /v1/query", exact+`}`); !strings.Contains(reply, `"blockers"`) {
 		t.Errorf("want a refusal with blockers, got %s", reply)

@@ -112,6 +112,7 @@ func New(c Config) *Handler {
 	h.route(watchRoute, registry.Reader, h.watch)
 	h.route(statusRoute, registry.Reader, h.bulky(streamed, h.status))
 	h.route("GET /v1/catalog", registry.Reader, h.bulky(streamed, h.describeCatalog))
+	h.route("GET /v1/sensors", registry.Reader, h.bulky(gathered, h.searchSensors))
 	h.route("GET /v1/replies", registry.Reader, h.bulky(vast, history.searchReplies))
 	h.route("GET /v1/replies/{name}", registry.Reader, h.bulky(gathered, history.showReply))
 	h.route("GET /v1/refusals", registry.Reader, h.bulky(gathered, history.summary(refusalsOf)))

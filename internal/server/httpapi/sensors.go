@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+// SensorList is the result of GET /v1/sensors: the first of the Matched sensors, in the inventory's order.
+type SensorList struct {
+	InventoryVersion uint64        `json:"inventory_version"`
+	Matched          int           `json:"matched"`
+	Sensors          []FoundSensor `json:"sensors"`
+}
+
+// FoundSensor is enough to tell a sensor from the others, and whether the caller may take it out of service or put it back.
+type FoundSensor struct {
+	ID           string `json:"id"`
+	Station      string `json:"station"`
+	Quantity     string `json:"quantity"`
+	OutOfService string `json:"out_of_service,omitempty"`
+	MayChange    bool   `json:"may_change"`
+}
+
+type sensorSearch struct {
+	// text is in lower case.
+	text         string
+	outOfService bool
+	limit        int
+}
+
+// searchSensors must be bulky.
+func (h *Handler) searchSensors(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+	search := sensorSearch{limit: api.MaxListed}
+	if err := (rpc.Parameters{"find": &search.text, "out_of_service": &search.outOfService, "limit": &search.limit}).Read(r.URL.RawQuery); err != nil {
+		return err
+	}
+	if search.limit < 1 || search.limit > api.MaxListed {
+		return rpc.Mistake("bad_parameter", "limit must be from 1 to %d, not %d", api.MaxListed, search.limit)
+	}
+	if err := h.catchUp(r); err != nil {
+		return err
+	}
+	search.text = strings.ToLower(search.text)
+	state := h.Registry.State()
+	list, mayChange := SensorList{InventoryVersion: state.InventoryVersion, Sensors: []FoundSensor{}}, changeableBy(who, state.Site)
+	add := func(partition uint64, i int32) {
+		s := state.Site.Slices()[partition].At(i)
+		list.Sensors = append(list.Sensors, FoundSensor{s.ID, s.Station, s.Quantity, s.OutOfService, mayChange(partition, i)})
+	}
+	// Someone who types a whole id must get that sensor, however many others contain it.
+	exact := r.URL.Query().Get("find")
+	if partition, i, found := state.Site.Find(exact); found && search.matches(state.Site.Slices()[partition], i) {
+		add(partition, i)
+	}
+	for partition, v := range state.Site.Slices() {
+		for i := range int32(v.Len()) {
+			if i%pauseEvery == 0 && w.(*pacedWriter).pause() != nil {
+				return r.Context().Err()
+			}
+			if !search.matches(v, i) {
+				continue
+			}
+			if list.Matched++; len(list.Sensors) < search.limit && v.ID(i) != exact {
+				add(uint64(partition), i)
+			}
+		}
+	}
+	writeJSON(w, list)
+	return nil
+}
+
+const pauseEvery = 1 << 14
+
+func (s sensorSearch) matches(v *inventory.Inventory, i int32) bool {
+	if s.outOfService && !v.IsOutOfService(i) {
+		return false
+	}
+	has := func(text string) bool { return strings.Contains(strings.ToLower(text), s.text) }
+	if s.text == "" || has(v.ID(i)) {
+		return true
+	}
+	sensor := v.At(i)
+	return slices.ContainsFunc([]string{sensor.Station, sensor.OutOfService}, has)
+}
+
+func changeableBy(who *registry.Token, site *inventory.Site) func(partition uint64, sensor int32) bool {
+	if who.Scope == "" {
+		return func(uint64, int32) bool { return who.Role.Covers(registry.Operator) }
+	}
+	scope, err := query.ParseScope(who.Scope)
+	var bound query.SiteScope
+	if err == nil {
+		bound, err = scope.In(site)
+	}
+	return func(partition uint64, sensor int32) bool {
+		if err != nil { // A scope that no longer fits the inventory has no sensors.
+			return false
+		}
+		inside, _ := bound.Keep(partition, []int32{sensor})
+		return len(inside) == 1
+	}
+}
