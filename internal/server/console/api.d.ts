@@ -4,6 +4,41 @@ interface Question {
   query: string;
   accuracy: string;
   deadline_ms: number;
+  /** Only the page knows it. */
+  title: string;
+}
+
+/** A question's text from some time on. */
+interface Wording {
+  at: number;
+  query: string;
+}
+
+interface Caller {
+  name: string;
+  role: string;
+  scope?: string;
+  budget?: number;
+}
+
+interface Changed {
+  unconfirmed?: number[];
+  /** Those that were acknowledged. */
+  alarms?: Part[];
+}
+
+interface FoundSensor {
+  id: string;
+  station: string;
+  quantity: string;
+  out_of_service?: string;
+  may_change: boolean;
+}
+
+interface SensorList {
+  inventory_version: number;
+  matched: number;
+  sensors: FoundSensor[];
 }
 
 interface Reply {
@@ -37,6 +72,7 @@ interface Reachable {
   low: number;
   high: number;
   verdict?: string;
+  listed?: Listed[];
 }
 
 interface Listed {
@@ -167,6 +203,20 @@ interface Refusals extends Gaps {
   sensors: Blocker[];
 }
 
+interface Part {
+  group?: string;
+  sensor?: string;
+  others?: number;
+  state: string;
+  yes_ms?: number;
+  raised_at_ms?: number;
+  cleared?: boolean;
+  low?: number;
+  high?: number;
+  hold?: number;
+  acknowledged?: { by: string; at_ms: number };
+}
+
 interface Standing {
   name: string;
   query: string;
@@ -174,7 +224,14 @@ interface Standing {
   age_ms?: number;
   every_ms: number;
   deadline_ms: number;
-  parts: { group?: string; state: string; yes_ms?: number }[];
+  for_ms?: number;
+  skip_out_of_service?: boolean;
+  owner?: string;
+  clear_margin?: number;
+  severity?: string;
+  labels?: Record<string, string>;
+  each?: boolean;
+  parts: Part[];
   reply?: Reply;
   problem?: string;
 }

@@ -20,6 +20,10 @@ func TestAShiftWithTokensAndTLS(t *testing.T) {
 	run(t, withOwnSite(t, "test/shift.test.js"))
 }
 
+func TestChangesUnderEachRole(t *testing.T) {
+	run(t, withOwnSite(t, "test/operate.test.js"))
+}
+
 func TestSignInAtARealProvider(t *testing.T) {
 	testtool.NodePackage(t, "testdata/provider")
 	command := withOwnSite(t, "test/signin.test.js")

@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -111,16 +110,6 @@ func TestStoredApostropheOutlivesTheGuardOfWords(t *testing.T) {
 	} {
 		if back.Digest() != v.Digest() {
 			t.Errorf("an earlier release's %s became\n%s", form, exported(t, back))
-		}
-	}
-}
-
-func TestConsoleKnowsTheGuardedWords(t *testing.T) {
-	script := regexp.MustCompile(`" \+\s+"`).ReplaceAllString(string(testtool.MustGet(os.ReadFile("../../../server/console/static/repairs.js"))), "")
-	pattern := strings.NewReplacer(valuePart, "${valuePart}", truthWords, "${truthWords}").Replace(strings.TrimPrefix(valuePattern, "^"))
-	for _, want := range []string{truthWords, dateWords, strings.Replace(valuePart, dateWords, "${dateWords}", 1), pattern} {
-		if !strings.Contains(script, want) {
-			t.Errorf("repairs.js lacks %s", want)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Spreadsheets also rewrite truth values, amounts, times and dates with words in them. Exports guard those too, but
-// backups must not: those of earlier releases hold 'true for that very text. The console's repairs.js has the same pattern.
+// backups must not: those of earlier releases hold 'true for that very text.
 const (
 	truthWords = "true|false|wahr|falsch|vrai|faux|verdadero|falso|waar|onwaar"
 	dateWords  = "jan|feb|mar|apr|may|jun|jul|aug|sep|sept|oct|nov|dec|january|february|march|april|june|july|august|september|october|november|december|" +

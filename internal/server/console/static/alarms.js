@@ -1,10 +1,15 @@
-// The standing questions: which hold, and since when. Reading them asks the field nothing.
-import { find, findAs, make, setText, showNotice } from "./dom.js";
-import { ageOf, clockTime, counted, duration, groupName, interval, naturally, number, others, someOf, words } from "./format.js";
+// Keeps the standing questions current, and shows their table. Reading them asks the field nothing.
+import { acknowledge, awaitsAcknowledgement } from "./acknowledge.js";
+import { editAlarm, removeAlarm } from "./alarmform.js";
+import { showLine, summarize } from "./alarmline.js";
+import { isAlarm, notesOf, rowsOf, severityOf, STATES, valueOf } from "./alarmrows.js";
+import { action, findAs, make, setText } from "./dom.js";
+import { ageOf, clockTime, duration, number } from "./format.js";
 import { showHistory } from "./history.js";
 import { getJSON, Mistake, NoToken, serverNow, sleep } from "./http.js";
 import { hashOf, readPlace } from "./link.js";
-import { showTable } from "./table.js";
+import { isOperator, mayAddAlarms, owns } from "./rights.js";
+import { showTable, turnToStart } from "./table.js";
 import { stopwatch } from "./watch.js";
 
 const EVERY_MS = 1000;
@@ -12,14 +17,8 @@ const IDLE_MS = 200;
 const TIMEOUT_MS = 5000;
 /** A reading is shown for this long after it was asked for. */
 const LASTS_MS = 4000;
-/** The line above the cards gives the age of a reply that is older than this. */
-const OLD_REPLY_MS = 5000;
 
-/** @type {Record<string, string>} in the order in which they need attention */
-const STATES = { holds: "● HOLDS", unknown: "✕ CANNOT TELL", pending: "◐ PENDING", no: "○ NO", answered: "ANSWER" };
-const URGENCY = Object.keys(STATES);
-
-/** @typedef {{question: Standing, name: string, group: string, state: string, yesMs: number, result?: Group | Reply}} Row */
+/** @typedef {import("./alarmrows.js").Row} Row */
 
 const filter = findAs("#alarm-filter", HTMLInputElement);
 /** @type {Row[]} */
@@ -29,15 +28,14 @@ let shownAgeMs;
 /** At a site with no standing questions, no board needs to be told that they are unknown. */
 let siteHasNone = false;
 
-filter.addEventListener("input", showAlarmTable);
-
-function isSeen() {
-  return !document.hidden && ["live", "alarms", "wall"].includes(readPlace().view);
-}
+filter.addEventListener("input", () => {
+  turnToStart("#alarms table");
+  showAlarmTable();
+});
 
 export async function pollAlarms() {
   for (; ; await sleep(EVERY_MS)) {
-    while (!isSeen()) await sleep(IDLE_MS);
+    while (document.hidden) await sleep(IDLE_MS);
     const ageMs = stopwatch();
     /** @type {{questions: Standing[] | null} | Error} */
     const found = await getJSON("v1/questions", { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((error) => error);
@@ -47,9 +45,9 @@ export async function pollAlarms() {
       continue;
     }
     const questions = found.questions ?? [];
-    [shownAgeMs, siteHasNone] = [ageMs, questions.length === 0];
-    rows = questions.flatMap(rowsOf).sort((a, b) => URGENCY.indexOf(a.state) - URGENCY.indexOf(b.state) || naturally(a.name, b.name));
-    showSummary();
+    [shownAgeMs, siteHasNone, rows] = [ageMs, questions.length === 0, rowsOf(questions)];
+    summarize(rows);
+    setText("#alarms-note", siteHasNone ? "There are none." : "Pick a name to see its last hours.");
     showAlarmTable();
     dateAlarms();
     showHistory(questions);
@@ -58,16 +56,16 @@ export async function pollAlarms() {
 
 let wasSeen = true;
 
-/** Nothing is asked while the alarms are out of sight, so a reading that has grown old meanwhile is no sign of trouble. */
+/** Nothing is asked while the tab is hidden, so a reading that has grown old meanwhile is no sign of trouble. */
 export function dateAlarms() {
   if (shownAgeMs && shownAgeMs() > (wasSeen ? LASTS_MS : EVERY_MS)) {
     if (wasSeen) withdraw("The last reading of them is too old to show.");
-    else if (isSeen()) {
+    else if (!document.hidden) {
       showNone("Asking for the alarms.", "quiet");
       shownAgeMs = stopwatch();
     }
   }
-  wasSeen = isSeen();
+  wasSeen = !document.hidden;
 }
 
 /** @param {Status | undefined} status undefined when the server did not reply */
@@ -87,97 +85,61 @@ function withdraw(why) {
  */
 function showNone(text, state) {
   rows = [];
-  showNotice("#holding", siteHasNone ? "" : text);
-  find("#holding").dataset.state = state;
+  showLine(siteHasNone ? "" : text, state);
   setText("#alarms-note", siteHasNone ? text : "");
   showAlarmTable();
 }
 
-/**
- * @param {Standing} question
- * @returns {Row[]}
- */
-function rowsOf(question) {
-  const { name, reply, parts } = question;
-  const groups = new Map(reply?.groups?.map((group) => [group.value, group]));
-  return parts.map(({ group = "", state, yes_ms = 0 }) => {
-    const grouped = groups.size > 0 || group !== "";
-    return { question, name: grouped ? `${name} [${groupName(group)}]` : name, group, state, yesMs: yes_ms, result: grouped ? groups.get(group) : reply };
-  });
-}
-
-/**
- * A run of yes is counted up to the latest reply.
- * @param {Row} row
- */
-function since({ question, yesMs }) {
-  return clockTime((question.reply?.instant_ms ?? serverNow()) - yesMs);
-}
-
-/**
- * Each question is named once, so that one with many groups hides no other. A likely alarm comes first.
- * @param {Row[]} unknown
- */
-function blindNames(unknown) {
-  const likely = (/** @type {Row} */ row) => Number(row.result?.reachable?.verdict === "yes");
-  /** @type {Map<Standing, Row[]>} */
-  const byQuestion = new Map();
-  for (const row of unknown.toSorted((a, b) => likely(b) - likely(a))) {
-    if (!byQuestion.get(row.question)?.push(row)) byQuestion.set(row.question, [row]);
-  }
-  return [...byQuestion].map(([{ name }, own]) =>
-    (own.length > 1 ? `${name} [${someOf(own.map(({ group }) => groupName(group)))}]` : own[0].name) + (likely(own[0]) ? " (yes where reachable)" : ""));
-}
-
-function showSummary() {
-  // Only a decision has no accuracy.
-  const alarms = rows.filter(({ question }) => (question.accuracy ?? null) === null);
-  const [holding, unknown, pending] = ["holds", "unknown", "pending"].map((state) => alarms.filter((row) => row.state === state));
-  const unknownFigures = rows.filter(({ state }) => state === "unknown").length - unknown.length;
-  const partial = [...new Set(alarms.filter(({ question }) => question.reply?.skipped).map(({ question }) => question.name))];
-  const oldestMs = alarms.reduce((most, { question }) => Math.max(most, question.age_ms ?? 0), 0);
-  const newest = holding.toSorted((a, b) => a.yesMs - b.yesMs);
-  showNotice("#holding", rows.length === 0 ? "" : [
-    holding.length > 0 && `● ${number(holding.length)} holding: ${someOf(newest.map((row, i) => (i < 5 ? `${row.name} since ${since(row)}` : "")))}.`,
-    unknown.length > 0 && `✕ Cannot tell: ${someOf(blindNames(unknown))}.`,
-    holding.length + unknown.length === 0 && (alarms.length > 0 ? "○ No alarm holds." : "No alarm is set."),
-    pending.length > 0 && `◐ ${number(pending.length)} pending.`,
-    partial.length > 0 && `△ Sensors that are out of service are left out of ${someOf(partial)}.`,
-    oldestMs > OLD_REPLY_MS && `The oldest reply was asked ${duration(oldestMs)} ago.`,
-    unknownFigures > 0 && `✕ No answer for ${counted(unknownFigures, "standing figure")}.`,
-  ].filter(Boolean).join(" "));
-  find("#holding").dataset.state = holding.length > 0 ? "holds" : unknown.length > 0 ? "unknown" : "quiet";
-  setText("#alarms-note", rows.length > 0 ? "Pick a name to see its last hours." : "There are none. Add one with: bracket question add");
+/** @param {Row} row */
+function raisedText({ raised, raisedAtMs }) {
+  if (raisedAtMs === undefined) return "–";
+  return raised ? make("span", clockTime(raisedAtMs), make("small", `(${duration(Math.max(0, serverNow() - raisedAtMs))})`)) : `Last at ${clockTime(raisedAtMs)}`;
 }
 
 /** @param {Row} row */
-function notesOf({ question: { reply, problem }, state, result }) {
-  if (!reply) return problem ?? "";
-  if (!result && Number.isFinite(reply.high - reply.low)) return "Its sensors were retired or relabelled while its alarm was on";
-  return [
-    state === "unknown" && words(reply.reason),
-    result?.reachable && others(result.reachable, reply.unit),
-    // A reply does not say which groups they are of.
-    reply.skipped && `△ ${reply.groups ? "The question leaves" : "Leaves"} out ${counted(reply.skipped.length, "sensor")}, out of service: ${someOf(reply.skipped)}`,
-  ].filter(Boolean).join(". ");
+function stateText({ state, raised, part, question }) {
+  if (state === "pending") return `${STATES[state]}, yes for ${duration(part.yes_ms ?? 0)} of ${duration(question.for_ms ?? 0)}${raised ? ", still raised" : ""}`;
+  return (STATES[state] ?? state) + (raised && state !== "holds" ? ", still raised" : "");
+}
+
+/**
+ * A button outlasts the reading that it was made from, so it looks its row up when it is pressed.
+ * @param {Row} row
+ */
+function actionsOf({ question, part, name }) {
+  const offer = (/** @type {string} */ text, /** @type {(row: Row) => void} */ act) =>
+    action(text, name, () => rows.filter((row) => row.name === name).forEach(act));
+  return make("span",
+    awaitsAcknowledgement(part) ? offer("Acknowledge", acknowledge) : "",
+    owns(question) && mayAddAlarms() ? offer("Edit", (row) => editAlarm(row.question)) : "",
+    owns(question) ? offer("Remove", (row) => removeAlarm(row.question)) : "");
+}
+
+/** @param {Standing} question */
+function termsOf({ clear_margin, labels = {}, owner }) {
+  return [clear_margin && `margin ${number(clear_margin, 6)}`, ...Object.entries(labels).map((pair) => pair.join("=")), owner && `kept by ${owner}`].filter(Boolean).join(" · ");
 }
 
 export function showAlarmTable() {
   const [place, wanted] = [readPlace(), filter.value.trim().toLowerCase()];
-  showTable("#alarms table", ["Name", "State", "Yes since", "Question", "Interval", "Age", "Notes"],
-    rows.filter(({ name }) => name.toLowerCase().includes(wanted)),
+  if (place.view !== "alarms" && rows.length > 0) return;
+  const severity = (/** @type {Row} */ { question }) => (isAlarm(question) ? severityOf(question) : "");
+  const texts = (/** @type {Row} */ row) => [row.name, row.question.query, termsOf(row.question), severity(row), stateText(row), notesOf(row)];
+  const found = wanted ? rows.filter((row) => texts(row).some((text) => text.toLowerCase().includes(wanted))) : rows;
+  setText("#alarms-found", rows.length > 0 && found.length === 0 ? "No row has that text." : "");
+  showTable("#alarms table", ["Name", "State", "Raised", "Severity", "Question", "Interval", "Notes", ...(isOperator() ? [""] : [])], found,
     (row) => {
-      const { question: { name, query, reply, age_ms = 0 }, group, state, result } = row;
-      const unit = reply?.unit ?? "";
+      const { question, question: { name, reply, age_ms = 0 }, part: { group = "" } } = row;
       return [
         Object.assign(make("a", row.name), { href: hashOf({ ...place, standing: name, group }) }),
-        STATES[state] ?? state,
-        state === "holds" || state === "pending" ? `${since(row)} (${duration(row.yesMs)})` : "–",
-        query,
-        result && Number.isFinite(result.high - result.low) ? interval(result, unit) : "No current value",
-        reply ? ageOf(reply, age_ms + (shownAgeMs?.() ?? 0)) : "–",
+        stateText(row),
+        raisedText(row),
+        severity(row),
+        make("span", question.query, make("small", termsOf(question))),
+        make("span", valueOf(row), make("small", reply ? ageOf(reply, age_ms + (shownAgeMs?.() ?? 0)) : "")),
         notesOf(row),
+        ...(isOperator() ? [actionsOf(row)] : []),
       ];
     },
-    ({ state }) => state === "holds" || state === "unknown");
+    ({ state, raised }) => raised || state === "unknown");
 }

@@ -1,7 +1,9 @@
 // The question's interval over time.
-import { findAs } from "./dom.js";
+import { findAs, setText } from "./dom.js";
+import { placeOf } from "./figures.js";
 import { number, words } from "./format.js";
 import { Plot } from "./plot.js";
+import { aggregateOf, decisionOf, groupingOf, isRanking } from "./syntax.js";
 
 const canvas = findAs("#band", HTMLCanvasElement);
 
@@ -12,23 +14,24 @@ const canvas = findAs("#band", HTMLCanvasElement);
 export function drawBand(steps, query) {
   if (canvas.clientWidth === 0) return;
   const plot = new Plot(canvas);
-  drawSteps(plot, steps, query, performance.now());
+  setText("#band-title", `The last minute${isRanking(query) ? ` of ${placeOf(query).toLowerCase()}` : ""}${groupingOf(query) ? ", from the lowest group to the highest" : ""}`);
+  drawSteps(plot, steps, [{ at: -Infinity, query }], performance.now());
   plot.timeAxis();
 }
 
 /**
  * @param {Plot} plot
  * @param {Step[]} steps
- * @param {string} query
+ * @param {Wording[]} wordings the question as it was from each time, oldest first
  * @param {number} now the time at the right edge, on the steps' clock
  */
-export function drawSteps(plot, steps, query, now) {
+export function drawSteps(plot, steps, wordings, now) {
   const x = (/** @type {number} */ time) => Math.round(plot.x(Math.max(0, now - time)));
-  const limit = Number(/\)\s*[<>]=?\s*([-+.\de]+)\s*$/i.exec(query)?.[1]); // NaN unless it is a decision
+  const limits = wordings.map(({ query }) => decisionOf(query)?.limit ?? NaN);
   const spells = spellsOf(steps);
   for (const { at, until, reason } of spells) plot.box(x(at), plot.top, x(until), plot.bottom, reason ? plot.colours.alarmFill : plot.colours.line);
-  const bounds = boundsInScale(steps, limit);
-  if (bounds.length > 0) plot.valueAxis(...extremes(bounds));
+  const bounds = [...boundsInScale(steps), ...limits.filter(Number.isFinite)];
+  if (bounds.length > 0) plot.valueAxis(...extremes(bounds), aggregateOf(wordings[0].query) === "count" ? 1 : 0);
 
   const hatching = plot.hatching();
   // Many steps may share a pixel. Each gets a whole one, and refusals go on top, so that none is hidden.
@@ -49,21 +52,23 @@ export function drawSteps(plot, steps, query, now) {
     plot.text(label, left, plot.top - 13, "left", reason ? plot.colours.alarm : plot.colours.muted);
     free = left - 8;
   }
-  if (!Number.isNaN(limit)) plot.dashedLevel(limit, `limit ${number(limit, 6)}`);
+  wordings.forEach(({ at }, i) => {
+    const [left, right] = [wordings.length > 1 ? x(at) : plot.left, i + 1 < wordings.length ? x(wordings[i + 1].at) : plot.right];
+    if (Number.isFinite(limits[i])) plot.dashedLevel(limits[i], `limit ${number(limits[i], 6)}`, left, right);
+    if (i > 0) plot.box(left - 1, plot.top, left + 1, plot.bottom, plot.colours.text);
+  });
 }
 
 /**
  * A refusal at physical limits would flatten the answers into a line, so far-off ends do not set the scale.
  * @param {Step[]} steps
- * @param {number} limit
  */
-function boundsInScale(steps, limit) {
+function boundsInScale(steps) {
   const ends = (/** @type {Step[]} */ some) => some.flatMap((step) => [step.low, step.high]).filter(Number.isFinite);
   const answered = ends(steps.filter((step) => !step.reason));
   const [low, high] = extremes(answered);
   const reach = answered.length > 0 ? 3 * (high - low) : Infinity;
-  const near = ends(steps).filter((end) => reach === Infinity || (end >= low - reach && end <= high + reach));
-  return Number.isNaN(limit) ? near : [...near, limit];
+  return ends(steps).filter((end) => reach === Infinity || (end >= low - reach && end <= high + reach));
 }
 
 /**

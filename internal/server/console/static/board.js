@@ -2,7 +2,7 @@
 import { Card } from "./card.js";
 import { find } from "./dom.js";
 import { go, keyOf, MAX_QUESTIONS, readPlace } from "./link.js";
-import { giveBack } from "./question.js";
+import { edit, giveBack } from "./question.js";
 
 /** @type {Map<string, Card>} */
 let cards = new Map();
@@ -33,6 +33,7 @@ export function showBoard(chosenChanged) {
   [...cards.values()].forEach((card, i) => {
     // Moving an element would take the keyboard's focus from it.
     if (board.children[i] !== card.element) board.insertBefore(card.element, board.children[i] ?? null);
+    card.entitle(place.questions[i].title);
     card.chooser.setAttribute("aria-pressed", `${card === chosenCard}`);
     card.run(document.hidden ? "paused" : card === chosenCard && place.view === "sensors" ? "explained" : "plain");
   });
@@ -45,11 +46,16 @@ export function showAges() {
 /**
  * Returns why the question was not added, or nothing.
  * @param {Question} question
+ * @param {Question} [replaced] whose place on the board it takes
  */
-export function add(question) {
-  const { questions, view } = readPlace();
-  if (indexOf(question) < 0 && questions.push(question) > MAX_QUESTIONS) return `A board holds ${MAX_QUESTIONS} questions. Stop one first.`;
-  go({ questions, chosen: questions.map(keyOf).indexOf(keyOf(question)), view: view === "browse" ? "live" : view });
+export function add(question, replaced) {
+  const { questions: before, view } = readPlace();
+  const [same, old] = [indexOf(question), replaced ? indexOf(replaced) : -1];
+  const at = old >= 0 ? old : same >= 0 ? same : before.length;
+  const titled = old < 0 && !question.title ? before[same] ?? question : question;
+  const questions = before.toSpliced(at, 1, titled).filter((_, i) => i === at || i !== same);
+  if (questions.length > MAX_QUESTIONS) return `A board holds ${MAX_QUESTIONS} questions. Stop one first.`;
+  go({ questions, chosen: questions.indexOf(titled), view: view === "browse" ? "live" : view });
   return "";
 }
 
@@ -66,7 +72,8 @@ function newCard(question, chosenChanged) {
   /** @type {Card} */
   const card = new Card(question, {
     changed: () => card === chosenCard && chosenChanged(),
-    mistaken: (message) => giveBack(question, message),
+    mistaken: (message) => giveBack(card.question, message),
+    edit: () => edit(card.question),
     choose: () => go({ chosen: indexOf(question) }),
     stop: () => {
       const { questions, chosen } = readPlace();

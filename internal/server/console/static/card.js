@@ -1,14 +1,19 @@
 // One question on the board: its watch, its latest reply, and its last minute.
+import { causesOf } from "./blame.js";
 import { findAs, make, setText } from "./dom.js";
 import { explain } from "./explain.js";
-import { ageOf, counted, groupName, interval, MOST_NAMED, naturally, number, others, outcomeOf, REASONS, someOf } from "./format.js";
+import { figuresOf, lowestFirst } from "./figures.js";
+import { ageOf, counted, groupName, MOST_NAMED, naturally, number, others, outcomeOf, REASONS, someOf } from "./format.js";
 import { sleep } from "./http.js";
 import { WINDOW_MS } from "./plot.js";
+import { isRanking } from "./syntax.js";
 import { watch } from "./watch.js";
 
 const REPLY_EVERY_MS = 500;
 // Explaining 48,000 sensors takes megabytes.
 const EXPLAIN_EVERY_MS = 2000;
+/** In characters, at the full size of a wall's text. */
+const ROOM_FOR_QUERY = 60;
 
 export class Card {
   /** @type {Reply | undefined} only while it is current */
@@ -28,7 +33,7 @@ export class Card {
 
   /**
    * @param {Question} question
-   * @param {{changed: () => void, choose: () => void, stop: () => void, mistaken: (message: string) => void}} on
+   * @param {{changed: () => void, choose: () => void, edit: () => void, stop: () => void, mistaken: (message: string) => void}} on
    */
   constructor(question, on) {
     this.question = question;
@@ -36,12 +41,23 @@ export class Card {
     this.mistaken = on.mistaken;
     this.element = /** @type {HTMLElement} */ (findAs("#card", HTMLTemplateElement).content.firstElementChild?.cloneNode(true));
     this.chooser = findAs(".asked", HTMLButtonElement, this.element);
-    this.chooser.append(make("span", question.query));
+    setText(".query", question.query, this.element);
+    // A wall shrinks a long question to fit.
+    this.element.style.setProperty("--shrink", `${Math.min(1, Math.sqrt(ROOM_FOR_QUERY / question.query.length))}`);
+    const edit = findAs(".edit", HTMLButtonElement, this.element);
+    edit.setAttribute("aria-label", `Edit ${question.query}`);
+    edit.addEventListener("click", on.edit);
     const stop = findAs(".stop", HTMLButtonElement, this.element);
     stop.setAttribute("aria-label", `Stop ${question.query}`);
     // The second click of a double one lands on the card that has moved into this place.
     stop.addEventListener("click", ({ detail }) => detail > 1 || on.stop());
     this.element.addEventListener("click", ({ target, detail }) => target === stop || detail > 1 || on.choose());
+  }
+
+  /** @param {string} title */
+  entitle(title) {
+    this.question = { ...this.question, title };
+    setText(".name", title, this.element);
   }
 
   /** @param {"paused" | "plain" | "explained"} mode */
@@ -61,7 +77,7 @@ export class Card {
       this.#lastsMs = Math.max(REPLY_EVERY_MS, ageMs()) + this.question.deadline_ms + REPLY_EVERY_MS;
       this.sensors = reply.sensors || this.sensors;
       this.#remember(reply);
-      this.#show(reply, outcomeOf(overall(reply)), meaningOf(reply));
+      this.#show(reply, outcomeOf(overall(reply)), meaningOf(this.question.query, reply));
     }, (mistake) => {
       this.#show(undefined, "✕ MISTAKE", mistake);
       this.mistaken(mistake);
@@ -113,7 +129,10 @@ export class Card {
     this.element.dataset.state = status === "answer" ? verdict ?? "answer" : status;
     this.element.toggleAttribute("data-plain", reply?.status === "answer" && !reply.groups && !reply.listed);
     setText(".outcome", outcome, this.element);
-    setText(".bound", reply && Number.isFinite(reply.high - reply.low) ? interval(reply, reply.unit) : "No current value", this.element);
+    const [first, ...rest] = figuresOf(this.question.query, reply);
+    setText(".whose", first.name, this.element);
+    setText(".bound", first.text, this.element);
+    findAs(".more", HTMLElement, this.element).replaceChildren(...rest.map(({ name, text }) => make("li", make("span", name), make("b", text))));
     setText(".meaning", meaning, this.element);
     this.showAge();
     this.changed();
@@ -143,30 +162,33 @@ function overall({ status, verdict, groups = [] }) {
   return { status, verdict: verdict ?? groups[0]?.verdict };
 }
 
-/** @param {Reply} reply */
-function meaningOf(reply) {
+/**
+ * @param {string} query
+ * @param {Reply} reply
+ */
+function meaningOf(query, reply) {
   const { reason, reachable, groups, verdict, unit, blocked_stations = [] } = reply;
   const tally = groups ? `${tallyOf(groups)} ` : "";
   if (reason) {
     // A wall has room for two lines, so the most useful comes first.
     const where = blocked_stations.length > 0 ? `Blocked at ${someOf(blocked_stations.map(({ station }) => station), (reply.blockers?.length ?? 0) >= MOST_NAMED)}. ` : "";
-    const rest = reachable?.sensors ? `${others(reachable, unit)}. ` : "";
-    return (overall(reply).verdict === "yes" ? tally + where : where + tally) + rest + (REASONS[reason] ?? reason);
+    const doubt = isRanking(query) && !verdict ? "The true ranking may differ. " : "";
+    const cause = causesOf(reply).at(0);
+    const rest = reachable?.sensors && !doubt ? ` ${others(reachable, unit)}.` : "";
+    return doubt + (overall(reply).verdict === "yes" ? tally + where : where + tally) + (cause ? `${cause}.` : REASONS[reason] ?? reason) + rest;
   }
-  if (groups) return `${tally}Every group is inside this interval.`;
-  if (reply.listed) return namesOf(reply);
+  const order = `${lowestFirst(query) ? "lowest" : "highest"} first`;
+  if (groups) return groups[0]?.verdict ? tally.trim() : `${counted(groups.length, "group")}, ${order}.`;
+  if (reply.listed && !isRanking(query)) return namesOf(reply);
+  if (reply.listed && !verdict) return `${counted(reply.listed.length, "sensor")}, ${order}.`;
   return verdict ? "The true value is inside this interval, which settles the question." : "The true value is inside this interval.";
 }
 
-/**
- * Only a min or a max is asked with `list`, so a reply with neither of its lists is a ranking.
- * @param {Reply} reply
- */
+/** @param {Reply} reply of a min or a max */
 function namesOf({ listed = [], certain = [], possible = [] }) {
   const ids = listed.map(({ id }) => id);
   if (certain.length > 0) return `It is at ${someOf(certain)}.`;
-  if (possible.length > 0) return `It is at ${possible.length > 1 ? "one of " : ""}${someOf(ids, ids.length < possible.length)}.`;
-  return `The interval is of the last of ${number(ids.length)}: ${someOf(ids)}.`;
+  return `It is at ${possible.length > 1 ? "one of " : ""}${someOf(ids, ids.length < possible.length)}.`;
 }
 
 /** @param {Group[]} groups */

@@ -1,4 +1,5 @@
 // The chosen question's latest reply, in figures and tables.
+import { SILENT_MS } from "./blame.js";
 import { find, findAs, showFigures, showNotice } from "./dom.js";
 import { decimalsFor, duration, groupName, interval, MOST_NAMED, naturally, number, others, outcomeOf, someOf } from "./format.js";
 import { showTable, turnToStart } from "./table.js";
@@ -35,11 +36,11 @@ export function showDetails(reply) {
     ...(reply.out_of_range && { "Outside their limits": someOf(reply.out_of_range, reply.out_of_range.length >= MOST_NAMED) }),
   });
 
-  const blocked = reply?.blocked_stations ?? [];
+  const blocked = (reply?.blocked_stations ?? []).filter(({ sensors, silent_ms }) => sensors.length > 0 || silent_ms >= SILENT_MS).sort((a, b) => b.silent_ms - a.silent_ms);
   find("#blockers").hidden = blocked.length === 0;
   showNotice("#blockers-note", (reply?.blockers?.length ?? 0) >= MOST_NAMED ? `These are only the first ${MOST_NAMED} sensors. The repair list has the others.` : "");
   showTable("#blockers table", ["Station", "Silent for", "Sensors"], blocked,
-    ({ station, silent_ms, sensors }) => [`✕ ${station}`, silent_ms > 0 ? duration(silent_ms) : "–", someOf(sensors)], () => true);
+    ({ station, silent_ms, sensors }) => [`✕ ${station}`, silent_ms > 0 ? duration(silent_ms) : "–", someOf(sensors) || `Not among the first ${MOST_NAMED}`], () => true);
 
   latest = reply;
   showGroups();

@@ -67,3 +67,15 @@ export function button(text, pressed) {
   element.addEventListener("click", pressed);
   return element;
 }
+
+/**
+ * A button in a table's row. Its label names the row, so that a table which is renewed never keeps another row's.
+ * @param {string} text
+ * @param {string} subject
+ * @param {() => void} pressed
+ */
+export function action(text, subject, pressed) {
+  const element = button(text, pressed);
+  element.setAttribute("aria-label", `${text} ${subject}`);
+  return element;
+}

@@ -14,6 +14,14 @@ const known = new Map();
 let lostAt;
 let movedAt = -Infinity;
 
+// A click that asks for another tab is left to the browser, since the token can go only within this one.
+find("#elsewhere").addEventListener("click", (event) => {
+  const url = event.target instanceof HTMLAnchorElement ? new URL(event.target.href) : undefined;
+  if (!url || event.ctrlKey || event.metaKey || event.shiftKey || !canMoveTo(url)) return;
+  event.preventDefault();
+  moveTo(url);
+});
+
 /** @param {Status | undefined} status undefined when the server did not reply */
 export async function showElsewhere(status) {
   if (status) learnFrom(status);
@@ -55,7 +63,7 @@ function learnFrom({ server: own, ready, cluster: name = "", servers = [] }) {
  * A server lets this page read its reply only if it is of the same cluster, so an address that has been reused never leads to another site's values.
  */
 async function readyOthers() {
-  const others = [...known].map(([server, http]) => ({ server, url: new URL(`//${http}/${location.hash}`, location.href) }));
+  const others = [...known].map(([server, http]) => ({ server, url: new URL(`//${http}/${location.hash || "#live"}`, location.href) }));
   const path = `readyz?${new URLSearchParams({ cluster })}`;
   const replies = await Promise.all(others.map(({ url }) =>
     fetch(new URL(path, url), { cache: "no-store", redirect: "error", signal: AbortSignal.timeout(READY_TIMEOUT_MS) }).then((response) => response.text()).catch(() => "")));

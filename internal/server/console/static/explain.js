@@ -24,7 +24,7 @@ export const TROUBLES = {
 export async function explain(card, ...signals) {
   const { question, reply: before } = card;
   const deadline_ms = Math.min(LONGEST_DEADLINE_MS, question.deadline_ms + Math.ceil(card.sensors * MS_TO_EXPLAIN));
-  const body = JSON.stringify({ ...question, accuracy: question.accuracy || null, deadline_ms, explain: true, hurry: true, client: "console" });
+  const body = JSON.stringify({ query: question.query, accuracy: question.accuracy || null, deadline_ms, explain: true, hurry: true, client: "console" });
   const release = await takeConnection(deadline_ms);
   const [ageMs, timeoutMs] = [stopwatch(), 2 * deadline_ms + 1000];
   /** @type {Reply} */

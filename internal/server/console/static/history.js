@@ -3,8 +3,9 @@ import { drawSteps } from "./band.js";
 import { find, findAs, setText, showNotice } from "./dom.js";
 import { clockTime, counted, duration, gapsOf, interval, number, someOf } from "./format.js";
 import { getJSON, serverNow } from "./http.js";
-import { hashOf, readPlace } from "./link.js";
+import { go, hashOf, readPlace } from "./link.js";
 import { Plot } from "./plot.js";
+import { subjectOf } from "./syntax.js";
 import { stopwatch } from "./watch.js";
 
 const PAGE_REPLIES = 10_000;
@@ -17,7 +18,7 @@ const canvas = findAs("#history canvas", HTMLCanvasElement);
 const span = findAs("#history-span", HTMLSelectElement);
 /** @type {Standing[]} */
 let known = [];
-/** @type {{steps: Step[], query: string, from: number, until: number} | undefined} */
+/** @type {{steps: Step[], wordings: Wording[], from: number, until: number} | undefined} */
 let chart;
 let loadedFor = "";
 let loading = new AbortController();
@@ -25,7 +26,7 @@ let ageMs = () => 0;
 /** A chart that failed, or lacks a server, is loaded again after this. It doubles each time, up to a minute. */
 let retryMs = FIRST_RETRY_MS;
 
-span.addEventListener("change", () => showHistory());
+span.addEventListener("change", () => go({ span: span.value }));
 find("#renew-history").addEventListener("click", renew);
 find("#alarms").addEventListener("click", ({ target }) => target instanceof HTMLAnchorElement && target.hash === hashOf(readPlace()) && renew());
 addEventListener("resize", draw);
@@ -42,7 +43,8 @@ export function dateHistory() {
 /** Every server reads its disk for this, so it is loaded once for each choice, and labelled with the time of day. */
 export function showHistory(questions = known) {
   known = questions;
-  const { view, standing, group } = readPlace();
+  const { view, standing, group, span: wanted } = readPlace();
+  span.value = ([...span.options].find(({ value }) => value === wanted) ?? span.options[1]).value;
   const question = view === "alarms" ? known.find(({ name }) => name === standing) : undefined;
   const key = JSON.stringify([question?.name, question?.query, group, span.value]);
   if (key === loadedFor) return;
@@ -66,10 +68,10 @@ async function showChart(question, group, signal) {
   const [until, sinceAsked] = [serverNow(), stopwatch()];
   const from = until - Number(span.value);
   try {
-    const { steps, gaps, lacksServer } = await load(question, group, from, until, signal);
+    const { steps, wordings, gaps, lacksServer } = await load(question, group, from, until, signal);
     if (signal.aborted) return;
-    [chart, ageMs] = [{ steps, query: question.query, from, until }, sinceAsked];
-    setText("#history-note", [`From ${clockTime(from)} to ${clockTime(until)}: ${summaryOf(steps, question.reply?.unit ?? "")}`, ...gaps].join(" "));
+    [chart, ageMs] = [{ steps, wordings, from, until }, sinceAsked];
+    setText("#history-note", [`From ${clockTime(from)} to ${clockTime(until)}: ${summaryOf(steps, question.reply?.unit ?? "")}`, ...changesOf(wordings), ...gaps].join(" "));
     draw();
     if (!lacksServer) return;
   } catch (error) {
@@ -92,7 +94,9 @@ async function showChart(question, group, signal) {
 async function load({ name, query, every_ms, deadline_ms }, group, from, until, signal) {
   /** @type {Step[]} newest first */
   const steps = [];
-  const gaps = new Set();
+  /** @type {Wording[]} newest first */
+  const wordings = [{ at: until, query }];
+  const [gaps, subject] = [new Set(), subjectOf(query)];
   let [unread, lacksServer, damaged] = [until, false, false];
   for (let page = 0; page < MOST_PAGES && unread > from; page++) {
     const search = new URLSearchParams({ standing: name, from_ms: `${from}`, until_ms: `${unread}`, limit: `${PAGE_REPLIES}` });
@@ -104,8 +108,15 @@ async function load({ name, query, every_ms, deadline_ms }, group, from, until, 
     damaged ||= Boolean(found.damaged);
     for (const gap of gapsOf({ ...found, stopped_at_ms: 0 }, from)) gaps.add(gap);
     for (const record of found.replies) {
-      // The search also finds an earlier question of that name.
-      if (record.at_ms <= unread || record.question !== name || record.query !== query) continue;
+      if (record.at_ms <= unread || record.question !== name) continue;
+      const later = wordings[wordings.length - 1];
+      // Another limit belongs on this chart, but another quantity does not.
+      if (record.query !== later.query && subjectOf(record.query) !== subject) {
+        gaps.add(`It has also asked ${record.query}, which is not drawn.`);
+        continue;
+      }
+      if (record.query === later.query) later.at = record.at_ms;
+      else wordings.push({ at: record.at_ms, query: record.query });
       const result = record.groups ? record.groups.find(({ value }) => value === group) : record;
       if (!result) continue;
       const { low, high } = Number.isFinite(result.high - result.low) ? result : { low: -Infinity, high: Infinity };
@@ -116,7 +127,13 @@ async function load({ name, query, every_ms, deadline_ms }, group, from, until, 
   if (unread > from) gaps.add(`There are too many records to look back before ${clockTime(unread)}.`);
   steps.reverse();
   if (damaged && steps.length > 0) gaps.add(blanksOf(steps));
-  return { steps, gaps, lacksServer };
+  return { steps, wordings: wordings.reverse(), gaps, lacksServer };
+}
+
+/** @param {Wording[]} wordings */
+function changesOf(wordings) {
+  const changes = wordings.slice(1).map(({ at }, i) => `until ${clockTime(at)} it asked ${wordings[i].query}`).reverse();
+  return changes.length > 0 ? [`An upright line marks each change: ${someOf(changes)}.`] : [];
 }
 
 /** @param {Step[]} steps */
@@ -142,6 +159,6 @@ function draw() {
   if (canvas.clientWidth === 0) return;
   const plot = new Plot(canvas, chart && chart.until - chart.from);
   if (!chart) return;
-  drawSteps(plot, chart.steps, chart.query, chart.until);
+  drawSteps(plot, chart.steps, chart.wordings, chart.until);
   plot.clockAxis(chart.until);
 }

@@ -2,7 +2,9 @@ import { askForToken, askingForToken } from "./signin.js";
 import { currentToken } from "./token.js";
 
 /** The server's complaint about a request. */
-export class Mistake extends Error {}
+export class Mistake extends Error {
+  code = "";
+}
 
 /** Calls fail at once while a token is asked for, so that nothing old stays on show behind the dialog. */
 export class NoToken extends Error {}
@@ -26,12 +28,12 @@ export async function call(path, options) {
   const date = response.headers.get("Date");
   if (date) serverAheadMs = Date.parse(date) + 1000 - Date.now();
   if (response.ok) return response;
-  const { error } = await response.json(); // A proxy's own page is not JSON, and throws.
+  const { error, code } = await response.json(); // A proxy's own page is not JSON, and throws.
   if (response.status === 401) {
     if (token === currentToken()) askForToken(token);
     throw new NoToken(error);
   }
-  throw response.status < 500 ? new Mistake(error) : new Error(error);
+  throw response.status < 500 ? Object.assign(new Mistake(error), { code }) : new Error(error);
 }
 
 /**

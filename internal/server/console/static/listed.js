@@ -1,9 +1,13 @@
 // The sensors behind the chosen question. That is a query of its own, so that a long list changes no card's result.
+import { add } from "./board.js";
 import { takeConnection } from "./connections.js";
-import { find, findAs, setText } from "./dom.js";
+import { find, findAs, setText, showNotice } from "./dom.js";
 import { groupName, interval, labelName, naturally, number, REASONS } from "./format.js";
 import { getJSON, sleep } from "./http.js";
+import { accuracyFor } from "./question.js";
+import { aggregateOf, isRanking, rankingFor } from "./syntax.js";
 import { showTable, turnToStart } from "./table.js";
+import { unitOfCounted } from "./units.js";
 import { stopwatch } from "./watch.js";
 
 const EVERY_MS = 2000;
@@ -11,27 +15,29 @@ const IDLE_MS = 200;
 const LEAST_DEADLINE_MS = 1000;
 const MOST_LABELS = 8;
 
-/** @typedef {{reply: Reply, labels: string[], ranked: boolean, unit: string, overdue: () => boolean}} List */
+/** @typedef {{reply: Reply, labels: string[], query: string, unit: string, overdue: () => boolean}} List */
 
 const filter = findAs("#listed-filter", HTMLInputElement);
 let labels = ["station"];
-/** @type {Map<string, string>} by quantity */
-let units = new Map();
 /** @type {List | undefined} */
 let current;
+/** The question that ranks the chosen count's sensors, if there is one. */
+let ranking = "";
 
 filter.addEventListener("input", () => show(current));
+find("#rank").addEventListener("click", () => showNotice("#mistake", add({ query: ranking, accuracy: accuracyFor(ranking), deadline_ms: 2000, title: "" })));
 
 /** @param {Catalog} catalog */
 export function useCatalog({ quantities = [] }) {
-  units = new Map(quantities.flatMap(({ name, unit }) => [[name, unit], [JSON.stringify(name), unit]]));
   const names = quantities.flatMap((quantity) => quantity.labels ?? []).map(({ name }) => labelName(name));
   labels = [...new Set(["station", ...names])].filter((name) => name !== "id").slice(0, MOST_LABELS);
 }
 
 /** @param {Question | undefined} question */
 export function resetListed(question) {
-  find("#listed").hidden = !/^\s*(count|min|max|topk|bottomk)\b/i.test(question?.query ?? "");
+  find("#listed").hidden = !["count", "min", "max", "topk", "bottomk"].includes(aggregateOf(question?.query ?? ""));
+  ranking = rankingFor(question?.query ?? "");
+  find("#rank").hidden = ranking === "";
   filter.value = "";
   turnToStart("#listed table");
   show(undefined);
@@ -63,18 +69,7 @@ async function list({ query, accuracy, deadline_ms }) {
   const [ageMs, timeoutMs] = [stopwatch(), request.deadline_ms + 1000];
   /** @type {Reply} */
   const reply = await getJSON("v1/query", { method: "POST", body: JSON.stringify(request), signal: AbortSignal.timeout(timeoutMs) }).finally(release);
-  return { reply, labels: request.show, ranked: /^\s*(top|bottom)k/i.test(query), unit: unitOf(query, reply), overdue: () => ageMs() > EVERY_MS + timeoutMs };
-}
-
-/**
- * A count's own unit is not that of its sensors. Theirs is the quantity's, unless the query scales it.
- * @param {string} query
- * @param {Reply} reply
- */
-function unitOf(query, reply) {
-  if (!/^\s*count\b/i.test(query)) return reply.unit;
-  const [, quantity = "", next] = /\(\s*("(?:\\.|[^"\\])*"|[^\s{<>=!*/]+)\s*(?:\{(?:"(?:\\.|[^"\\])*"|[^"}])*\})?\s*(.)/.exec(query) ?? [];
-  return next === "*" || next === "/" ? "" : units.get(quantity) ?? "";
+  return { reply, labels: request.show, query, unit: aggregateOf(query) === "count" ? unitOfCounted(query) : reply.unit, overdue: () => ageMs() > EVERY_MS + timeoutMs };
 }
 
 /** @param {List | undefined} found */
@@ -86,7 +81,7 @@ function show(found) {
   const names = found?.labels.filter((name) => sensors.some((sensor) => sensor.labels?.[name])) ?? [];
   const wanted = filter.value.trim().toLowerCase();
   const texts = (/** @type {Listed} */ sensor) => [...(grouped ? [groupName(sensor.group ?? "")] : []), ...names.map((name) => sensor.labels?.[name] ?? "")];
-  setText("#listed-note", found ? noteOf(found.reply, sensors.length, found.ranked) : "No current list.");
+  setText("#listed-note", found ? noteOf(found.reply, sensors.length, found.query) : "No current list.");
   showTable("#listed table", ["Sensor", "Value", "One of them", ...(grouped ? ["Group"] : []), ...names],
     [...sensors, ...(wanted && found ? unlisted(found.reply, sensors) : [])].filter((sensor) => [sensor.id, ...texts(sensor)].some((text) => text.toLowerCase().includes(wanted))),
     (sensor) => [sensor.id, Number.isNaN(sensor.low) ? "Not listed" : interval(sensor, found?.unit ?? ""), certain.has(sensor.id) ? "surely" : "perhaps", ...texts(sensor)], () => false);
@@ -114,13 +109,14 @@ function sensorsOf({ listed, groups = [] }) {
 /**
  * @param {Reply} reply
  * @param {number} listed
- * @param {boolean} ranked
+ * @param {string} query
  */
-function noteOf({ reason, certain = [], possible = [] }, listed, ranked) {
+function noteOf({ reason, certain = [], possible = [] }, listed, query) {
   if (reason && listed === 0) return `✕ No list. ${REASONS[reason] ?? reason}`;
   return [
     `${number(certain.length)} surely, and ${number(possible.length)} more perhaps.`,
-    !ranked && listed < certain.length + possible.length && `Only the first ${number(listed)} are listed. Find knows the others only by their ids.`,
+    aggregateOf(query) === "count" && listed > 1 && "This is no ranking: a count needs only to know which side each sensor is on, so one with a wide interval may be the worst.",
+    !isRanking(query) && listed < certain.length + possible.length && `Only the first ${number(listed)} are listed. Find knows the others only by their ids.`,
     reason && "✕ This is from a refusal. Each interval is true, but the order may not be.",
   ].filter(Boolean).join(" ");
 }

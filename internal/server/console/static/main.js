@@ -14,11 +14,14 @@ import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
 import { hashOf, MAX_QUESTIONS, readPlace } from "./link.js";
 import { dateListed, pollListed, resetListed, useCatalog } from "./listed.js";
+import { followMeters } from "./meters.js";
 import { offerQuestions, onQuestion } from "./question.js";
 import { showRankings } from "./rankings.js";
 import { dateRepairs, enableRepairs, resetRepairs } from "./repairs.js";
+import { followCaller } from "./rights.js";
 import { enableSandbox, showSandbox } from "./sandbox.js";
 import { enableSignIn } from "./signin.js";
+import { useUnits } from "./units.js";
 
 const STATUS_EVERY_MS = 1000;
 const DRAW_EVERY_MS = 200;
@@ -29,7 +32,7 @@ function showPlace() {
   for (const element of document.querySelectorAll("[data-views]")) {
     element.toggleAttribute("hidden", !element.getAttribute("data-views")?.includes(place.view));
   }
-  for (const link of document.querySelectorAll("nav a")) {
+  for (const link of document.querySelectorAll("a[data-view]")) {
     const view = link.getAttribute("data-view") ?? "";
     link.setAttribute("href", hashOf({ ...place, view }));
     link.setAttribute("aria-current", `${view === place.view}`);
@@ -74,6 +77,7 @@ async function pollStatus() {
     doubtAlarms(status);
     showElsewhere(status);
     showRankings(status);
+    followMeters(status, status && await followCaller());
     if (!status) continue;
     showSandbox(status);
     if (status.inventory_version === offeredFor) continue;
@@ -82,6 +86,7 @@ async function pollStatus() {
     if (!catalog) continue;
     showCatalog(catalog);
     useCatalog(catalog);
+    useUnits(catalog);
     offerQuestions(catalog, status.sandbox && location.hash === "");
     offeredFor = status.inventory_version;
   }

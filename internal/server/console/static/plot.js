@@ -31,11 +31,13 @@ export class Plot {
    * Sets a scale that holds [low, high] with a margin, and draws its grid.
    * @param {number} low
    * @param {number} high
+   * @param {number} leastStep is 1 for a count
    */
-  valueAxis(low, high) {
-    const span = Math.max(high - low, Math.abs(high) * 1e-6) || 1;
+  valueAxis(low, high, leastStep = 0) {
+    // A steady value gets a scale of its own size, and not one of its rounding.
+    const span = high - low > Math.abs(high) * 1e-6 ? high - low : Math.abs(high) / 10 || 1;
     const magnitude = 10 ** Math.floor(Math.log10(span / 4));
-    const step = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= span / 5) ?? 10);
+    const step = Math.max(leastStep, magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= span / 5) ?? 10));
     const first = Math.floor((low - span / 20) / step);
     const last = Math.ceil((high + span / 20) / step);
     this.low = first * step;
@@ -109,10 +111,11 @@ export class Plot {
    * @param {number} value
    * @param {string} label
    */
-  dashedLevel(value, label) {
+  dashedLevel(value, label, left = this.left, right = this.right) {
     const y = Math.round(this.y(value));
-    for (let x = this.left; x < this.right; x += 10) this.box(x, y - 1, Math.min(x + 6, this.right), y + 1, this.colours.muted);
-    this.text(label, this.left + 4, y - 9, "left", this.colours.text);
+    for (let x = left; x < right; x += 10) this.box(x, y - 1, Math.min(x + 6, right), y + 1, this.colours.muted);
+    const width = this.pen.measureText(label).width;
+    if (right === this.right || left + 4 + width < right) this.text(label, Math.min(left + 4, this.right - width), y - 9, "left", this.colours.text);
   }
 
   /** The stripes that mean a refusal, whatever colours a viewer can tell apart. */

@@ -1,39 +1,68 @@
 // The form in which an operator types or picks a question.
-import { button, find, findAs, showNotice } from "./dom.js";
-import { keyOf } from "./link.js";
+import { button, find, findAs, setText, showNotice } from "./dom.js";
+import { keyOf, readPlace } from "./link.js";
+import { aggregateOf, decisionOf } from "./syntax.js";
 
 const MAX_EXAMPLES = 6;
 
 const query = findAs("#query", HTMLInputElement);
 const accuracy = findAs("#accuracy", HTMLInputElement);
 const deadline = findAs("#deadline", HTMLSelectElement);
+const title = findAs("#title", HTMLInputElement);
 const form = findAs("#question", HTMLFormElement);
 let typed = "";
 /** Whether the page filled in the accuracy, and the operator has left it alone. */
 let suggested = false;
+/** @type {Question | undefined} the card that is being mended in the form */
+let replacing;
 
-/** @param {(question: Question) => string} ask returns why it would not, or nothing */
+/** @param {(question: Question, replaced?: Question) => string} ask returns why it would not, or nothing */
 export function onQuestion(ask) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    if (suggested && isDecision(query.value)) accuracy.value = "";
+    if (suggested && decisionOf(query.value)) accuracy.value = "";
     suggested = false;
-    const question = { query: query.value.trim(), accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value) };
-    const objection = ask(question);
+    const question = { query: query.value.trim(), accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value), title: title.value.trim() };
+    const objection = ask(question, replacing);
     showNotice("#mistake", objection);
     typed = keyOf(question);
-    if (!objection) query.value = accuracy.value = ""; // Only a card's own text may stand by its answer.
+    if (!objection) fill("", ""); // Only a card's own text may stand by its answer.
   });
-  addEventListener("hashchange", () => showNotice("#mistake", ""));
+  addEventListener("hashchange", () => {
+    showNotice("#mistake", "");
+    if (!readPlace().questions.some((question) => replacing && keyOf(question) === keyOf(replacing))) replace(undefined);
+  });
   accuracy.addEventListener("input", () => (suggested = false));
+  find("#keep").addEventListener("click", () => replace(undefined));
 }
 
 /**
- * A decision has a comparison after its last parenthesis.
  * @param {string} text
+ * @param {string} width
  */
-function isDecision(text) {
-  return /\)\s*[<>][^)]*$/.test(text);
+function fill(text, width) {
+  [query.value, accuracy.value, title.value, suggested] = [text, width, "", false];
+  replace(undefined);
+}
+
+/** @param {Question | undefined} question */
+function replace(question) {
+  replacing = question;
+  find("#replacing").hidden = !question;
+  setText("#replacing span", question ? `Watch will replace the card ${question.title || question.query}` : "");
+}
+
+/**
+ * Puts a card's question in the form. What is then watched takes that card's place.
+ * @param {Question} question
+ */
+export function edit(question) {
+  fill(question.query, question.accuracy);
+  const ms = `${question.deadline_ms}`;
+  if (![...deadline.options].some(({ value }) => value === ms)) deadline.add(new Option(`${ms} ms`, ms));
+  [deadline.value, title.value] = [ms, question.title];
+  replace(question);
+  query.focus();
 }
 
 /**
@@ -44,18 +73,26 @@ function isDecision(text) {
 export function giveBack(question, message) {
   if (keyOf(question) !== typed) return;
   showNotice("#mistake", message);
-  if (query.value === "") [query.value, accuracy.value] = [question.query, question.accuracy];
+  if (query.value === "") edit(question);
   typed = "";
 }
 
 /**
- * Puts a question in the form, for the operator to finish.
+ * Puts a question in the form, for the operator to finish. An accuracy that was there was meant for another.
  * @param {string} text
  */
 export function draft(text) {
-  suggested ||= accuracy.value === "";
-  [query.value, accuracy.value] = [text, accuracy.value || "5%"];
+  fill(text, accuracyFor(text));
+  suggested = true;
   query.focus();
+}
+
+/**
+ * Voltages and temperatures vary by much less than their size.
+ * @param {string} text
+ */
+export function accuracyFor(text) {
+  return ["sum", "count"].includes(aggregateOf(text)) ? "5%" : "1%";
 }
 
 /**
@@ -102,9 +139,9 @@ export function offerQuestions({ quantities = [] }, start) {
     [feeder, 'sum(load{feeder=~"[1-6]"}) by (feeder)', "5%"],
     ["temperature", "topk(10, temperature)", "1"],
   ].filter(([needs]) => known.has(needs));
-  const examples = grid.length > 0 ? grid : quantities.map(({ name }) => [name, questionAbout(name), "5%"]);
+  const examples = grid.length > 0 ? grid : quantities.map(({ name }) => [name, questionAbout(name), accuracyFor(questionAbout(name))]);
   const buttons = examples.slice(0, MAX_EXAMPLES).map(([, text, width]) => button(text, () => {
-    [query.value, accuracy.value] = [text, width];
+    fill(text, width);
     form.requestSubmit();
   }));
   find("#examples").replaceChildren(...buttons);

@@ -2,7 +2,8 @@
 import { find, setText } from "./dom.js";
 import { explain, TROUBLES } from "./explain.js";
 import { counted, MOST_NAMED, naturally } from "./format.js";
-import { call, getJSON } from "./http.js";
+import { getJSON } from "./http.js";
+import { askForReasons } from "./meters.js";
 import { showTable, turnToStart } from "./table.js";
 import { stopwatch } from "./watch.js";
 
@@ -82,7 +83,7 @@ function show(found, note) {
 async function troublesOf({ reply, sensors, cut }) {
   const outside = await outOfRange(reply);
   const troubled = sensors.filter(({ why, sensor }) => why in TROUBLES || outside.names.has(sensor));
-  const reasons = troubled.some(({ why }) => why === "out_of_service") ? await reasonsOutOfService() : new Map();
+  const reasons = troubled.some(({ why }) => why === "out_of_service") ? await askForReasons() : new Map();
   // A server gives a reading outside the limits as a bad one.
   const trouble = (/** @type {Explanation} */ { sensor, why }) =>
     (outside.names.has(sensor) && (why === "bad_reading" || !(why in TROUBLES)) ? "outside its limits" : TROUBLES[why]);
@@ -102,48 +103,6 @@ async function outOfRange({ out_of_range = [] }) {
   const { field } = await getJSON("v1/status");
   const others = field?.out_of_range_sensors ?? [];
   return { names: new Set([...out_of_range, ...others]), cut: !field || others.length < field.out_of_range };
-}
-
-/** @returns {Promise<Map<string, string>>} by sensor */
-async function reasonsOutOfService() {
-  const [header, ...sensors] = parseCSV(await (await call("v1/inventory", {})).text());
-  const [id, reason] = [header.indexOf("id"), header.indexOf("out_of_service")];
-  return new Map(sensors.filter((row) => row[reason]).map((row) => [unguard(row[id]), unguard(row[reason])]));
-}
-
-// As in internal/model/inventory/sheet/words.go.
-const truthWords = "true|false|wahr|falsch|vrai|faux|verdadero|falso|waar|onwaar";
-const dateWords =
-  "jan|feb|mar|apr|may|jun|jul|aug|sep|sept|oct|nov|dec|january|february|march|april|june|july|august|september|october|november|december|" +
-  "monday|tuesday|wednesday|thursday|friday|saturday|sunday|" +
-  "mär|mrz|mai|okt|dez|januar|februar|märz|juni|juli|oktober|dezember|" +
-  "janv|févr|mars|avr|juin|juil|août|déc|janvier|février|avril|juillet|septembre|octobre|novembre|décembre|" +
-  "ene|abr|ago|dic|enero|febrero|marzo|abril|mayo|junio|julio|agosto|septiembre|octubre|noviembre|diciembre|" +
-  "mrt|mei|januari|februari|maart|augustus";
-const valuePart = String.raw`(?:[\p{Nd}\p{Sc}\s.,:/()%+−-]|${dateWords})*`;
-const guardedWord = new RegExp(
-  String.raw`^'+(?!\d+$)(?:${truthWords}|${valuePart}\p{Nd}(?:t\d\d:[\d:.,+-]+z?| ?[ap]m| [ap]|${valuePart}))$`,
-  "iu",
-);
-
-/**
- * An export puts an apostrophe before text that a spreadsheet would take for a formula, a number or a date.
- * @param {string} cell
- */
-function unguard(cell) {
-  if (guardedWord.test(cell)) return cell.slice(1);
-  return /^'+([=+\-@]|(0\d+|\d{12,}|\d+[.,\-+/:%eE ][\d.,\-+/:%eE ]*)$)/.test(cell) ? cell.slice(1) : cell;
-}
-
-/** @param {string} text as a server exports it */
-function parseCSV(text) {
-  /** @type {string[][]} */
-  const table = [[]];
-  for (const [, quoted, bare, end] of text.matchAll(/(?:"((?:[^"]|"")*)"|([^,\r\n]*))(,|\r?\n)/gy)) {
-    table[table.length - 1].push(bare ?? quoted.replaceAll('""', '"'));
-    if (end !== ",") table.push([]);
-  }
-  return table;
 }
 
 /**

@@ -53,7 +53,7 @@ function fault(kind, target) {
 /** @param {Question | undefined} question */
 async function stationOf(question) {
   if (!question) throw new Error("Name a station, or watch a question first.");
-  const body = JSON.stringify({ ...question, accuracy: question.accuracy || null, deadline_ms: 2000, explain: true });
+  const body = JSON.stringify({ query: question.query, accuracy: question.accuracy || null, deadline_ms: 2000, explain: true });
   /** @type {Reply} */
   const { explain = [] } = await getJSON("v1/query", { method: "POST", body });
   if (explain.length === 0) throw new Error("The server named no station. Try again.");

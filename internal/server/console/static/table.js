@@ -35,6 +35,7 @@ export function showTable(selector, header, rows, cells, isAlarm) {
     const first = pager.page * PAGE_ROWS;
     const lines = rows.slice(first, first + PAGE_ROWS).map((row) => {
       const line = make("tr", ...cells(row).map((cell) => make("td", cell)));
+      [...line.children].forEach((cell, i) => cell.setAttribute("data-name", header[i])); // A phone shows some tables' rows as lists.
       line.classList.toggle("alarm", isAlarm(row));
       return line;
     });
@@ -42,9 +43,7 @@ export function showTable(selector, header, rows, cells, isAlarm) {
     pager.element.hidden = rows.length <= PAGE_ROWS;
     const [table, focused] = [find(selector), document.activeElement];
     renew(table, rows.length > 0 ? [make("tr", ...header.map((name) => make("th", name))), ...lines] : []);
-    if (focused instanceof HTMLAnchorElement && !focused.isConnected) {
-      [...table.querySelectorAll("a")].find(({ href }) => href === focused.href)?.focus({ preventScroll: true });
-    }
+    if (focused && !focused.isConnected) [...table.querySelectorAll("a"), ...table.querySelectorAll("button")].find((same) => same.isEqualNode(focused))?.focus({ preventScroll: true });
   };
   pager.draw();
 }

@@ -1,6 +1,7 @@
 import { takeConnection } from "./connections.js";
 import { number } from "./format.js";
 import { call, Mistake, NoToken, sleep } from "./http.js";
+import { aggregateOf, groupingOf } from "./syntax.js";
 
 const SHORTEST_DEADLINE_MS = 20;
 export const LONGEST_DEADLINE_MS = 60_000;
@@ -41,7 +42,7 @@ export async function watch({ query, accuracy, deadline_ms }, { everyMs, signal 
     return onMistake(`The deadline must be from ${SHORTEST_DEADLINE_MS} to ${number(LONGEST_DEADLINE_MS)} ms.`);
   }
   // A min or a max names its sensor, as the command does, if there is time to spare for that.
-  const list = deadline_ms >= 1000 && /^\s*(min|max)\s*\(/i.test(query) && !/\)\s*by\s*\(/i.test(query);
+  const list = deadline_ms >= 1000 && ["min", "max"].includes(aggregateOf(query)) && !groupingOf(query);
   const body = JSON.stringify({ query, ...(accuracy && { accuracy }), ...(list && { list }), deadline_ms, hurry: true, client: "console" });
   while (!signal.aborted) {
     const release = await takeConnection(deadline_ms);

@@ -146,7 +146,7 @@ test("no view is wider than a phone", async () => {
   await page.setViewportSize({ width: 360, height: 740 });
   await ask('sum(load{feeder=~"1|2|3|4|5|6|7|8|9|10|11|12|13|14|15|16"}) by (feeder)', "5%");
   await shows("#groups", "ANSWER");
-  for (const view of ["Live", "Sensors", "Alarms", "Browse", "Cluster", "Wall"]) {
+  for (const view of ["Live", "Sensors", "Alarms", "Meters", "Browse", "Cluster", "Wall"]) {
     await page.click(`nav >> text=${view}`);
     await shows('nav [aria-current="true"]', view);
     if (view === "Cluster") await shows("#dear-questions", "Replies");
@@ -342,16 +342,134 @@ test("a quantity with a space is quoted, and Browse stays open through a new inv
   assert.equal(await page.inputValue("#query"), 'max("air flow"{duct="a"})');
 });
 
-test("a typo goes back to the form", async () => {
+test("a typo goes back to the form, and the corrected question takes its card's place", async () => {
   await ask("sum(lod)", "7");
   await shows(`${CHOSEN} .outcome`, "MISTAKE");
   assert.deepEqual([await page.inputValue("#query"), await page.inputValue("#accuracy")], ["sum(lod)", "7"]);
   await shows("#mistake", "lod");
+  await ask("sum(load)", "50%");
+  await shows(CHOSEN, /sum\(load\).*ANSWER/s);
+  assert.equal(await page.locator(".card").count(), 2);
+});
+
+test("a card is edited in its place, and its title goes with the link", async () => {
+  await ask("sum(load) > 1", "");
+  await page.locator(".card .edit").first().click();
+  await page.fill("#title", "<b>North</b>");
+  await ask("max(load) > 1", "");
+  await shows(CHOSEN, "<b>North</b>max(load) > 1");
+  await page.getByLabel("Edit sum(load) > 1").click();
+  await page.click("#keep");
+  await ask("sum(load) > 2", "");
+  await page.reload();
+  await shows("#chosen-query", "> 2");
+  assert.deepEqual(await page.locator(".card .asked").allTextContents(), ["<b>North</b>max(load) > 1", "sum(load) > 1", "sum(load) > 2"]);
+  await page.locator(".card .outcome").first().click();
+  await page.click("nav >> text=Sensors");
+  await shows("#sensors-title", "1,500 sensors");
+});
+
+test("Browse does not keep another question's accuracy", async () => {
+  await page.fill("#accuracy", "400");
+  await page.click("nav >> text=Browse");
+  await page.locator("#catalog").getByRole("button", { name: "voltage", exact: true }).click();
+  assert.equal(await page.inputValue("#accuracy"), "1%");
+});
+
+test("a wall names each group with its own interval, and cuts no question short", async () => {
+  await page.setViewportSize({ width: 1920, height: 1080 });
+  const groups = [["9", 2060], ["17", 3850], ["10", 3000]].map(([value, low]) => ({ value, status: "answer", low, high: Number(low) + 40, sensors: 1 }));
+  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...NO, verdict: undefined, low: 2060, high: 3890, groups } }));
+  const long = (/** @type {number} */ n) => `sum(load{feeder=~"${Array.from({ length: 50 }, (_, i) => n + i).join("|")}"}) - sum(solar) by (feeder)`;
+  await page.goto(`${home}/#wall?${Array.from({ length: 9 }, (_, i) => new URLSearchParams({ query: long(i), accuracy: "2%" })).join("&")}`);
+  await page.locator(".card", { hasText: /feeder 173,850 to 3,890 kW\s*feeder 103,000 to 3,040 kWfeeder 92,060 to 2,100 kW/ }).nth(8).waitFor();
+  assert.equal(await page.locator(".query").evaluateAll((all) => all.filter((text) => text.scrollHeight > text.clientHeight + 1).length), 0);
+  assert.ok(await page.evaluate(() => document.querySelector(".more li")?.getBoundingClientRect().left === document.querySelector(".more")?.getBoundingClientRect().left));
+});
+
+test("a ranking that one dead meter refuses still shows its highest", async () => {
+  const listed = [130, 101, 99].map((value) => ({ id: `t${value}`, low: value, high: value }));
+  await page.route("**/v1/query", (route) => route.fulfill({ json: {
+    ...NO, status: "refusal", reason: "unreachable", verdict: undefined, low: 99, high: 101, reachable: { sensors: 3, low: 99, high: 99, listed },
+  } }));
+  await ask("topk(3, temperature)", "1");
+  await shows(CHOSEN, /REFUSEDt130130 kW\s*t101101 kW.*The true ranking may differ/s);
+});
+
+test("a steady count's axis has whole numbers", async () => {
+  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...NO, verdict: undefined, low: 4, high: 4 } }));
+  await ask("count(load > 1)", "0");
+  await shows(`${CHOSEN} .bound`, /^4 /);
+  const labels = await page.evaluate(() => new Promise((resolve) => {
+    /** @type {string[]} */
+    const drawn = [];
+    CanvasRenderingContext2D.prototype.fillText = (/** @type {string} */ text) => (text === "now" ? resolve([...drawn]) : drawn.push(text));
+  }));
+  assert.deepEqual(labels, ["3", "4", "5"]);
+});
+
+test("a count's list says that it is no ranking, and offers one", async () => {
+  await ask('count(temperature{station!="a>b"} > 50)', "500");
+  await shows("#listed-note", "This is no ranking");
+  await page.click("#rank");
+  await shows("#chosen-query", 'topk(20, temperature{station!="a>b"})');
+});
+
+test("alarms are found by their question, and their line is on every view", async () => {
+  await serveQuestions([alarm("a"), alarm("sag", { query: "min(voltage) < 220", parts: [{ state: "holds" }] })]);
+  for (const view of ["Sensors", "Meters", "Browse", "Cluster", "Wall", "Alarms"]) {
+    await page.click(`nav >> text=${view}`);
+    await shows('nav [aria-current="true"]', view);
+    await shows("#holding", "1 holding: sag");
+  }
+  await page.fill("#alarm-filter", "Voltage");
+  assert.deepEqual(await page.locator("#alarms td a").allInnerTexts(), ["sag"]);
+});
+
+test("on a phone, the first answer is on the first screen however many alarms hold", async () => {
+  await page.setViewportSize({ width: 360, height: 640 });
+  await serveQuestions(Array.from({ length: 20 }, (_, i) => alarm(`overload-of-the-north-district-${i}`, { parts: [{ state: i % 2 ? "holds" : "unknown" }] })));
+  await shows("#holding-brief", "10 holding. ✕ Cannot tell: 10.");
+  const card = await page.locator(".card").boundingBox();
+  assert.ok(card && card.y + card.height < 400, JSON.stringify(card));
+});
+
+test("a storm of one question's alarms hides no other, and the form says all that an acknowledgement takes in", async () => {
+  const hold = { state: "holds", hold: 7, raised_at_ms: Date.now() };
+  const parts = [{ ...hold, others: 40 }, ...Array.from({ length: 9 }, (_, i) => ({ ...hold, sensor: `t${i}` }))];
+  await serveQuestions([alarm("hot", { each: true, parts }), alarm("sag", { severity: "info", parts: [hold] })]);
+  await shows("#holding", /11 holding: hot \[10 alarms\] since .*, sag \(info\) since/);
+  await page.click("nav >> text=Alarms");
+  await page.getByLabel("Acknowledge hot [40 other sensors]").click();
+  assert.ok(await page.getByLabel("Also the 9 other alarms of hot").isChecked());
+});
+
+test("a chart's span is in its link", async () => {
+  await serveQuestions([alarm("a")]);
+  await page.goto(`${home}/#alarms?standing=a`);
+  await page.selectOption("#history-span", "4 hours");
+  await page.waitForURL(/span_ms/);
+  const link = page.url();
+  await page.goto("about:blank");
+  const [request] = await Promise.all([page.waitForRequest(/v1\/replies/), page.goto(link)]);
+  const search = new URL(request.url()).searchParams;
+  assert.equal(Number(search.get("until_ms")) - Number(search.get("from_ms")), 4 * 3_600_000);
+});
+
+test("a change whose reply is lost is not called refused", async () => {
+  await page.click("nav >> text=Alarms");
+  await page.route("**/v1/questions/lost", (route) => (route.request().method() === "PUT" ? route.abort() : route.continue()));
+  await page.click("#add-alarm");
+  await page.fill('#alarm-form [name="name"]', "lost");
+  await page.fill('#alarm-form [name="query"]', "sum(load) > 1");
+  await page.keyboard.press("Enter");
+  await shows("#alarm-form .notice", "may or may not have been made");
 });
 
 test("a list of sensors that is cut says so", async () => {
   await ask("count(load > -1e6)", "0");
-  await shows("#listed-note", "1,500 surely, and 0 more perhaps. Only the first 1,000 are listed.");
+  await shows("#listed-note", "1,500 surely, and 0 more perhaps.");
+  await shows("#listed-note", "Only the first 1,000 are listed.");
 });
 
 test("a long history is read page by page, has only its own question's replies, and says where it stops", async () => {
@@ -475,10 +593,11 @@ test("a click anywhere on a card chooses it", async () => {
 test("coming back to the alarms is not taken for trouble, unless they then stay away", async () => {
   await serveQuestions([alarm("a")]);
   await shows("#holding", "No alarm holds");
-  await page.click("nav >> text=Cluster");
+  const hide = (/** @type {boolean} */ value) => page.evaluate((value) => void Object.defineProperty(document, "hidden", { value, configurable: true }), value);
+  await hide(true);
   await page.waitForTimeout(4500);
   await page.route("**/v1/questions", () => {});
-  await page.click("nav >> text=Live");
+  await hide(false);
   await shows("#holding", "Asking for the alarms");
   await shows("#holding", "The alarms are not known");
 });

@@ -54,7 +54,8 @@ test("a count, a ranking and a min name their sensors", async () => {
   await page.fill("#listed-filter", "WEST");
   assert.deepEqual(await page.locator("#listed td:first-child").allInnerTexts(), ["middle"]);
   await open("live", 'topk(2, load{id!="dead"} / rating)', "0");
-  await shows(".meaning", "The interval is of the last of 2: small, middle.");
+  await shows(".meaning", "2 sensors, highest first.");
+  await shows(".card", /small\s*1.5\s*middle1.25/);
   await shows("#listed table", /small1.5surely.*middle1.25surely/);
   await open("live", 'bottomk(1, load{id!="dead"}) by (feeder)', "0");
   await shows("#listed table", /small150.*middle250/);
@@ -94,10 +95,10 @@ test("alarms say since when they hold, and their history outlasts a reload", asy
   await bracket("question", "add", "patient", "sum(load) > 300", "--every=1s", "--for=1h");
   await shows("#holding", /1 holding: load \[<img src=x>\] since \d.*Cannot tell: load \[west\].*1 pending/);
   await shows("#alarms table", /HOLDS.*\(([3-9]|\d\d)[.\d]* s\).*CANNOT TELL.*no for those alone.*PENDING/);
-  const [search] = await Promise.all([page.waitForResponse(/v1\/replies/), page.getByRole("link", { name: "load [west]" }).click()]);
+  const [search] = await Promise.all([page.waitForResponse(/v1\/replies/), page.locator("#alarms").getByRole("link", { name: "load [west]" }).click()]);
   assert.doesNotMatch(await search.text(), /patient/, "a query that contains the name takes up room");
   await shows("#history-note", /: 0 answers, and [1-9]\d* refusal/);
-  await page.getByRole("link", { name: MARKUP }).click();
+  await page.locator("#alarms").getByRole("link", { name: MARKUP }).click();
   await page.reload();
   await shows("#history-note", /: [1-9]\d* answers? within/);
   assert.equal(await page.locator("main img").count(), 0);

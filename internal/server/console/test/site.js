@@ -17,6 +17,8 @@ export const folder = mkdtempSync(`${tmpdir()}/shift`);
 export const options = { cwd: folder, env: { ...process.env, XDG_CONFIG_HOME: folder, BRACKET_SERVER: SERVERS.map((n) => address(n)).join(), BRACKET_CA: "site/admin/ca.pem", BRACKET_TOKEN: "" } };
 /** @type {import("node:child_process").ChildProcess[]} the servers, and then the station */
 export const running = [];
+/** What the station is fed. The sensor "dead" gets nothing. */
+export const readings = { small: 150, large: 400, middle: 250 };
 let log = "";
 
 /** @param {...string} words */
@@ -72,8 +74,8 @@ dead,yard,load,kW,0,1000,west,200,feed://dead
   start(`station --server ${SERVERS.map((n) => address(n, 1))} --credentials site/yard --feed feed.sock --device-dir devices`);
   await until(() => existsSync(`${folder}/feed.sock`));
   const feed = connect(`${folder}/feed.sock`).on("error", () => {}).resume().unref();
-  const lines = Object.entries({ small: 150, large: 400, middle: 250 }).map(([key, value]) => `${JSON.stringify({ key, value })}\n`);
-  setInterval(() => feed.write(lines.join("")), 200).unref();
+  const lines = () => Object.entries(readings).map(([key, value]) => `${JSON.stringify({ key, value })}\n`);
+  setInterval(() => feed.write(lines().join("")), 200).unref();
   await until(() => bracket("query", "max(load) > 300").then(() => true, () => false));
   let token = "";
   await until(() => bracket("token", "add", "wall").then((made) => Boolean(token = made), () => false));

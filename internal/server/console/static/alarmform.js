@@ -1,0 +1,94 @@
+// Adds, edits and removes standing questions.
+import { change, ChangeDialog, confirmation, report } from "./change.js";
+import { find, findAs } from "./dom.js";
+import { getJSON, Mistake } from "./http.js";
+
+/** These are of its state. All else is kept through an edit, whether or not the form shows it. */
+const STATE_FIELDS = ["server", "parts", "reply", "problem", "age_ms", "acknowledged"];
+
+const form = new ChangeDialog("#alarm-form");
+const severity = findAs("select", HTMLSelectElement, form.form);
+const labels = findAs("textarea", HTMLTextAreaElement, form.form);
+
+find("#add-alarm").addEventListener("click", addAlarm);
+
+/** @param {string} name */
+export function pathOf(name) {
+  return `v1/questions/${encodeURIComponent(name)}`;
+}
+
+/** @param {Standing} question */
+function settingsOf(question) {
+  return Object.fromEntries(Object.entries(question).filter(([field]) => !STATE_FIELDS.includes(field)));
+}
+
+/**
+ * @param {string} name
+ * @returns {Promise<Standing | undefined>}
+ */
+function lookUp(name) {
+  return getJSON(pathOf(name)).catch((error) => {
+    if (error.code !== "not_found") throw new Mistake(error.message); // Nothing has been sent yet, so nothing has changed.
+  });
+}
+
+function addAlarm() {
+  form.open({ title: "Add an alarm", note: "The servers repeat its question, whether or not this page is open.", action: "Add" }, async () => {
+    const name = form.field("name").value.trim();
+    if (await lookUp(name)) throw new Mistake(`there is already a standing question named "${name}". Edit that one, or choose another name.`);
+    report(`Added ${name}.`, await change("PUT", pathOf(name), typed(undefined)));
+  });
+  form.field("name").readOnly = false;
+}
+
+/** @param {Standing} question */
+export function editAlarm(question) {
+  const { name } = question;
+  form.open({ title: `Edit ${name}`, note: "An edit does not itself clear an alarm that is raised.", action: "Save" }, async () => {
+    const now = await lookUp(name);
+    if (!now || JSON.stringify(settingsOf(now)) !== JSON.stringify(settingsOf(question))) {
+      throw new Mistake(`someone has ${now ? "changed" : "removed"} ${name} since this form was opened. Cancel, and look at it again.`);
+    }
+    report(`Saved ${name}.`, await change("PUT", pathOf(name), { ...settingsOf(question), ...typed(question) }));
+  });
+  form.field("name").readOnly = true;
+  const shown = {
+    name, query: question.query, accuracy: question.accuracy ?? "", margin: question.clear_margin ?? 0,
+    for: (question.for_ms ?? 0) / 1000, every: question.every_ms / 1000, deadline: question.deadline_ms / 1000,
+  };
+  for (const [field, value] of Object.entries(shown)) form.field(field).value = `${value}`;
+  form.field("skip").checked = Boolean(question.skip_out_of_service);
+  form.field("each").checked = Boolean(question.each);
+  severity.value = question.severity ?? "critical";
+  labels.value = Object.entries(question.labels ?? {}).map((pair) => pair.join("=")).join("\n");
+  form.field("query").focus();
+}
+
+/** @param {Standing | undefined} before */
+function typed(before) {
+  const ms = (/** @type {string} */ field) => Math.round(1000 * Number(form.field(field).value));
+  return {
+    query: form.field("query").value.trim(), accuracy: form.field("accuracy").value.trim() || undefined,
+    for_ms: ms("for"), every_ms: ms("every"), deadline_ms: ms("deadline"), skip_out_of_service: form.field("skip").checked,
+    // A site at level 1 refuses any severity, and so does a question that is no decision. None means critical.
+    severity: severity.value === "critical" && before?.severity !== "critical" ? undefined : severity.value,
+    clear_margin: Number(form.field("margin").value), each: form.field("each").checked, labels: typedLabels(),
+  };
+}
+
+function typedLabels() {
+  const pairs = labels.value.split("\n").filter((line) => line.trim()).map((line) => {
+    const [name, ...value] = line.split("=");
+    if (value.length === 0) throw new Mistake(`the label "${line.trim()}" needs a name and a value, as in desk=north.`);
+    return [name.trim(), value.join("=").trim()];
+  });
+  const twice = pairs.find(([name], i) => pairs.findIndex(([other]) => other === name) < i);
+  if (twice) throw new Mistake(`the label "${twice[0]}" is given twice.`);
+  return Object.fromEntries(pairs);
+}
+
+/** @param {Standing} question */
+export function removeAlarm({ name, query }) {
+  confirmation.open({ title: `Remove ${name}?`, note: `The servers will stop asking ${query}, and any alarm that it has raised will end.`, action: "Remove" },
+    async () => report(`Removed ${name}.`, await change("DELETE", pathOf(name))));
+}
