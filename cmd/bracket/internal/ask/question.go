@@ -125,10 +125,10 @@ func statesText(parts []api.Part) string {
 		if part.Acknowledged != nil {
 			state += " (acknowledged)"
 		}
-		if part.Others != nil && part.State == api.StateNo {
-			counts[state] += *part.Others
-		} else {
+		if part.Others == nil || part.State != api.StateNo {
 			counts[state]++
+		} else if *part.Others > 0 {
+			counts[state] += *part.Others
 		}
 	}
 	states := slices.Sorted(maps.Keys(counts))
