@@ -85,7 +85,7 @@ func TestDebianPackage(t *testing.T) {
 	shell(t, `make deb NFPM=nfpm OUT="$ROOT/dist"
 		dpkg-deb --extract "$ROOT"/dist/bracket_*.deb "$ROOT"
 		cd "$ROOT"
-		for role in server station proxy; do
+		for role in server station proxy publish; do
 			sed "s|/usr/bin/bracket|$ROOT&|" lib/systemd/system/bracket@.service > bracket@$role.service
 			systemd-analyze verify ./bracket@$role.service
 			systemd-analyze security --offline=true --threshold=20 ./bracket@$role.service

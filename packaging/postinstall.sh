@@ -4,5 +4,5 @@ getent passwd bracket >/dev/null ||
 	useradd --system --user-group --home-dir /var/lib/bracket --shell /usr/sbin/nologin bracket
 if [ -d /run/systemd/system ]; then
 	systemctl daemon-reload
-	systemctl try-restart bracket@server bracket@station bracket@proxy
+	systemctl try-restart bracket@server bracket@station bracket@proxy bracket@publish
 fi

@@ -1,5 +1,5 @@
 #!/bin/sh
 set -e
 if [ "$1" = remove ] && [ -d /run/systemd/system ]; then
-	systemctl disable --now bracket@server bracket@station bracket@proxy
+	systemctl disable --now bracket@server bracket@station bracket@proxy bracket@publish
 fi

@@ -38,7 +38,7 @@ type commands struct {
 }
 
 // services are the commands that must go on whatever becomes of their log or their terminal.
-var services = []string{"server", "station", "proxy", "sensor run", "simulate"}
+var services = []string{"server", "station", "proxy", "publish", "sensor run", "simulate"}
 
 // launchers start services, which a hangup would leave behind.
 var launchers = []string{"up", "bench", "hosts run"}

@@ -3,7 +3,6 @@ package mqttsocket
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -110,13 +109,9 @@ func (s *Sockets) serve(ctx context.Context, c *connection, to source.Broker) er
 	defer tcp.Close()
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
 	watched := &feedsocket.Watched{Conn: tcp}
-	var conn net.Conn = watched
-	if !to.Plain {
-		secured := tls.Client(watched, secrets.tls)
-		if err := secured.HandshakeContext(connecting); err != nil {
-			return secrets.explain(err)
-		}
-		conn = secured
+	conn, err := secrets.secure(connecting, watched)
+	if err != nil {
+		return err
 	}
 	c.tell(mqtt.Event{Kind: mqtt.Opened, Data: []byte(secrets.password), Peer: tcp.RemoteAddr().String()})
 	watched.Drained = func(at clock.Time) { c.tell(mqtt.Event{Kind: mqtt.Drained, At: at}) }

@@ -84,10 +84,8 @@ func (e *entry) isDecision() bool { return !e.question.Accuracy.Given }
 
 func (e *entry) deadline() time.Duration { return milliseconds(e.question.DeadlineMs) }
 
-// fresh allows for the wait until the next round begins, and for that round itself.
 func (e *entry) fresh(now clock.Time, r *result) bool {
-	q := &e.question
-	return r != nil && now.Sub(r.asked) <= milliseconds(max(q.EveryMs, q.DeadlineMs)+q.DeadlineMs)+grace
+	return r != nil && now.Sub(r.asked) <= e.question.OverdueAfter()
 }
 
 // showsAsNewAs allows for two rounds that were asked at once. Servers that cannot order them may each show a different one.

@@ -29,8 +29,7 @@ const (
 	settleFor = 500 * time.Millisecond
 	// A longer gap between ticks than pausedAfter makes the others seem lost to this server, or it to them.
 	pausedAfter = lostAfter - 2*postEvery
-	// grace is how long a result outlasts the time when the next was due. It covers a change of server.
-	grace = 2 * time.Second
+	grace       = api.StandingGrace
 )
 
 // One question may be added with MaxGroups, up to MaxGroupsInAll, and as many each second.

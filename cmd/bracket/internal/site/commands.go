@@ -9,5 +9,6 @@ type Commands struct {
 	Server      serverCommand      `cmd:"" help:"Run one server."`
 	Station     stationCommand     `cmd:"" help:"Run one field process that reads real devices."`
 	Proxy       proxyCommand       `cmd:"" help:"Serve queries to this machine's scripts, and move them off a server that fails."`
+	Publish     publishCommand     `cmd:"" help:"Give the replies of standing questions to SCADA or a historian, over Modbus or MQTT."`
 	Check       checkCommand       `cmd:"" help:"Read each source of an inventory once, and print what it gave."`
 }

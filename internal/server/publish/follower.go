@@ -1,0 +1,155 @@
+// Package publish gives the standing questions' replies to SCADA systems and historians, over Modbus TCP and MQTT.
+// Package board decides what may be said.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/publish/board"
+)
+
+const (
+	pollEvery = 250 * time.Millisecond
+	// A poll that has taken hedgeAfter may have met a paused server, so another begins beside it, up to maxPolls.
+	hedgeAfter, maxPolls = time.Second, 3
+	// Up to fewQuestions are fetched by name, since the site's whole list may be far longer.
+	fewQuestions  = 8
+	complainEvery = 10 * time.Second
+)
+
+// Get fetches a path from any of the servers.
+type Get func(ctx context.Context, path string) ([]byte, error)
+
+// Follower keeps a board up to date. It only reads replies that the servers already have, so it adds no field cost.
+type Follower struct {
+	get       Get
+	rows      []Row
+	questions []string
+	// polled has a value once the board may have changed.
+	polled     chan struct{}
+	complaints rate.Sometimes
+
+	mu    sync.RWMutex
+	board board.Board
+}
+
+// NewFollower contacts no server, and all its points are unknown.
+func NewFollower(get Get, rows []Row) *Follower {
+	return &Follower{
+		get: get, rows: rows, questions: distinct(rows, func(r Row) string { return r.Question }),
+		polled: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: complainEvery}, board: board.Board{},
+	}
+}
+
+// Read judges a point now, and returns that time.
+func (f *Follower) Read(p board.Point) (board.Reading, clock.Time) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	now := clock.Now()
+	return f.board.Read(now, p), now
+}
+
+func (f *Follower) registers(blocks []board.Block, first, count int) ([]uint16, error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.board.Registers(clock.Now(), blocks, first, count)
+}
+
+// Follow polls until ctx ends.
+func (f *Follower) Follow(ctx context.Context) {
+	var polls sync.WaitGroup
+	gaps := missing{}
+	defer polls.Wait()
+	for running := make(chan struct{}, maxPolls); ctx.Err() == nil; gaps.report(f) {
+		running <- struct{}{}
+		began := clock.Now()
+		patience, done := context.WithTimeout(ctx, hedgeAfter)
+		polls.Go(func() {
+			defer done()
+			if err := f.Poll(ctx); err != nil && ctx.Err() == nil {
+				f.complaints.Do(func() { slog.Warn("cannot read the standing questions", "cause", err) })
+			}
+			<-running
+		})
+		<-patience.Done()
+		clock.Sleep(ctx, began.Add(pollEvery).Sub(clock.Now()))
+	}
+}
+
+// Poll fetches every question once.
+func (f *Follower) Poll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, board.Lease) // A later response would be of no use.
+	defer cancel()
+	if len(f.questions) > fewQuestions {
+		return f.fetch(ctx, "", f.questions)
+	}
+	var fetches sync.WaitGroup
+	failures := make([]error, len(f.questions))
+	for i, name := range f.questions {
+		fetches.Go(func() { failures[i] = f.fetch(ctx, "/"+url.PathEscape(name), []string{name}) })
+	}
+	fetches.Wait()
+	return cmp.Or(failures...)
+}
+
+// fetch takes one question by its path, or the whole list if that is empty.
+func (f *Follower) fetch(ctx context.Context, path string, wanted []string) error {
+	sent := clock.Now()
+	body, err := f.get(ctx, "/v1/questions"+path)
+	received, lack := clock.Now(), board.NoQuestion
+	var statuses map[string]*api.StandingStatus
+	switch mistake, _ := errors.AsType[*api.Error](err); {
+	case err == nil:
+		if statuses, err = decode(body, path == ""); err != nil {
+			return err
+		}
+	case mistake != nil && mistake.Status == http.StatusNotFound && path != "":
+		err = nil
+	case mistake != nil && (mistake.Status == http.StatusUnauthorized || mistake.Status == http.StatusForbidden):
+		lack = board.Denied
+	default:
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, name := range wanted {
+		if status := statuses[name]; status != nil {
+			f.board.Take(status, sent, received)
+		} else {
+			f.board.Lack(name, sent, lack)
+		}
+	}
+	select {
+	case f.polled <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+func decode(body []byte, isList bool) (map[string]*api.StandingStatus, error) {
+	var response struct {
+		api.StandingStatus
+		Questions []api.StandingStatus `json:"questions"`
+	}
+	err := json.Unmarshal(body, &response)
+	if !isList {
+		response.Questions = []api.StandingStatus{response.StandingStatus}
+	}
+	statuses := map[string]*api.StandingStatus{}
+	for i := range response.Questions {
+		statuses[response.Questions[i].Name] = &response.Questions[i]
+	}
+	return statuses, err
+}
