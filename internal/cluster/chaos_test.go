@@ -28,9 +28,10 @@ func TestChaos(t *testing.T) {
 	}
 }
 
-// In these a leader is handing over for its own removal just as the faults end.
+// In the first two a leader is handing over for its own removal just as the faults end. The rest end with two logs in conflict.
+// A majority has part of one in the next two, and only an operator can choose in the last two.
 func TestChaosSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{106890, 117929} {
+	for _, seed := range []uint64{106890, 117929, 98000509, 98000816, 98000721, 98000736} {
 		runChaos(t, seed)
 	}
 }
@@ -206,10 +207,14 @@ func (c *chaos) heal() {
 	}
 	// A removal that a slow disk has held up must be through, or its server would not be readmitted below.
 	// A leader's own removal is a handing over, which no list of requests shows.
-	c.expect("a leader with no change of servers in hand", 10*time.Second, func() bool {
+	idleLeader := func() bool {
 		leader := c.leader()
 		return leader != nil && leader.succeeded > 8 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing && !leader.member.transferring()
-	})
+	}
+	if !c.until(10*time.Second, idleLeader) && c.forgetful && c.leader() == nil && c.chooseALog() != 0 {
+		c.until(10*time.Second, idleLeader)
+	}
+	c.expect("a leader with no change of servers in hand", 0, idleLeader)
 	whole := func() bool { return c.settled() && len(c.leader().member.seat.memberList) == len(c.hosts) }
 	for try := 0; try < 10 && !c.until(time.Second, whole); try++ {
 		for _, h := range c.hosts {

@@ -42,19 +42,19 @@ func (m *Member) undecided() string {
 	if m.hasLeader() || m.gatheredAt > m.now.Add(-waitForMissing) {
 		return ""
 	}
-	voters := m.knownMemberList().Voters()
-	present := disksOf(m.seeksOf(voters))
-	var rivals []int
+	present := m.disksInReach()
+	var rivals, voters []int
 	for server, log := range present {
 		if others := log.Rivals(present); log.Voter && len(others) > 0 {
-			rivals = append(append(rivals, others...), server)
+			rivals, voters = append(append(rivals, others...), server), append(voters, log.Voters...)
 		}
 	}
 	if rivals == nil {
 		return ""
 	}
 	advice := "no disk can show which were in force last. Save each with `bracket backup --allow-stale`. Then"
-	if missing := slices.DeleteFunc(voters, func(server int) bool { return present[server] != nil }); len(missing) > 0 {
+	slices.Sort(voters)
+	if missing := slices.DeleteFunc(slices.Compact(voters), func(server int) bool { return present[server] != nil }); len(missing) > 0 {
 		advice = fmt.Sprintf("only the disks of servers %v can show which were in force last. Start those servers. If they are lost,", missing)
 	}
 	slices.Sort(rivals)

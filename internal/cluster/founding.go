@@ -124,7 +124,7 @@ func (m *Member) considerFounding() {
 	maps.DeleteFunc(invitees, func(_ int, s lineage.Seek) bool {
 		return !s.Free || !s.Disk.Voter && !s.Disk.Behind && !own.Beats(&s.Disk)
 	})
-	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < m.foundingWait() || own.MustWait(disksOf(m.seeksOf(r.Voters()))) {
+	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < m.foundingWait() || own.MustWait(m.disksInReach()) {
 		return
 	}
 	var promised uint64
@@ -145,9 +145,10 @@ func (m *Member) considerFounding() {
 	}
 }
 
-func disksOf(seeks map[int]lineage.Seek) map[int]*lineage.Summary {
+// disksInReach has those of servers that its own log does not list too, since a rival log may.
+func (m *Member) disksInReach() map[int]*lineage.Summary {
 	disks := map[int]*lineage.Summary{}
-	for server, seek := range seeks {
+	for server, seek := range m.seeksOf(append(m.heard.All((*lineage.Word).Seeks), m.config.Self)) {
 		disks[server] = &seek.Disk
 	}
 	return disks

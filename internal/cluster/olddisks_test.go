@@ -452,8 +452,8 @@ func TestChaosWithOldDisks(t *testing.T) {
 	}
 }
 
-// These end with two logs that only a clock would put in order. In the third, the chosen server is heard to be busy before its invitation comes.
-// The last needs no choice, since one of its two logs is outranked.
+// These end with two logs that only a clock would put in order, or nearly so. They once had a founder that was heard to be busy
+// before its invitation came, and a wait for a log that was outranked. The logs of the last list other voters.
 func TestChaosThatEndsInAChoiceOfLogs(t *testing.T) {
 	for _, seed := range []uint64{93000203, 93000235, 94000604, 94000844, 94000139} {
 		runOldDisks(t, seed)
@@ -462,7 +462,8 @@ func TestChaosThatEndsInAChoiceOfLogs(t *testing.T) {
 
 var logsToChoose = regexp.MustCompile(`whichever of servers \[([\d ]+)\]`)
 
-// chooseALog follows the advice to choose, if a server gives it. The logs must truly conflict. It returns the chosen one's last change, or zero.
+// chooseALog follows the advice to choose, if a server gives it. The logs must truly conflict, with neither on a majority.
+// It returns the chosen one's last change, or zero.
 func (c *chaos) chooseALog() uint64 {
 	var named []string
 	for _, h := range c.hosts {
@@ -479,13 +480,23 @@ func (c *chaos) chooseALog() uint64 {
 		disk.Replay(h.disk.Stored.Clone(), replayed)
 		return replayed.state
 	}
+	mostHave := func(lister *host, id uint64) bool {
+		voters := lister.member.knownMemberList().Voters()
+		holders := slices.DeleteFunc(slices.Clone(voters), func(server int) bool { return !slices.Contains(stateOf(c.hosts[server-1]), id) })
+		return isMajority(len(holders), len(voters))
+	}
 	wanted := stateOf(chosen)
 	if !slices.ContainsFunc(named, func(server string) bool {
-		other := stateOf(c.hosts[must(strconv.Atoi(server))-1])
-		shared := min(len(wanted), len(other))
-		return !slices.Equal(wanted[:shared], other[:shared])
+		rival := c.hosts[must(strconv.Atoi(server))-1]
+		decides := func(id uint64) bool { return mostHave(chosen, id) && mostHave(rival, id) }
+		for i, id := range stateOf(rival) {
+			if i < len(wanted) && id != wanted[i] {
+				return !decides(id) && !decides(wanted[i])
+			}
+		}
+		return false
 	}) {
-		c.fail("the servers wait for a choice, though the log of server %d conflicts with none", chosen.server)
+		c.fail("the servers wait for a choice, though the log of server %d conflicts with none, or a majority decides", chosen.server)
 	}
 	c.t.Log("ended by a choice")
 	check(c.call(15*time.Second, chosen.member.AcceptRollback))

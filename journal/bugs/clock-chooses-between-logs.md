@@ -26,4 +26,20 @@ A trace showed no lapse at all. The two servers had been cut off from each other
 - **95000003 of `TestChaosWithDisksAndClocks`, and 4 more of 500.** With those counted, a log that a majority displaced had no rival any more, and founded with the servers that were free. So a log now waits unless it displaces every log that it conflicts with.
 - **94000139.** It then waited for ever for a log that was outranked, and so could never found.
 
-Two logs whose voters differ are not compared in this way. If neither outranks the other, the ballot still decides, and the loser is set aside.
+## Logs that list other voters
+
+These were at first not compared, so the ballot still decided. It had two forms, and both tests in `voters_test.go` failed.
+
+- **Neither runs.** They now conflict like any others, and a server weighs every disk that it hears, listed or not. Each log can be on a majority of its own voters, so it takes a majority of both lists to displace one. A lone voter counts for nothing, as elsewhere.
+- **Both run, and then meet.** The one that the clock puts second stands aside as before, but does not join. The other stands aside once it hears most of the first one's voters seeking with that log. Then neither runs. A minority's late disk still stops nobody.
+
+A field in the seek that names the disputed group was considered for the second form. It would have to be remembered and ended, while the majority can be worked out from what is heard.
+
+Still left to the ballot: a log with no change of its own, against one that lists other voters and has only unconfirmed changes more. Preferring the longer one could make the servers wait for voters that are gone.
+
+## A majority that has only part of a log
+
+The wait made `TestChaos` fail 4 of 1,000 seeds from 98000000. In 98000509 and 98000816 most disks had changes of one log that the other lacked, but only one had its very last change, and only that was counted. So a site waited with no need. Now a disk backs a log if it has any of that log's changes that the rival lacks.
+The judge had hidden one such seed among its five, since it asked only whether the logs conflict. It now also fails if a majority has either side.
+
+In 98000721 and 98000736 each log is on one disk of three, and the third is old. No disk can decide, so `TestChaos` now has the same operator, but only in runs that put disks back.

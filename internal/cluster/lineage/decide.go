@@ -44,6 +44,8 @@ func (v *View) Decide(w *Word) Step {
 		return Wait
 	case !v.Aside && v.isRival(w) && !v.Own.Log.Empty() && w.Disk.Group != v.Own.Group && w.Disk.Outranks(v.Own):
 		return StandAside
+	case !w.Leads && v.HasLeader && v.isMatchedBy(w):
+		return StandAside
 	case !w.Leads:
 		return Wait
 	case v.HasLeader:
@@ -104,6 +106,20 @@ func (v *View) meetStranger(w *Word) Step {
 	return Wait
 }
 
+// isMatchedBy reports whether a seeker's log could run as well as this server's, and only a clock would choose between them.
+func (v *View) isMatchedBy(w *Word) bool {
+	if !v.isRival(w) || !v.Own.disputes(&w.Disk) {
+		return false
+	}
+	seekers := map[int]*Summary{}
+	for _, other := range v.Heard {
+		if v.isRival(other) && !other.Leads {
+			seekers[other.Server] = &other.Disk
+		}
+	}
+	return w.Disk.isBackedAgainst(v.Own, w.Disk.Voters, seekers)
+}
+
 // meetOtherLeader takes a call while this server has a leader of its own.
 func (v *View) meetOtherLeader(leader *Summary) Step {
 	switch {
@@ -131,8 +147,9 @@ func (v *View) answerCall(w *Word) Step {
 	return Wait
 }
 
-// holdsOutAgainst reports whether a lone leader would cost this disk confirmed changes, while the servers that it lists may yet start without that one.
+// holdsOutAgainst reports whether the servers that this disk lists may yet gather, and would then stop the leader.
+// That is so of a lone one that would cost it confirmed changes, and of one whose log it disputes.
 func (v *View) holdsOutAgainst(leader *Summary) bool {
 	own := v.Own
-	return v.Hopeful && own.Voter && leader.IsOneOf(own) && leader.History.Lacks(own.History.Confirmed) && prevails(own, leader)
+	return v.Hopeful && own.Voter && (own.disputes(leader) || leader.IsOneOf(own) && leader.History.Lacks(own.History.Confirmed) && prevails(own, leader))
 }

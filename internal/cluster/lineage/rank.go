@@ -29,39 +29,59 @@ func (a *Summary) Outranks(b *Summary) bool {
 func (a *Summary) displaces(b *Summary, present map[int]*Summary) bool {
 	ours, theirs := &a.History, &b.History
 	later := cmp.Compare(ours.RolledBack, theirs.RolledBack)
-	if a.Group == b.Group || !slices.Equal(a.Voters, b.Voters) || later < 0 || later == 0 && !theirs.Lacks(ours.Last()) {
+	if a.Group == b.Group || later < 0 || later == 0 && !theirs.Lacks(ours.Last()) {
 		return false
 	}
-	return a.isOnAMajority(present) || b.leaptOver(a) && (later > 0 || ours.Has(theirs.Last())) || later == 0 && a.isChosenOver(b, present)
+	if !slices.Equal(a.Voters, b.Voters) && !a.conflictsWith(b) { // Its voters may never gather, and b must not wait for them.
+		return false
+	}
+	return a.outnumbers(b, present) || b.leaptOver(a) && (later > 0 || ours.Has(theirs.Last())) || later == 0 && a.isChosenOver(b, present)
 }
 
-// isOnAMajority reports whether most of a's voters are present with disks that have its last change.
-func (a *Summary) isOnAMajority(present map[int]*Summary) bool {
-	holders := 0
-	for _, server := range a.Voters {
-		if disk := present[server]; disk != nil && disk.History.RolledBack == a.History.RolledBack && disk.History.Has(a.History.Last()) {
-			holders++
+// outnumbers reports whether most voters of each log side with a, so that b has a majority of neither. A lone voter counts for nothing, as in prevails.
+func (a *Summary) outnumbers(b *Summary, present map[int]*Summary) bool {
+	return a.isBackedAgainst(b, a.Voters, present) && (a.isBackedAgainst(b, b.Voters, present) || b.IsOneOf(a))
+}
+
+// isBackedAgainst reports whether most of the voters are present with disks that have a's last change, or another of a's that b lacks.
+// The last may not have got far when the servers stopped.
+func (a *Summary) isBackedAgainst(b *Summary, voters []int, present map[int]*Summary) bool {
+	backers := 0
+	for _, server := range voters {
+		disk := present[server]
+		if disk == nil || disk.History.RolledBack != a.History.RolledBack {
+			continue
+		}
+		if disk.History.Has(a.History.Last()) || slices.ContainsFunc(slices.Concat(a.History.Runs, disk.History.Runs), func(change Position) bool {
+			return a.History.Has(change) && disk.History.Has(change) && b.History.Lacks(change)
+		}) {
+			backers++
 		}
 	}
-	return 2*holders > len(a.Voters)
+	return 2*backers > len(voters)
 }
 
 // isChosenOver reports whether only a clock orders the two, and only a has the changes of the server that was last asked for a rollback.
 func (a *Summary) isChosenOver(b *Summary, present map[int]*Summary) bool {
 	chosen := new(Summary)
-	for _, server := range a.Voters {
-		if disk := present[server]; disk != nil && disk.Chosen > max(chosen.Chosen, a.History.RolledBack) {
+	for _, server := range slices.Sorted(maps.Keys(present)) {
+		if disk := present[server]; disk.Chosen > max(chosen.Chosen, a.History.RolledBack) {
 			chosen = disk
 		}
 	}
 	wanted := chosen.History.Last()
-	return (a.leaptOver(b) || b.leaptOver(a)) && a.History.Has(wanted) && b.History.Lacks(wanted) && !b.isOnAMajority(present)
+	return (a.leaptOver(b) || b.leaptOver(a)) && a.History.Has(wanted) && b.History.Lacks(wanted) && !b.outnumbers(a, present)
 }
 
 // conflictsWith reports whether each log has changes of its own, and only a wall clock puts the two in order.
 func (a *Summary) conflictsWith(b *Summary) bool {
-	return b.Voter && (a.leaptOver(b) || b.leaptOver(a)) && slices.Equal(a.Voters, b.Voters) && a.History.RolledBack == b.History.RolledBack &&
+	return b.Voter && (a.leaptOver(b) || b.leaptOver(a)) && a.History.RolledBack == b.History.RolledBack &&
 		a.History.Lacks(b.History.Last()) && b.History.Lacks(a.History.Last()) && !a.Outranks(b) && !b.Outranks(a)
+}
+
+// disputes reports whether two logs conflict and have other voters, so that each may have a majority. A lone voter is left to prevails.
+func (a *Summary) disputes(b *Summary) bool {
+	return !slices.Equal(a.Voters, b.Voters) && a.conflictsWith(b) && !a.IsOneOf(b) && !b.IsOneOf(a)
 }
 
 // Rivals returns the servers whose logs conflict with a, where neither displaces the other. A missing disk, or else an operator, must choose.
