@@ -32,6 +32,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, question: over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
+  - name: a target gets a new label, and its old no lingers while the feeder holds and is then lost
+    interval: 10s
+    input_series:
+      - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: 0 0}
+      - {series: 'bracket_question_transitions{instance="one", question="over", part="17"}', values: 2 2}
+      - {series: 'bracket_question_transitions{instance="one", hall="a", question="over", part="17"}', values: _ _ 5 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BracketQuestionHolds", group="17"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 1}]}
   - name: a server that has not been upgraded holds
     interval: 10s
     input_series:

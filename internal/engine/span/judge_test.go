@@ -209,7 +209,7 @@ func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) 
 				}
 			}
 		}
-		if c.Explain && math.Abs(q.Of(lows)-g.Low)+math.Abs(q.Of(highs)-g.High) > max(1e-9, 1e-14*(math.Abs(g.Low)+math.Abs(g.High))) {
+		if c.Explain && beyondRounding(q.Of(lows), g.Low)+beyondRounding(q.Of(highs), g.High) > 1e-9 {
 			return "its explanations do not add up to it"
 		}
 	}
@@ -243,4 +243,13 @@ func groupIsRight(c *call, q *query.Question, g api.Group, truth float64) bool {
 		return g.Verdict != api.Unknown && (g.Verdict == api.Yes) == q.Decision.Holds(truth)
 	}
 	return g.High-g.Low <= c.Accuracy.Allows(g.Low, g.High)
+}
+
+// beyondRounding is how far a sum misses a bound. Only an open bound is excused its rounding, and it excuses nothing of the other.
+func beyondRounding(sum, bound float64) float64 {
+	miss := math.Abs(sum - bound)
+	if math.Abs(bound) > 1e30 && miss <= 1e-14*math.Abs(bound) {
+		return 0
+	}
+	return miss
 }

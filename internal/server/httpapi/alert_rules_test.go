@@ -25,7 +25,7 @@ import (
 
 var (
 	firstHistory = flag.Uint64("history", 1, "the first seed for the alert rules")
-	histories    = flag.Uint64("histories", 8, "how many seeds to run")
+	histories    = flag.Uint64("histories", 12, "how many seeds to run")
 )
 
 // alarmForms is the queries that the alarm may have, with their groups. The last is no decision.
@@ -343,7 +343,8 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 	current := s.look(m)
 	for name, g := range s.groups {
 		held, no := m.heldAt[name], m.noAt[name]
-		if held > g.heldAt && (len(s.servers) == 1 || s.now.Sub(max(m.awayUntil, s.rebuiltAt)) > 2*time.Second) { // It must first hear from the others.
+		// Of a hold from before its return, it must first hear from the others.
+		if back := max(m.awayUntil, s.rebuiltAt); held > g.heldAt && (len(s.servers) == 1 || held > back || s.now.Sub(back) > 2*time.Second) {
 			g.heldAt, g.learnedAt, g.seenOn = held, s.now, g.seenOn && g.spells[held] == g.spells[g.heldAt] && g.heldAt > s.rebuiltAt
 		}
 		if current && no > g.clearedAt {
@@ -364,7 +365,7 @@ func saysNo(group string) string {
 // verdict says whether the alert must fire now, or must not. Between an event and its scrape, it may do either.
 func (s *alarmSite) verdict(g *alarmGroup) (fires, certain bool) {
 	sinceLearned := s.now.Sub(g.learnedAt)
-	told, longGone := g.seenOn || sinceLearned > 3*time.Minute+s.evaluateEvery, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
+	told, longGone := g.seenOn || sinceLearned > 3*time.Minute, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
 	switch {
 	case g.shownAt == 0:
 		return false, true
@@ -459,6 +460,12 @@ func judgeHistory(t *testing.T, seed uint64) error {
 		return fmt.Errorf("-history %d -histories 1: %w\n%.400s", seed, err, out)
 	}
 	return nil
+}
+
+// In this history only a no can end an alarm from before a rebuild.
+func TestAlertFromBeforeARebuildEndsAtANo(t *testing.T) {
+	t.Parallel()
+	testtool.Must(t, judgeHistory(t, 35))
 }
 
 func TestAlertRulesFollowRandomHistories(t *testing.T) {

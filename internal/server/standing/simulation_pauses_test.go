@@ -42,7 +42,11 @@ func TestNoAlarmDropsWhileServersPauseInTurn(t *testing.T) {
 
 func TestPauseWithinALongDeadlineShortensNoRunOfYes(t *testing.T) {
 	t.Parallel()
+	tried := []uint64{53000014} // This once failed.
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		tried = append(tried, seed)
+	}
+	for _, seed := range tried {
 		w := newWorld(seed, troubles{})
 		for i := range w.questions {
 			w.questions[i].DeadlineMs = 5000

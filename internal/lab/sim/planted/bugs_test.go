@@ -471,6 +471,16 @@ var bugs = []bug{
 		catcher{"lab/sim/chaos", "KeepsItsFormerLimitsThroughABlackout", "got "},
 	},
 	{
+		"a copy leaves out the breaches that the log lacks",
+		[]edit{{"engine/node/copy.go", "Shortfalls(n.now), n.Unlogged()", "Shortfalls(n.now), nil"}},
+		catcher{"lab/sim/chaos", "ReachesAServerThatRestarts", "forgot the breach"},
+	},
+	{
+		"a stretch stands for one that was read under newer limits",
+		[]edit{{"model/breach/breach.go", " && s.At.Inventory >= other.At.Inventory", ""}},
+		catcher{"model/breach", "LastsAsLongAsEach", "ends the stretch"},
+	},
+	{
 		"a limit counts although its check is overdue",
 		[]edit{{"engine/evidence/former.go", "&& v.awaitsCheck(sensor)", "&& false"}},
 		catcher{"lab/sim/chaos", "NoReplyRestsOnALimit", "with a budget of"},

@@ -1,0 +1,59 @@
+# A second reading of the tests that were replaced
+
+A replaced test must be as strict as the one before, and be checked by someone who did not write the change. This is that check, for the changes since d92c87f0.
+The names of tests were compared with d92c87f0, and the bodies with 940fad6e. All 47 names that had gone had been declared. The changes marked "undeclared" had not.
+
+## The judge of alert histories
+
+| change | verdict |
+| --- | --- |
+| An unseen hold may fire for one more evaluation. | Not needed. Removed. |
+| A server that is back for under 2 s need not tell of a hold. | Too wide. It now covers only a hold from before the return. Without it at all, history 11 fails. Nothing tested the withholding that it excuses, so a test was added. |
+| A hold from before a rebuild ends only at a no two minutes later. | Fair. The old judge had no rebuilds, and the manual states the limit. |
+| A hold after a rebuild is a new one, by which six seeds passed. | Fair by reading. It allows the usual three minutes for a hold that was truly shown. The six seeds were not recorded, and were not replayed. |
+| Undeclared: no verdict while a hold was shown and not yet scraped. | Fair, since another server may now tell of it. It has no time limit. In 40 histories it covered 515 of 28,160 evaluations, and 25 of them were over five minutes after the hold. Left. |
+| Undeclared: 8 histories for 12, beside the loss of the pinned ones. | Weaker. It is 12 again, and history 35 is pinned. |
+| Undeclared: the rules' case of a target that gets a new label was dropped. | Restored, and it passes. |
+| Undeclared: the real Prometheus no longer looks for `bracket_question_ended`. | Nothing then checked that a server gives it. A test was added. |
+
+The stricter judge passes histories 1 to 300. Twelve bugs were planted, and the 8 histories caught seven:
+
+| bug | caught by |
+| --- | --- |
+| Saved alarms are not loaded. An edit, or a removal, ends nothing. A count does not skip ahead. | the 8 histories |
+| The rules forget an alarm, miss a brief hold, or tell of it a minute too long. | the 8 histories |
+| A group that lost its sensors is an all-clear. | history 9, and a unit test |
+| An alarm from before a rebuild outlasts a no. | history 35 alone, of 40 |
+| Servers ignore each other's counts. | only a unit test |
+| A returning server gives its old hold at once. | nothing, until the new test |
+| The rules keep an even count for no longer than an odd one. | none of 40 histories. Left. |
+
+## The judge of false limits
+
+Crediting a value only once a station has told it is looser only where no server could know the value. The pinned seeds also pass with the old rule added back.
+
+**Two fixes had no test.** With the bugs of 25aeb6f4 (a copy leaves out unlogged breaches) and e7c33e0b (stretches are compared without versions) put back, all 14 pinned seeds passed, with edits through the log and without.
+Each now has a direct test and a planted bug. The first scene tried did not show the first bug, since a station's copy carries the stretch. The sensor must also have moved.
+
+The seeds are not empty. With no former limits kept, 7 fail with logged edits and 11 without. But their names no longer say what they run.
+
+## The cluster's judges
+
+| judge | verdict |
+| --- | --- |
+| Witnesses look 2 s after a cut. | As strict. Advice that comes 2 s later fails the pinned seed. |
+| A revocation's second counts from the leader's refusal. | As strict, by reading. |
+| Old disks have an operator. | The decision to wait needs one, but it excused a wait that a majority could have ended, and the product had [that bug](../bugs/clock-chooses-between-logs.md#a-majority-that-has-only-part-of-a-log). Made strict. It catches a choice by the clock, missing advice, a busy founder that is left out, and a wait for an outranked log. |
+
+`TestChaos` got the same operator during this reading. That change has had no second reader.
+
+## The rest
+
+- **Explanations in span.** One open bound made the tolerance 3e24 for the other bound too. Each bound is now judged apart, and only an open one is excused its rounding.
+- **A pause within a long deadline.** The successor had dropped seed 53000014, which showed the bug. It is back.
+- **Breaches, excursions and traces** expect the former limits, as the new rule requires, and as exactly as before.
+- **Feed, MQTT, Sparkplug and OPC UA** allow more unknowns, each as its fix requires, and no more wrong values. The search of feeding does not check the order of a value in doubt, which gives no sample.
+- **A file with no stamp** may be cut in its last cell, as was decided.
+- **`make test` runs a tenth of each search.** CI runs all of it.
+
+The last four were only read.
