@@ -43,3 +43,5 @@ The wait made `TestChaos` fail 4 of 1,000 seeds from 98000000. In 98000509 and 9
 The judge had hidden one such seed among its five, since it asked only whether the logs conflict. It now also fails if a majority has either side.
 
 In 98000721 and 98000736 each log is on one disk of three, and the third is old. No disk can decide, so `TestChaos` now has the same operator, but only in runs that put disks back.
+
+With both fixes, each of the six searches passed at least 1,000 seeds from 99000000. Five of old disks ended in a choice, and one of `TestChaos`, which had put a disk back.
