@@ -40,7 +40,7 @@ const forever = time.Duration(math.MaxInt64)
 // editEveryColumn makes a site's new inventories differ in any way. Its readings are then all good.
 func (site *Site) editEveryColumn(seed uint64, healed, end time.Duration) {
 	e := &editions{
-		editor:  editor{dice: dice{rand.New(rand.NewPCG(seed, 2))}, site: site, healed: healed, end: end},
+		editor:  editor{dice: dice{rand.New(rand.NewPCG(seed, 2))}, site: site, healed: healed, end: end, columns: columnsFor(seed)},
 		devices: map[wiring]*device{}, moved: map[string]bool{},
 	}
 	e.reset()

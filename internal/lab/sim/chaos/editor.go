@@ -18,6 +18,7 @@ type editor struct {
 	rows []row
 	// healed is when the faults end, and end when the trial does.
 	healed, end time.Duration
+	columns     []columnEdit
 }
 
 // row is a sensor as it is declared now.
@@ -71,6 +72,19 @@ var columnEdits = []columnEdit{
 		}
 	}},
 	{"OutOfService", func(_ *editor, r *row) { r.OutOfService = "repair" }},
+	{"Assume", func(e *editor, _ *row) {
+		for i := range e.rows { // Few rows may have a source.
+			e.rows[i].Assume = oneOf(e.dice, "", "reports_loss", "reports_loss sole_master")
+		}
+	}},
+}
+
+// columnsFor gives the last entry to only some seeds, so that the others keep the histories for which tests have pinned them.
+func columnsFor(seed uint64) []columnEdit {
+	if seed%5 == 2 {
+		return columnEdits
+	}
+	return columnEdits[:len(columnEdits)-1]
 }
 
 // schedule draws the times of the edits. Some come so close together that servers skip a version.
@@ -94,7 +108,7 @@ func (e *editor) edit(now time.Duration, last *inventory.Inventory) (*inventory.
 		return e.toggleService(last)
 	default:
 		for range 1 + e.IntN(3) {
-			oneOf(e.dice, columnEdits...).change(e, &e.rows[e.IntN(len(e.rows))])
+			oneOf(e.dice, e.columns...).change(e, &e.rows[e.IntN(len(e.rows))])
 		}
 	}
 	e.rows[0].retired = false // An inventory needs a sensor.
@@ -103,6 +117,9 @@ func (e *editor) edit(now time.Duration, last *inventory.Inventory) (*inventory.
 	for _, r := range e.rows {
 		if !e.site.readsDevices(r.Station) {
 			r.Source = "" // Its sensors take their own samples.
+		}
+		if r.Source == "" {
+			r.Assume = ""
 		}
 		if !r.retired {
 			sensors, labels["zone"] = append(sensors, r.Sensor), append(labels["zone"], r.zone)
