@@ -56,6 +56,7 @@ func (n *Node) amend() {
 	if !a.owing {
 		a.owing, a.owingSince, a.passedAt = true, n.now, n.now
 	}
+	amendment = n.ledger.Restated(amendment)
 	if a.amendedAt, a.amended = n.now, n.ledger.Revision; !n.Out.Amend(amendment) && n.now.Sub(a.passedAt) >= amendAgain {
 		a.passedAt = n.now
 		n.toOthers(Message{Amendment: amendment})

@@ -114,7 +114,7 @@ func (n *Node) tendUnlogged() {
 	if u.next >= len(u.breaches.Breaches) {
 		u.next = 0
 	}
-	part := firstPart(&breach.Amendment{Ends: u.ends, Breaches: u.breaches.Breaches[u.next:]})
+	part := n.ledger.Restated(firstPart(&breach.Amendment{Ends: u.ends, Breaches: u.breaches.Breaches[u.next:]}))
 	u.proposedAt, u.next, u.news = n.now, u.next+len(part.Breaches), false
 	n.Out.Amend(part)
 	n.toOthers(Message{Amendment: part, Era: n.era})

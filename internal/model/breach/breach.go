@@ -77,6 +77,14 @@ func (s *Stretch) Over(limits interval.Interval) interval.Interval {
 
 // Join holds the readings of both, and lasts until both have ended. Either may be nil.
 func (s *Stretch) Join(other *Stretch) *Stretch {
+	joined := s.joinByFrame(other)
+	if s != nil && other != nil {
+		joined.At.Inventory = max(s.At.Inventory, other.At.Inventory)
+	}
+	return joined
+}
+
+func (s *Stretch) joinByFrame(other *Stretch) *Stretch {
 	if s == nil || other == nil {
 		return cmp.Or(s, other)
 	}
@@ -84,7 +92,6 @@ func (s *Stretch) Join(other *Stretch) *Stretch {
 	if s.At.Before(other.At) {
 		joined.At = other.At
 	}
-	joined.At.Inventory = max(s.At.Inventory, other.At.Inventory)
 	return &joined
 }
 

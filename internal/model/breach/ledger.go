@@ -31,8 +31,10 @@ func search(breaches []Breach, key Key) (int, bool) {
 	return slices.BinarySearchFunc(breaches, key, func(b Breach, key Key) int { return b.Compare(key) })
 }
 
-// Amended returns l itself if the amendment changes nothing.
-func (l *Ledger) Amended(a *Amendment) *Ledger {
+// Amended returns l itself if the amendment changes nothing. A state machine must use AmendedInLog.
+func (l *Ledger) Amended(a *Amendment) *Ledger { return l.amended(a, (*Stretch).Join) }
+
+func (l *Ledger) amended(a *Amendment, join func(logged, added *Stretch) *Stretch) *Ledger {
 	touched := map[Key]Breach{}
 	find := func(key Key) Breach {
 		if b, found := touched[key]; found {
@@ -51,7 +53,7 @@ func (l *Ledger) Amended(a *Amendment) *Ledger {
 	}
 	for _, added := range a.Breaches {
 		b := find(added.Key)
-		if b.Stretch = b.Stretch.Join(added.Stretch); added.Rate != nil {
+		if b.Stretch = join(b.Stretch, added.Stretch); added.Rate != nil {
 			b.Rate = added.Rate
 		}
 		touched[b.Key] = b

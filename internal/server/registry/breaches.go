@@ -24,7 +24,7 @@ func (s *State) amended(data []byte) (State, error) {
 	var a breach.Amendment
 	_, err := a.UnmarshalMsg(data)
 	a.Breaches = append(a.Breaches, s.carried(a.Breaches)...)
-	next.Breaches = s.Breaches.Amended(a.Under(s.Site))
+	next.Breaches = s.Breaches.AmendedInLog(a.Under(s.Site), s.LevelInForce())
 	return next, err
 }
 
@@ -43,7 +43,7 @@ func (s *State) breachesAfter(c *Change) *breach.Ledger {
 	if c.Restore != nil {
 		added = append(added, c.Restore.Breaches...)
 	}
-	return s.Breaches.Under(s.Site, s.InventoryVersion).Amended(breach.Amendment{Breaches: added}.Under(s.Site))
+	return s.Breaches.Under(s.Site, s.InventoryVersion).AmendedInLog(breach.Amendment{Breaches: added}.Under(s.Site), s.LevelInForce())
 }
 
 // KeepFormerLimits adds the limits that a change narrows on its way to the next site, and at level 1 the breaches of the sources that it respells.

@@ -16,11 +16,12 @@ type ledgerState struct {
 	ledger *breach.Ledger
 	table  *placement.Table
 	// edit is the last that took its version from the log.
-	edit editMark
+	edit  editMark
+	level uint32
 }
 
-func newLedgerState() *ledgerState {
-	return &ledgerState{ledger: &breach.Ledger{}, table: &placement.Table{}}
+func newLedgerState(level uint32) *ledgerState {
+	return &ledgerState{ledger: &breach.Ledger{}, table: &placement.Table{}, level: level}
 }
 
 type ledgerSnapshot struct {
@@ -47,7 +48,7 @@ func (s *ledgerState) Apply(data []byte) {
 	}
 	var a breach.Amendment
 	mustCode(a.UnmarshalMsg(data))
-	s.ledger = s.ledger.Amended(&a)
+	s.ledger = s.ledger.AmendedInLog(&a, s.level)
 }
 
 func (s *ledgerState) Snapshot() []byte {
@@ -62,7 +63,7 @@ func (s *ledgerState) Restore(data []byte) {
 	s.edit = restored.Edit
 }
 
-func (*ledgerState) Scratch() cluster.StateMachine { return newLedgerState() }
+func (s *ledgerState) Scratch() cluster.StateMachine { return newLedgerState(s.level) }
 
 func mustCode[T any](data T, err error) T {
 	if err != nil {
@@ -81,7 +82,7 @@ func (l nodeOutputs) Amend(a *breach.Amendment) (leads bool) {
 
 // recall and tendRecalled stand for the real server's, which keep a file.
 func (l *life) recall() {
-	logged := newLedgerState()
+	logged := newLedgerState(l.level)
 	disk.Replay(l.disk.Stored.Clone(), logged)
 	l.recalled = logged.ledger.Merged(cmp.Or(l.recalled, &breach.Ledger{}))
 	l.Node.Recalled = []*breach.Ledger{l.recalled}

@@ -52,7 +52,7 @@ func newLife(s *server) (*life, error) {
 	w := s.world
 	l := &life{server: s, connections: map[uint64]*connection{}, unanswered: map[uint64]bool{}, fallbacks: map[uint64]*api.Reply{}}
 	var err error
-	l.ledgerState = newLedgerState()
+	l.ledgerState = newLedgerState(1 + uint32(w.Seed/4%wire.Level2))
 	grid := node.Prepare(w.catalog, w.version, nil)
 	w.editions.takenOn(w.Now(), w.version)
 	config := node.Config{Self: s.number, Machine: uint64(s.number), Policy: w.Policy, Grid: grid, Out: nodeOutputs{l}}

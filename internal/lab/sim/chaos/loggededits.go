@@ -52,7 +52,7 @@ func (s *ledgerState) applyEdit(data []byte) {
 		}
 		s.edit = e.Mark
 	}
-	s.ledger = s.ledger.Under(mustCode(inventory.Unmarshal(e.Inventory)), e.Mark.Version).Amended(&breach.Amendment{Breaches: e.Narrowed})
+	s.ledger = s.ledger.Under(mustCode(inventory.Unmarshal(e.Inventory)), e.Mark.Version).AmendedInLog(&breach.Amendment{Breaches: e.Narrowed}, s.level)
 }
 
 // adoptEdit builds the inventory that this server's log has reached.
