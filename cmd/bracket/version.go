@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -13,11 +14,14 @@ func (*versionCommand) Run() error {
 	return err
 }
 
-// version is what the go command stamped on the binary: a release tag, or else the commit's time and hash.
+// release is set by the Makefile, to the version that the packages have.
+var release string
+
+// version falls back on what the go command stamped on the binary: a tag, or else the commit's time and hash.
 func version() string {
-	release := "(unknown)"
+	stamped := "(unknown)"
 	if info, ok := debug.ReadBuildInfo(); ok {
-		release = info.Main.Version
+		stamped = info.Main.Version
 	}
-	return fmt.Sprint("bracket ", release, " ", runtime.Version())
+	return fmt.Sprint("bracket ", cmp.Or(release, stamped), " ", runtime.Version())
 }
