@@ -1,6 +1,6 @@
 OUT ?= dist
 ARCH ?= $(shell go env GOARCH)
-VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)
+VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)$(if $(shell git --no-optional-locks status --porcelain),.dirty)
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
@@ -61,7 +61,7 @@ race-simulated:
 
 .PHONY: build
 build:
-	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -o $(OUT)/bracket ./cmd/bracket
+	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -ldflags '-X main.release=$(VERSION)' -o $(OUT)/bracket ./cmd/bracket
 
 # Writes docs/commands.md from the commands' help texts.
 .PHONY: docs
@@ -78,11 +78,16 @@ known: build
 mended: build
 	known/run.py $(OUT)/bracket known/mended/*.case
 
-# nfpm is run at a named version, which keeps its modules out of go.mod.
+# These are run at named versions, which keeps their modules out of go.mod.
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
-.PHONY: deb
-deb: build
-	OUT=$(OUT) ARCH=$(ARCH) VERSION=$(VERSION) $(NFPM) package --config packaging/nfpm.yaml --packager deb --target $(OUT)
+CYCLONEDX ?= go run github.com/CycloneDX/cyclonedx-gomod/cmd/cyclonedx-gomod@v1.10.0
+PYTHON ?= python3
+
+# A release also needs umoci, and a Python with pip and setuptools. With KEY=cosign.key, cosign signs its checksums.
+.PHONY: deb release
+deb release:
+	@OUT='$(OUT)' ARCH='$(ARCH)' VERSION='$(VERSION)' KEY='$(KEY)' \
+		PYTHON='$(PYTHON)' NFPM='$(NFPM)' CYCLONEDX='$(CYCLONEDX)' packaging/build.sh $@
 
 # Needs the linters that .ci/run installs.
 .PHONY: lint lint-go lint-shell lint-python lint-console

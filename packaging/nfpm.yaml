@@ -1,4 +1,4 @@
-# `make deb` fills in the variables.
+# build.sh fills in the variables.
 name: bracket
 arch: ${ARCH}
 version: ${VERSION}
@@ -7,51 +7,38 @@ section: net
 maintainer: Bracket maintainers <bracket@halden.example>
 description: Bounded answers, on time, over sensors that are costly to contact
 license: Apache-2.0
-depends:
-  - passwd
+overrides:
+  deb:
+    depends: [passwd]
+  rpm:
+    depends: [/usr/sbin/useradd]
+rpm:
+  buildhost: localhost
 contents:
-  - src: ${OUT}/bracket
+  - src: ${STAGE}/bracket
     dst: /usr/bin/bracket
     expand: true
   - src: packaging/bracket@.service
     dst: /lib/systemd/system/bracket@.service
+    packager: deb
+  - src: packaging/bracket@.service
+    dst: /usr/lib/systemd/system/bracket@.service
+    packager: rpm
   - src: packaging/*.conf
     dst: /etc/bracket/
     type: config|noreplace
-  - src: packaging/alerts.yml
-    dst: /usr/share/bracket/alerts.yml
-  - src: packaging/dashboard.json
-    dst: /usr/share/bracket/dashboard.json
-  - src: LICENSE
-    dst: /usr/share/doc/bracket/copyright
-  # The manual and all that it links, laid out as in the source.
-  - src: README.md
-    dst: /usr/share/doc/bracket/
-  - src: CHANGELOG.md
-    dst: /usr/share/doc/bracket/
-  - src: LICENSE
-    dst: /usr/share/doc/bracket/
-  - src: docs/*.*
-    dst: /usr/share/doc/bracket/docs/
-  - src: docs/tasks/*
-    dst: /usr/share/doc/bracket/docs/tasks/
-  - src: audit/*.md
-    dst: /usr/share/doc/bracket/audit/
-  - src: journal
-    dst: /usr/share/doc/bracket/journal
+  - src: ${STAGE}/share
+    dst: /usr/share/bracket
     type: tree
-  - src: known/*.case
-    dst: /usr/share/doc/bracket/known/
-  - src: api/openapi.json
-    dst: /usr/share/doc/bracket/api/
-  - src: clients/python/examples/*.py
-    dst: /usr/share/doc/bracket/clients/python/examples/
-  - src: internal/server/testdata/dozen-questions.json
-    dst: /usr/share/doc/bracket/internal/server/testdata/
-  - src: packaging/alerts.yml
-    dst: /usr/share/doc/bracket/packaging/
-  - src: packaging/dashboard.json
-    dst: /usr/share/doc/bracket/packaging/
+    expand: true
+  - src: ${STAGE}/doc
+    dst: /usr/share/doc/bracket
+    type: tree
+    expand: true
+  # Python looks beside a script first, so the examples run with any Python, and nothing more installed.
+  - src: ../../../../../bracket/python/bracket
+    dst: /usr/share/doc/bracket/clients/python/examples/bracket
+    type: symlink
 scripts:
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh

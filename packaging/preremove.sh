@@ -1,5 +1,6 @@
 #!/bin/sh
 set -e
-if [ "$1" = remove ] && [ -d /run/systemd/system ]; then
+# For a removal, unlike an upgrade, dpkg passes "remove" and rpm passes 0.
+if { [ "$1" = remove ] || [ "$1" = 0 ]; } && [ -d /run/systemd/system ]; then
 	systemctl disable --now bracket@server bracket@station bracket@proxy bracket@publish
 fi
