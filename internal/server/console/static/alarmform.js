@@ -70,9 +70,9 @@ function typed(before) {
   return {
     query: form.field("query").value.trim(), accuracy: form.field("accuracy").value.trim() || undefined,
     for_ms: ms("for"), every_ms: ms("every"), deadline_ms: ms("deadline"), skip_out_of_service: form.field("skip").checked,
-    // A site at level 1 refuses any severity, and so does a question that is no decision. None means critical.
+    // These are left out unless they are used, since a site that is being upgraded refuses them. No severity means critical.
     severity: severity.value === "critical" && before?.severity !== "critical" ? undefined : severity.value,
-    clear_margin: Number(form.field("margin").value), each: form.field("each").checked, labels: typedLabels(),
+    clear_margin: Number(form.field("margin").value) || undefined, each: form.field("each").checked || undefined, labels: typedLabels(),
   };
 }
 
@@ -84,7 +84,7 @@ function typedLabels() {
   });
   const twice = pairs.find(([name], i) => pairs.findIndex(([other]) => other === name) < i);
   if (twice) throw new Mistake(`the label "${twice[0]}" is given twice.`);
-  return Object.fromEntries(pairs);
+  return pairs.length > 0 ? Object.fromEntries(pairs) : undefined;
 }
 
 /** @param {Standing} question */

@@ -456,13 +456,14 @@ test("a chart's span is in its link", async () => {
   assert.equal(Number(search.get("until_ms")) - Number(search.get("from_ms")), 4 * 3_600_000);
 });
 
-test("a change whose reply is lost is not called refused", async () => {
+test("a plain alarm has only fields that the last release knows, and a change whose reply is lost is not called refused", async () => {
   await page.click("nav >> text=Alarms");
   await page.route("**/v1/questions/lost", (route) => (route.request().method() === "PUT" ? route.abort() : route.continue()));
   await page.click("#add-alarm");
   await page.fill('#alarm-form [name="name"]', "lost");
   await page.fill('#alarm-form [name="query"]', "sum(load) > 1");
-  await page.keyboard.press("Enter");
+  const [request] = await Promise.all([page.waitForRequest((sent) => sent.method() === "PUT"), page.keyboard.press("Enter")]);
+  assert.deepEqual(Object.keys(request.postDataJSON()), ["query", "for_ms", "every_ms", "deadline_ms", "skip_out_of_service"]);
   await shows("#alarm-form .notice", "may or may not have been made");
 });
 
