@@ -17,5 +17,5 @@ after 38 edits, one position of the log was revision 164 on the new server and 1
 
 **What remains.** At level 1, an amendment that crosses another stretch of its sensor on the way to the log is joined as d92c87f0 joins it, until its node proposes it again.
 
-**Tests.** `TestLogAtLevel1GivesTheStatesOfTheLastRelease` replays 400 random entries against d92c87f0's snapshot after each. It failed at entry 7.
+**Tests.** known/mended/two-releases-part-their-ledgers.case has real servers of both builds. `TestLogAtLevel1GivesTheStatesOfTheLastRelease` replays 400 random entries against d92c87f0's snapshot after each. It failed at entry 7.
 `TestRestatedBreachIsKeptSafeAtLevel1` covers the places, and half of the simulation's seeds now have a log at level 1. No simulation had caught it, since all its servers run one build.
