@@ -50,6 +50,10 @@ Three changes outdated many entries, which are marked:
 - [A site in slices](servers/a-site-in-slices.md)
 - [Ten million rows on every server](servers/ten-million-rows.md)
 - [Changing sensors under load](servers/changing-sensors-under-load.md)
+- [A crowd of queries](servers/a-crowd-of-queries.md)
+- [Alarms for a shift](servers/alarms-for-a-shift.md)
+- [Counting an alarm's transitions](servers/counting-an-alarms-transitions.md)
+- [Idle partitions and certificates](servers/idle-partitions-and-certificates.md)
 
 ## Field cost and planning
 
@@ -102,6 +106,9 @@ Three changes outdated many entries, which are marked:
 - [A heartbeat must count](field/a-heartbeat-must-count.md)
 - [Reading RTUs over IEC 60870-5-104](field/reading-rtus.md)
 - [Reading on demand](field/reading-on-demand.md)
+- [One sample from one reply](field/one-sample-from-one-reply.md)
+- [Polled sources prove or state](field/polled-sources-prove-or-state.md)
+- [What a pushed source must prove or state](field/what-a-pushed-source-must-state.md)
 
 ## Callers
 
@@ -122,6 +129,8 @@ Three changes outdated many entries, which are marked:
 - [Drawing 48,000 sensors](callers/drawing-48000-sensors.md)
 - [Combining sums](callers/combining-sums.md)
 - [Working a shift](callers/working-a-shift.md)
+- [Publishing to SCADA](callers/publishing-to-scada.md)
+- [Serving scripts in other languages](callers/serving-other-languages.md)
 
 ## Operating a site
 
@@ -132,6 +141,12 @@ Three changes outdated many entries, which are marked:
 - [Keeping revocations](operating/keeping-revocations.md)
 - [Restoring tokens](operating/restoring-tokens.md)
 - [Estimating from a historian](operating/estimating-from-a-historian.md)
+- [A release to procure](operating/a-release-to-procure.md)
+- [An audit trail](operating/an-audit-trail.md)
+- [The console makes changes](operating/console-changes.md)
+- [Numbers that belong to a group](operating/numbers-that-belong-to-a-group.md)
+- [Single sign-on, and the company's certificate](operating/single-sign-on.md)
+- [Stating facts about sources, on a site that can still go back](operating/stating-facts.md)
 
 ## Checking and measuring
 
@@ -168,6 +183,10 @@ Three changes outdated many entries, which are marked:
 - [Past runs, with one answering leader](checking/past-runs.md). Replaced: **leader**, **link**, **policy**.
 - [Figures from the work on the eighth release](checking/figures-during-the-eighth-release.md)
 - [Figures from before the mending](checking/figures-before-the-mending.md)
+- [Making the checks quick](checking/making-the-checks-quick.md)
+- [Moving the tree, and dropping older peers](checking/moving-the-tree.md)
+- [A second reading of the tests that were replaced](checking/second-reading-of-replaced-tests.md)
+- [Testing the closed kinds on real processes](checking/testing-the-closed-kinds.md)
 
 ## Bugs
 
@@ -540,3 +559,18 @@ The numbers are those of the list of bugs at 8a76d5be.
 - [A process that gained a station lost its witness](bugs/bug-r3-new-witness-lost-with-a-new-station.md)
 - [A search in which the truth breaks the inventory](bugs/searching-false-limits.md)
 - [Where the round on correctness stands](bugs/where-the-round-on-correctness-stands.md)
+- [Every bug of the round on correctness](bugs/every-bug-of-the-round.md)
+
+## Bugs of the round on pressure
+
+These were found at d92c87f0, or since.
+
+- [A pause made a no last](bugs/a-pause-made-a-no-last.md)
+- [Callers in ordinary deployments](bugs/callers-in-ordinary-deployments.md)
+- [A clock chose between two logs](bugs/clock-chooses-between-logs.md)
+- [A gap in the record, and breaches on a full disk](bugs/gaps-and-breaches-that-a-disk-forgot.md)
+- [Narrowed limits denied a reading](bugs/narrowed-limits-deny-a-reading.md)
+- [Rare reads of a heartbeat missed a meter's outage](bugs/rare-reads-miss-an-outage.md)
+- [Revocations that returned too soon, or named nobody](bugs/revocations-that-came-too-soon-or-named-nobody.md)
+- [Two releases made different ledgers of one log](bugs/two-releases-part-their-ledgers.md)
+- [Replies rested on limits that nobody had checked](bugs/unchecked-limits.md)
