@@ -30,8 +30,8 @@ What is left at level 1 is the loss of every new server before that entry commit
 
 **Tried** by `facts-outlast-a-mixed-site`, with d92c87f0 as follower, leader and field process.
 
-**Files.** The guess that a last cell with no line break had been cut refused sound files, such as a patch from 100 to 10, and is gone. Such a cut now applies, as a cut between rows always did.
-The guess that a file with exactly the first release's columns holds decimals read 1255 as 1.255, and is gone too.
+**Files.** The check that a last cell with no line break may have been cut was first deleted, since it refuses a few sound files, such as a patch from 100 to 10. That was wrong: `cut-last-cell-moves-a-meter` then failed, with a feeder of 500 answered as 200. Such a file is ambiguous, not sound-looking, and the message says what to do, so the check is back.
+The guess that a file with exactly the first release's columns holds decimals read 1255 as 1.255, and is gone.
 
 **Cost.** One real server with credentials and Modbus rows, in seconds of its CPU. Each is one run on a very busy machine, so they show only the scale.
 

@@ -46,16 +46,35 @@ func TestOnlyAStampOrTheStoredNumberBearsOutThreeDecimals(t *testing.T) {
 	}
 }
 
-func TestFileWithNoStampNeedsNoLastLineBreak(t *testing.T) {
-	const file = "id,quantity,min,max,feeder\na,load,0,100,17\nb,load,0,100,"
-	stored := mustRead(t, file+"17\n")
-	for _, last := range []string{"1", "", "17"} {
-		if got, err := readNext(stored, strings.NewReader(file+last)); err != nil || got.Digest() != mustRead(t, file+last+"\n").Digest() {
-			t.Errorf("a last feeder of %q gave %v", last, err)
+func TestFileWithNoStampThatIsCutInARowNeverEdits(t *testing.T) {
+	for _, file := range []string{
+		"id,quantity,min,max,feeder\na,load,0,500,1\nb,load,0,500,17\n",
+		"id,quantity,min,max\na,load,0,50\nb,load,0,500\n",
+		"id;quantity;min;max;number:rating\r\na;load;0;5;\r\nb;load;0;5;12,75\r\n",
+		"id,quantity,min,max,source\na,load,0,500,modbus://meter/holding/10?type=uint16&scale=10\n",
+	} {
+		v := mustRead(t, file)
+		for size := strings.Index(file, "\n") + 1; size <= len(file); size++ {
+			next, err := readNext(v, strings.NewReader(file[:size]))
+			if err == nil && inventory.Diff(v, next).Edited != nil || err != nil && size >= len(strings.TrimSpace(file)) {
+				t.Errorf("%q gave %v", file[:size], err)
+			}
 		}
 	}
-	if _, next, err := readPatch(stored, strings.NewReader("id,feeder,max\nb,17,10")); err != nil || next.Sensor("b").Limits.Hi != 10 {
-		t.Errorf("a patch from 100 to 10 gave %v", err)
+}
+
+func TestLastCellThatBeginsAnotherSensorsNeedsItsLineBreak(t *testing.T) {
+	const file = "id,quantity,min,max,feeder\na,load,0,100,17\nb,load,0,100,"
+	for last, want := range map[string]string{"1": "cut short", "": "cut short", "1\n": "", `"1"`: "", "17": "", "2": ""} {
+		_, err := Read(strings.NewReader(file + last))
+		checkRefusal(t, last, err, want)
+	}
+	mustRead(t, "id,quantity,min,max,source\na,load,0,1,feed://t10\nb,load,0,1,feed://t1")
+	for patch, want := range map[string]string{
+		"id,feeder\nb,1": "cut short", "id,feeder,max\nb,17,10": "cut short", "id,feeder\nb,17": "", "id,feeder\nb,": "", "id,max\nb,10": "",
+	} {
+		_, _, err := readPatch(mustRead(t, file+"2\n"), strings.NewReader(patch))
+		checkRefusal(t, patch, err, want)
 	}
 }
 

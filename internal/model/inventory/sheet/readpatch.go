@@ -20,7 +20,7 @@ func ReadPatch(v *inventory.Site, r io.Reader) (_ *inventory.Patch, _ *inventory
 	if err != nil {
 		return nil, nil, err
 	}
-	t.stored = v
+	t.stored, t.isPatch = v, true
 	d, err := newDraft(v, &t.header)
 	if err != nil {
 		return nil, nil, atLine(t.line, err)

@@ -24,6 +24,8 @@ type table struct {
 	length int
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
+	// isPatch says that the file has only the cells that are to change.
+	isPatch bool
 	// stored is the inventory that the file changes, if that is known.
 	stored *inventory.Site
 	// reinterpreted says that a cell was read as something other than it holds.
@@ -75,14 +77,14 @@ func (t *table) scan(take func(line int, s *inventory.Sensor, labels []string) e
 		if err := cmp.Or(t.takeEnd(cells), t.checkLastRow(rows, cells)); err != nil {
 			return atLine(line, err)
 		}
-		split, rewritten, vouched := t.checkSplit(rows, cells), t.checkRewrites(cells), t.isVouchedFor(cells)
+		split, rewritten, cut, vouched := t.checkSplit(rows, cells), t.checkRewrites(cells), t.checkLastCell(rows, cells), t.isVouchedFor(cells)
 		blank, err := t.parseRow(line, cells)
 		err = cmp.Or(err, split)
 		if err == nil && !blank && !vouched {
 			err = cmp.Or(rewritten, t.checkPoints())
 		}
 		if err == nil && !blank {
-			err = take(line, &t.sensor, t.cells)
+			err = cmp.Or(take(line, &t.sensor, t.cells), cut)
 		}
 		if err != nil {
 			return t.numbers.blame(atLine(line, err))

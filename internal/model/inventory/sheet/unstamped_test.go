@@ -12,8 +12,8 @@ import (
 func TestKnownBugFileWithNoStampCanBeMisread(t *testing.T) {
 	const head = "id,quantity,min,max\n"
 	for name, c := range map[string]struct{ meant, arrived string }{
-		"cut between rows":         {head + "a,load,0,500\nb,load,0,500\n", head + "a,load,0,500\n"},
-		"cut inside its last cell": {head + "a,load,0,500\n", head + "a,load,0,50"},
+		"cut between rows":          {head + "a,load,0,500\nb,load,0,500\n", head + "a,load,0,500\n"},
+		"cut inside a unique value": {head + "a,load,0,500\n", head + "a,load,0,50"},
 	} {
 		meant := mustRead(t, c.meant)
 		if got, err := Read(strings.NewReader(c.arrived)); err != nil || got.Len() == meant.Len() && got.At(0).Limits == meant.At(0).Limits {
