@@ -42,6 +42,20 @@ All together, on seed 24, which nothing was tuned on:
 
 The target is a drain of 150 ms. At full size, `day` on seed 25 cost 7,158 a second against 7,134. At a tenth of the size on seed 23, `day` cost 0.3% more, the same in four partitions 0.4% more, `tail` 1.2% less and `adhoc` 0.6% less. All were valid.
 
+## Real processes
+
+None of these runs was valid. The machine was shared, and the simulated field lagged by over 5 ms for 16% of the time or more. No reply was wrong.
+
+Collecting between crowds does what it is meant to. Without it, most of a server's collections came in a crowd or just after one. With it, all but the first two after the queries began were made in a lull.
+**Its gain was not shown.** Six runs of seed 21 each way gave these bad refusals, which follow the field's lag more than the build:
+
+| | bad refusals |
+| --- | --- |
+| With it | 55, 91, 128, 459, 2,707, 13,162 |
+| Without | 42, 76, 111, 122, 747, 5,156 |
+
+In the best of them, what failed was `max` in 200 ms, just after the trip. `GOGC=100` turns the collecting off, for a trial on a quiet machine.
+
 ## The rules for a crowd
 
 They act while the queries in hand exceed twice the usual number by 256, so a steady load never meets them. In the prototype each was removed in turn, at twice the rate.
