@@ -21,7 +21,7 @@ func (v *View) Dated(sensor int32) (interval.Interval, Basis, int64) {
 	if seq == 0 {
 		return have, basis, NoSample
 	}
-	return have, basis, min(v.store.Sensors[sensor].LatestSample, v.Of(sensor).First)
+	return have, basis, min(v.store.sensors[sensor].LatestSample, v.Of(sensor).First)
 }
 
 // TakenAt is the earliest that a sample was taken, on this server's clock, or Never for NoSample.
@@ -39,7 +39,7 @@ func (v *View) TakenAt(sample int64) clock.Time {
 
 // whenRead is the earliest that the station's clock gave a reading, on this server's. It dates both ages and measurements.
 func (v *View) whenRead(reading clock.Time) clock.Time {
-	return v.ifItRan(reading).Add(-v.store.Stations[v.sampleGroup.Station].leads.stoodSince(reading))
+	return v.ifItRan(reading).Add(-v.store.stations[v.sampleGroup.Station].leads.stoodSince(reading))
 }
 
 func (v *View) ifItRan(reading clock.Time) clock.Time {
@@ -51,8 +51,8 @@ func (s *Store) TimeBetween(sampleGroup int32, earlier, later int64) time.Durati
 	if earlier == later {
 		return 0
 	}
-	b := &s.SampleGroups[sampleGroup]
-	from, to, leads := clock.StartOf(earlier, b.Period), clock.StartOf(later, b.Period), &s.Stations[b.Station].leads
+	b := &s.sampleGroups[sampleGroup]
+	from, to, leads := clock.StartOf(earlier, b.Period), clock.StartOf(later, b.Period), &s.stations[b.Station].leads
 	return to.Sub(from) + leads.stoodSince(from) - leads.stoodSince(to)
 }
 
@@ -70,9 +70,9 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
 	at := v.datedMeasurement(sensor, sample)
 	// A fed value is often older than this server's first frame. Taking it to be of any age would discard them all at each restart.
-	if !v.store.Sensors[sensor].isFed {
+	if !v.store.sensors[sensor].isFed {
 		start := clock.StartOf(sample, v.sampleGroup.SampleLength)
-		at = min(at, v.store.Stations[v.sampleGroup.Station].firstRead(start, v.ifItRan(start)).Add(-v.store.timingOf(sensor).lateness.Early))
+		at = min(at, v.store.stations[v.sampleGroup.Station].firstRead(start, v.ifItRan(start)).Add(-v.store.timingOf(sensor).lateness.Early))
 	}
 	return at
 }
@@ -87,5 +87,5 @@ func (v *View) datedMeasurement(sensor int32, sample int64) clock.Time {
 	if f.OwnClock || v.sampleGroup.Kind != wire.Periodic {
 		return v.whenRead(measured)
 	}
-	return v.ifItRan(measured).Add(-v.store.Stations[v.sampleGroup.Station].leads.stoodSinceFed(measured))
+	return v.ifItRan(measured).Add(-v.store.stations[v.sampleGroup.Station].leads.stoodSinceFed(measured))
 }

@@ -31,23 +31,23 @@ func (s *Store) dropAnchor(index int32) {
 
 // anchorOf is the anchor that a sensor would have if its evidence were lost now.
 func (s *Store) anchorOf(index int32) (a anchor, found bool) {
-	if a, found = s.latestAsAnchor(index); !found && s.Sensors[index].anchored {
+	if a, found = s.latestAsAnchor(index); !found && s.sensors[index].anchored {
 		return s.anchors[index], true
 	}
 	return a, found
 }
 
 func (s *Store) latestAsAnchor(index int32) (a anchor, found bool) {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	if sensor.latestSeq == 0 || !sensor.TrustsRate() || sensor.OutOfRange || sensor.Latest == sensor.Limits {
 		return a, false
 	}
 	sample := sensor.LatestSample
-	if s.SampleGroups[sensor.SampleGroup].Kind == wire.Live {
+	if s.sampleGroups[sensor.SampleGroup].Kind == wire.Live {
 		sample = sensor.ReadAt
 	}
 	at, known := s.measuredNoEarlier(index, sample)
-	leads, began := &s.Stations[s.StationOf(index)].leads, clock.StartOf(sample, s.SampleGroups[sensor.SampleGroup].SampleLength)
+	leads, began := &s.stations[s.StationOf(index)].leads, clock.StartOf(sample, s.sampleGroups[sensor.SampleGroup].SampleLength)
 	return anchor{sensor.Latest, at, leads.process, leads.stoodSince(began) > leadNoise}, known
 }
 
@@ -77,28 +77,28 @@ func (s *Store) longestBetween(from, to clock.Time) time.Duration {
 
 func (s *Store) makeAnchors() {
 	if s.anchors == nil {
-		s.anchors = make([]anchor, len(s.Sensors))
+		s.anchors = make([]anchor, len(s.sensors))
 	}
 }
 
 func (s *Store) setAnchor(index int32, a anchor) {
 	s.makeAnchors()
-	s.anchors[index], s.Sensors[index].anchored = a, true
+	s.anchors[index], s.sensors[index].anchored = a, true
 }
 
 func (s *Store) measuredNoEarlier(index int32, sample int64) (at clock.Time, known bool) {
-	view := s.View(s.Sensors[index].SampleGroup, Instant{At: s.now})
+	view := s.View(s.sensors[index].SampleGroup, Instant{At: s.now})
 	return view.datedMeasurement(index, sample).Add(-view.sampleGroup.Period), view.Known
 }
 
 // checkAnchor must come before a sensor's new value is taken.
 func (s *Store) checkAnchor(index int32, v float64, sample int64) {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	if !sensor.anchored || !s.declared(index).Contains(v) {
 		return
 	}
 	a := &s.anchors[index]
-	own := a.process == s.Stations[s.StationOf(index)].Process.Key
+	own := a.process == s.stations[s.StationOf(index)].Process.Key
 	// A jump that is in doubt keeps its anchor only while all the time since can explain it.
 	if sensor.anchored = own && sensor.awaitsVerdict(); own && !sensor.anchored {
 		return

@@ -45,11 +45,11 @@ func TestJumpBetweenTwoProcessesBreaksTheRate(t *testing.T) {
 			b := newBench(t)
 			between(b)
 			first := wire.Frame{
-				Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Sampling: midway(0),
+				Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.stations[0].WantedDigest, Sampling: midway(0),
 				Reports: []wire.Report{{Sensor: rated, Seq: 1, Values: []float64{value}}},
 			}
 			b.Take(midway(5), 1, Moment{midway(5), midway(5)}, &Batch{Arrivals: []Arrival{{Process: 2, Move: 1, Frames: []wire.Frame{first}}}}, b)
-			if want := value == 90 && name != "a stop of the server's clock"; b.Sensors[rated].JumpWithheld != want {
+			if want := value == 90 && name != "a stop of the server's clock"; b.sensors[rated].JumpWithheld != want {
 				t.Errorf("with %s between 50 and %v, a jump is found: %v", name, value, !want)
 			}
 		}
@@ -63,9 +63,9 @@ func TestJumpInDoubtAtARestartIsJudgedByTheServersClock(t *testing.T) {
 			Station: "s", Incarnation: 1, Seq: 2, Sampling: midway(1), Health: []wire.Health{{Sensor: rated, RateDoubted: true}},
 			Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{value}}},
 		})
-		first := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Health: []wire.Health{{Sensor: rated}}}
+		first := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.stations[0].WantedDigest, Health: []wire.Health{{Sensor: rated}}}
 		b.Take(midway(11), 1, Moment{midway(11), midway(11)}, &Batch{Arrivals: []Arrival{{Process: 2, Move: 1, Frames: []wire.Frame{first}}}}, b)
-		if b.Sensors[rated].TrustsRate() == broken {
+		if b.sensors[rated].TrustsRate() == broken {
 			t.Errorf("after a stop of 9 s and a move from 50 to %v, the rate is trusted: %v", value, broken)
 		}
 	}

@@ -65,7 +65,7 @@ func (f *Field) ProbesInFlight(now clock.Time) float64 { return f.queue.inFlight
 // Congested reports whether a sensor's reports must pass a long queue.
 // Lateness makes the planner want repeats, copies and new promises, which would all lengthen it.
 func (s *Store) Congested(now clock.Time, sensor int32) bool {
-	return s.QueueWait(now, s.Stations[s.StationOf(sensor)].Process) > longQueue
+	return s.QueueWait(now, s.stations[s.StationOf(sensor)].Process) > longQueue
 }
 
 // LinkTrip is the time to expect from an order until its answer.
@@ -80,11 +80,11 @@ func (f *Field) LinkTrip(now clock.Time, p *Process) time.Duration {
 // HoldsBackProbe reports whether a sensor gets no probe until its last has been answered.
 // A process or a field that is behind has yet to come to that one. Another would only keep it from the other sensors.
 func (s *Store) HoldsBackProbe(at clock.Time, sensor int32) bool {
-	p, process := &s.Probes[sensor], s.Stations[s.StationOf(sensor)].Process
+	p, process := &s.probes[sensor], s.stations[s.StationOf(sensor)].Process
 	if !p.InFlight || p.SentAt > at || process == nil {
 		return false
 	}
 	// Once frames have come that left well after its reply should have, it was lost.
-	mayBeQueued := s.queue.newest < p.SentAt.Add(2*s.Sensors[sensor].Lag+time.Second)
+	mayBeQueued := s.queue.newest < p.SentAt.Add(2*s.sensors[sensor].Lag+time.Second)
 	return process.backlog.at(at) > mostBacklog || mayBeQueued && s.Congested(at, sensor)
 }

@@ -9,7 +9,7 @@ import (
 
 // hearLate has a frame leave at sample k-2, and arrive at sample k.
 func (b *bench) hearLate(k int64) {
-	state := &b.Stations[0]
+	state := &b.stations[0]
 	frame := wire.Frame{Station: "s", Incarnation: state.Incarnation, Seq: state.Seq + 1, Sampling: midway(k - 2)}
 	b.Take(midway(k), 1, Moment{midway(k), midway(k)}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, EchoAge: 2 * time.Second, Frames: []wire.Frame{frame}}}}, b)
 }

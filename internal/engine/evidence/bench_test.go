@@ -30,7 +30,7 @@ func BenchmarkTakingFrames(b *testing.B) {
 			s.Open(0)
 			framesOf := func(k int64) (frames []wire.Frame) {
 				for _, station := range order {
-					f := wire.Frame{Station: inv.Stations[station].Name, Incarnation: 1, Seq: uint64(k + 1), Snapshot: k == 0, Digest: s.Stations[station].WantedDigest, Sampling: midway(k), Vouch: &wire.Vouch{Through: midway(k)}}
+					f := wire.Frame{Station: inv.Stations[station].Name, Incarnation: 1, Seq: uint64(k + 1), Snapshot: k == 0, Digest: s.stations[station].WantedDigest, Sampling: midway(k), Vouch: &wire.Vouch{Through: midway(k)}}
 					for i := uint16(0); i < each && (k == 0 || c.reports); i++ {
 						f.Reports = append(f.Reports, wire.Report{Sensor: i, Seq: uint32(k + 1), Sample: k, Values: []float64{50}, Promise: wire.Promise{Number: uint32(2*k + 2), Start: k, Lo: 45, Hi: 55}})
 					}
@@ -53,7 +53,7 @@ func BenchmarkTakingFrames(b *testing.B) {
 					s.FinishFrames(s)
 				}
 			}
-			if last := s.Sensors[len(s.Sensors)-1].LatestSample; last != int64(b.N) {
+			if last := s.sensors[len(s.sensors)-1].LatestSample; last != int64(b.N) {
 				b.Fatalf("the evidence ends at sample %d of %d", last, b.N)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*stations), "ns/frame")

@@ -58,13 +58,13 @@ func (s *Store) breachesOf(index int32) *breaches {
 
 // place is the latest frame of a sensor's station, which must be in step.
 func (s *Store) place(index int32) breach.Place {
-	c := s.Stations[s.StationOf(index)].Cursor
+	c := s.stations[s.StationOf(index)].Cursor
 	return breach.Place{Station: c.Name, Inventory: s.InventoryVersion, Incarnation: c.Incarnation, Process: c.Process.Key, Frame: c.Seq}
 }
 
 // takeValue takes a sensor's latest. Its age matters only if the sensor is live.
 func (s *Store) takeValue(index int32, v float64, age time.Duration) {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	if sensor.gaveValue = true; !sensor.OutOfRange && sensor.Limits.Contains(v) {
 		sensor.side = inside
 		return
@@ -82,7 +82,7 @@ func (s *Store) takeWord(index int32, v float64) {
 	if declared := s.declared(index); declared.Stretch(v) == declared {
 		return
 	}
-	b, sensor := s.breachesOf(index), &s.Sensors[index]
+	b, sensor := s.breachesOf(index), &s.sensors[index]
 	if b.seen.Stretch = s.excursionTo(index, v, 0).Join(b.seen.Stretch); sensor.side != outside {
 		sensor.side = toldOutside
 	}
@@ -91,8 +91,8 @@ func (s *Store) takeWord(index int32, v float64) {
 
 // excursionTo goes on with the sensor's excursion, or begins another if that may have ended.
 func (s *Store) excursionTo(index int32, v float64, age time.Duration) *breach.Stretch {
-	truth := carriedOutwards(new(s.Inventory.At(index)), s.Sensors[index].around(v), age)
-	if last := s.breaches[index].seen.Stretch; last != nil && !last.IsUnproven() && s.Sensors[index].side >= outside {
+	truth := carriedOutwards(new(s.Inventory.At(index)), s.sensors[index].around(v), age)
+	if last := s.breaches[index].seen.Stretch; last != nil && !last.IsUnproven() && s.sensors[index].side >= outside {
 		return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: last.At}
 	}
 	return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: s.place(index)}
@@ -108,12 +108,12 @@ func (s *Store) breakRate(index int32) {
 
 // hasRate reports whether a sensor declares a rate, and has not broken it.
 func (s *Store) hasRate(index int32) bool {
-	return !math.IsInf(s.Sensors[index].declaredStep, 1) && (s.breaches[index] == nil || !s.breaches[index].rateIsBroken())
+	return !math.IsInf(s.sensors[index].declaredStep, 1) && (s.breaches[index] == nil || !s.breaches[index].rateIsBroken())
 }
 
 // doubtRate takes a station's word on whether a rate must be set aside. That is no breach, and is not logged.
 func (s *Store) doubtRate(index int32, doubted, excused bool) {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	if doubted == sensor.rateDoubted && excused == sensor.jumpExcused {
 		return
 	}
@@ -132,11 +132,11 @@ func (s *Store) doubtRate(index int32, doubted, excused bool) {
 
 // distrustRate also takes back what the rate has proved, since it has narrowed the bands of the samples that were vouched for.
 func (s *Store) distrustRate(index int32) {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	if !sensor.TrustsRate() {
 		return
 	}
-	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	for k := range sampleGroup.rowMask + 1 {
 		if c := &s.row(sampleGroup, k)[index-sampleGroup.First]; Basis(c.mark&1) == Vouched {
 			c.Interval = sensor.Limits
@@ -154,7 +154,7 @@ func (s *Store) distrustRate(index int32) {
 // Where its clock is known to have stood still, the sensor's anchor judges instead.
 func (s *Store) breakDoubtedRates(station int32) {
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
-		if sensor := &s.Sensors[i]; sensor.awaitsVerdict() && (!sensor.anchored || !s.anchors[i].stopSince) {
+		if sensor := &s.sensors[i]; sensor.awaitsVerdict() && (!sensor.anchored || !s.anchors[i].stopSince) {
 			s.breakRate(i)
 		}
 	}
@@ -170,7 +170,7 @@ func (s *Store) stretch(index int32) {
 
 // restate gives a sensor the limits that its breaches call for, when those have changed without a value.
 func (s *Store) restate(index int32) {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	was, wasOpen := sensor.Limits, sensor.Unlogged
 	if !s.judge(index) {
 		s.closeSamples(index)
@@ -186,11 +186,11 @@ func (s *Store) restate(index int32) {
 
 // closeSamples puts the readings in place of the open ends that stood in for them, once they are logged or superseded.
 func (s *Store) closeSamples(index int32) {
-	b, sensor := s.breaches[index], &s.Sensors[index]
+	b, sensor := s.breaches[index], &s.sensors[index]
 	if b.withheld == nil || sensor.Unlogged {
 		return
 	}
-	ends, sampleGroup := b.withheld.Over(sensor.Limits), &s.SampleGroups[sensor.SampleGroup]
+	ends, sampleGroup := b.withheld.Over(sensor.Limits), &s.sampleGroups[sensor.SampleGroup]
 	closeEnds := func(v *interval.Interval, ends interval.Interval) {
 		if v.Lo == -open {
 			v.Lo = ends.Lo
@@ -216,7 +216,7 @@ func (s *Store) closeSamples(index int32) {
 
 // judge decides a sensor's limits and the trust in its rate. It reports whether the limits have changed.
 func (s *Store) judge(index int32) (changed bool) {
-	b, sensor, declared := s.breaches[index], &s.Sensors[index], s.Inventory.Numbers(index).Limits
+	b, sensor, declared := s.breaches[index], &s.sensors[index], s.Inventory.Numbers(index).Limits
 	if b.rateIsBroken() {
 		s.distrustRate(index)
 	}

@@ -89,7 +89,7 @@ func TestStretchThatWiderLimitsHoldIsUnseenAndEndsWithTheNextValue(t *testing.T)
 	b := newBench(t)
 	b.commit(1, &breach.Amendment{Breaches: []breach.Breach{readingOf("b", 90)}})
 	b.Review(midway(1))
-	if b.expect(unrated, midway(20), 0, 100); b.Sensors[unrated].OutOfRange {
+	if b.expect(unrated, midway(20), 0, 100); b.sensors[unrated].OutOfRange {
 		t.Error("it is out of range")
 	}
 	b.read(2, 50)

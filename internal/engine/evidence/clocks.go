@@ -187,7 +187,7 @@ func (s *Station) RelatedBy(instant clock.Time) bool { return instant >= s.first
 // observe relates a station's clock to this server's by a frame that left when it read sampling.
 // It reports whether the caller must move RelatedAt on, which belongs to all stations.
 func (s *Store) observe(now clock.Time, station int32, dated dating, sampling clock.Time) (related bool) {
-	state, left, lost := &s.Stations[station], dated.left, s.losses.Since(dated.echo)
+	state, left, lost := &s.stations[station], dated.left, s.losses.Since(dated.echo)
 	before, at, heard := state.sampling, min(now, left.Latest), sampling.Add(-dated.held)
 	if left.Earliest = left.Earliest.Add(-lost); lost >= longLoss && !before.Known() {
 		// The station takes the answer to this frame for a sign that its clock is watched.
@@ -236,8 +236,8 @@ func (s *Store) ClockLost(loss clock.Loss) {
 	if loss.Proven || loss.Most < clock.AnyLoss {
 		s.stops = s.stops.With(loss)
 	}
-	for i := range int32(len(s.Stations)) {
-		state := &s.Stations[i]
+	for i := range int32(len(s.stations)) {
+		state := &s.stations[i]
 		if loss.Most >= longLoss {
 			for sensor := s.Inventory.Stations[i].First; sensor < s.Inventory.Stations[i].End; sensor++ {
 				s.dropAnchor(sensor)

@@ -34,7 +34,7 @@ func TestVeryLateFrameMayComeFromAClockThatStoodStill(t *testing.T) {
 
 func TestStationsClockMayHaveStoodStillWhileItsRelationWasWide(t *testing.T) {
 	b := newBench(t)
-	snapshot := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Sampling: midway(1)}
+	snapshot := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.stations[0].WantedDigest, Sampling: midway(1)}
 	b.Take(midway(6), 1, Moment{midway(1), midway(6)}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, Frames: []wire.Frame{snapshot}}}}, b)
 	b.take(9, wire.Frame{Station: "s", Incarnation: 2, Seq: 2, Sampling: midway(5)})
 	b.expectSampling(midway(7), midway(5))
@@ -42,7 +42,7 @@ func TestStationsClockMayHaveStoodStillWhileItsRelationWasWide(t *testing.T) {
 
 func TestStationsClockMayHaveStoodStillBeforeItWasFirstRelated(t *testing.T) {
 	b := newBench(t)
-	b.take(9, wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Sampling: midway(5)})
+	b.take(9, wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.stations[0].WantedDigest, Sampling: midway(5)})
 	b.expectSampling(midway(7), midway(5))
 	b.expectSampling(midway(7), midway(3))
 }
@@ -53,7 +53,7 @@ func TestBoundsOnAClockHoldOnBothSidesOfAShortStop(t *testing.T) {
 	for _, trip := range []time.Duration{0, down} {
 		b := newBench(t)
 		take := func(seq uint64, at, sampling clock.Time, trip time.Duration) {
-			f := wire.Frame{Station: "s", Incarnation: 2, Seq: seq, Snapshot: seq == 1, Digest: b.Stations[0].WantedDigest, Sampling: sampling}
+			f := wire.Frame{Station: "s", Incarnation: 2, Seq: seq, Snapshot: seq == 1, Digest: b.stations[0].WantedDigest, Sampling: sampling}
 			b.Take(at, 1, Moment{at, at}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, EchoAge: trip, Frames: []wire.Frame{f}}}}, b)
 		}
 		// The first frame was as slow as the stop is long, so the lower bound has room for the stop or the upper has none.
@@ -75,7 +75,7 @@ func TestFrameFromAfterTheServersClockStoodStillDoesNotDateAnEarlierInstant(t *t
 	b := newBench(t)
 	for seq := range uint64(2) {
 		at, lost := midway(3+int64(seq)), time.Duration(seq)*stop
-		f := wire.Frame{Station: "s", Incarnation: 2, Seq: seq + 1, Snapshot: seq == 0, Digest: b.Stations[0].WantedDigest, Sampling: at.Add(lost + stop)}
+		f := wire.Frame{Station: "s", Incarnation: 2, Seq: seq + 1, Snapshot: seq == 0, Digest: b.stations[0].WantedDigest, Sampling: at.Add(lost + stop)}
 		b.Take(at, 1, Moment{at, at}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, EchoAge: down, Frames: []wire.Frame{f}}}}, b)
 		b.expectSampling(at.Add(-down), at.Add(lost-down))
 	}

@@ -15,9 +15,9 @@ type probeTag struct {
 
 // noteProbe must follow each change by which a sensor's probe covers more.
 func (s *Store) noteProbe(sensor int32) {
-	p := &s.Probes[sensor]
+	p := &s.probes[sensor]
 	s.probeTags[sensor].through = uint32(p.Through)
-	s.SampleGroups[s.Sensors[sensor].SampleGroup].LastProbe.join(p)
+	s.sampleGroups[s.sensors[sensor].SampleGroup].LastProbe.join(p)
 }
 
 // Gather is Held for each sensor. It reports false unless all are held.

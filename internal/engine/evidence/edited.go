@@ -30,9 +30,9 @@ type keptSensor struct {
 
 func (s *Store) setAside(last *Store, old *Station) {
 	kept, own := &beforeEdit{process: old.Process, clock: old.stationClock}, &s.Inventory.Stations[old.station]
-	for _, sampleGroup := range last.SampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
+	for _, sampleGroup := range last.sampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
-			was, row := &last.Sensors[i], last.Inventory.At(i)
+			was, row := &last.sensors[i], last.Inventory.At(i)
 			if was.latestSeq == 0 || was.Bad || was.OutOfRange {
 				continue
 			}
@@ -43,12 +43,12 @@ func (s *Store) setAside(last *Store, old *Station) {
 			}
 		}
 	}
-	s.Stations[old.station].beforeEdit = kept
+	s.stations[old.station].beforeEdit = kept
 }
 
 // takeBack comes before a snapshot is applied. It keeps a sensor only if that shows the same latest report, and so has not begun anew.
 func (s *Store) takeBack(station int32, r *received) {
-	state, first := &s.Stations[station], s.Inventory.Stations[station].First
+	state, first := &s.stations[station], s.Inventory.Stations[station].First
 	kept := state.beforeEdit
 	if state.beforeEdit = nil; kept == nil || kept.process != r.from {
 		return
@@ -56,7 +56,7 @@ func (s *Store) takeBack(station int32, r *received) {
 	state.stationClock = kept.clock
 	for _, was := range kept.sensors {
 		i, listed := slices.BinarySearchFunc(r.Promises, was.index-first, func(p wire.Standing, sensor int32) int { return cmp.Compare(int32(p.Sensor), sensor) })
-		if sensor := &s.Sensors[was.index]; listed && r.Promises[i].Seq == was.seq && !sensor.OutOfRange {
+		if sensor := &s.sensors[was.index]; listed && r.Promises[i].Seq == was.seq && !sensor.OutOfRange {
 			sensor.Profile, sensor.Reading, sensor.ReadAt = was.profile, was.reading, was.readAt
 			for back, c := range was.cells {
 				if k := was.sample - 1 + int64(back); c.holds(k) {
@@ -70,17 +70,17 @@ func (s *Store) takeBack(station int32, r *received) {
 // inheritSilence is for a station whose evidence was not copied. An edit brings back neither it nor any of its devices.
 func (s *Store) inheritSilence(last *Store, old *Station, since clock.Time) {
 	if old.station >= 0 {
-		s.Stations[old.station].OwedSince = since
+		s.stations[old.station].OwedSince = since
 	}
 	var sampleGroups []int32
-	for _, sampleGroup := range last.SampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
+	for _, sampleGroup := range last.sampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
 		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Troubled; i++ {
-			was, row := &last.Sensors[i], last.Inventory.At(i)
+			was, row := &last.sensors[i], last.Inventory.At(i)
 			if was.SilentSince == clock.Never {
 				continue
 			}
 			if index, found := s.Inventory.Find(row.ID); found && s.Inventory.At(index).Source == row.Source {
-				sensor := &s.Sensors[index]
+				sensor := &s.sensors[index]
 				sensor.SilentSince, sensor.silenceInherited = was.SilentSince, true
 				sampleGroups = append(sampleGroups, sensor.SampleGroup)
 			}
@@ -88,6 +88,6 @@ func (s *Store) inheritSilence(last *Store, old *Station, since clock.Time) {
 	}
 	slices.Sort(sampleGroups)
 	for _, b := range slices.Compact(sampleGroups) {
-		s.summarize(&s.SampleGroups[b])
+		s.summarize(&s.sampleGroups[b])
 	}
 }

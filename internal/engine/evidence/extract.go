@@ -104,7 +104,7 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 		x.Process = ProcessExtract{p.Key, p.Move, p.Gateway, at.Sub(p.HeardAt), p.RoundTrip - p.Gap}
 	}
 	if c.station >= 0 {
-		x.OwedFor = max(0, at.Sub(s.Stations[c.station].OwedSince))
+		x.OwedFor = max(0, at.Sub(s.stations[c.station].OwedSince))
 	}
 	if c.Synced && len(c.waiting) == 0 {
 		s.extract(at, c.station, &x)
@@ -119,9 +119,9 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 
 func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 	own := &s.Inventory.Stations[station]
-	x.Vouched, x.QuietFor, x.Sensors = s.Stations[station].Vouched, max(0, at.Sub(s.Stations[station].SpokeAt)), x.Sensors[:0]
+	x.Vouched, x.QuietFor, x.Sensors = s.stations[station].Vouched, max(0, at.Sub(s.stations[station].SpokeAt)), x.Sensors[:0]
 	for i := own.First; i < own.End; i++ {
-		sensor := &s.Sensors[i]
+		sensor := &s.sensors[i]
 		one := SensorExtract{
 			Seq: sensor.Seq, Promise: sensor.Promise, Profile: sensor.Profile, Lo: sensor.Latest.Lo, Hi: sensor.Latest.Hi, Sample: sensor.LatestSample,
 			Reading: sensor.Reading, ReadAt: sensor.ReadAt,
@@ -129,7 +129,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 			Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
 			SilenceInherited: sensor.silenceInherited, Lateness: s.timingOf(i).lateness, RateDoubted: sensor.rateDoubted, JumpExcused: sensor.jumpExcused,
 		}
-		if sampleGroup := &s.SampleGroups[sensor.SampleGroup]; sensor.latestSeq != 0 {
+		if sampleGroup := &s.sampleGroups[sensor.SampleGroup]; sensor.latestSeq != 0 {
 			one.Mark = s.row(sampleGroup, sensor.LatestSample)[i-sampleGroup.First].mark
 		}
 		if b := s.breaches[i]; b != nil {
@@ -152,7 +152,7 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 	}
 	if x.Process.Key == 0 {
 		if c.Process == nil && c.station >= 0 {
-			s.Stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
+			s.stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
 		}
 		return
 	}
@@ -168,14 +168,14 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 	s.unsync(now, c)
 	c.moveTo(x.Incarnation, x.Seq, p)
 	c.Digest = x.Digest
-	if c.station >= 0 && c.Digest == s.Stations[c.station].WantedDigest && len(x.Sensors) > 0 {
+	if c.station >= 0 && c.Digest == s.stations[c.station].WantedDigest && len(x.Sensors) > 0 {
 		s.restore(now, echo, at, c.station, x)
-		state := &s.Stations[c.station]
+		state := &s.stations[c.station]
 		if state.OwedSince, state.ReplyDue = clock.Never, clock.Never; x.OwedFor > 0 {
 			state.OwedSince, state.ReplyDue = at.Latest.Add(-x.OwedFor), now.Add(time.Second-x.OwedFor)
 		}
 	} else if c.station >= 0 {
-		s.Stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
+		s.stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
 	}
 	s.restoreTraces(at, x.Traces)
 	s.takeWaiting(now, c, to)
@@ -193,7 +193,7 @@ func (s *Store) restoreTraces(at Moment, traces []Trace) {
 
 // restore is for a station that stands at its limits.
 func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extract) {
-	state, first := &s.Stations[station], s.Inventory.Stations[station].First
+	state, first := &s.stations[station], s.Inventory.Stations[station].First
 	state.beforeEdit = nil
 	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest.Add(-x.QuietFor)
 	if x.Timed {
@@ -204,7 +204,7 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 	}
 	for i := range x.Sensors {
 		from, index := &x.Sensors[i], first+int32(i)
-		sensor := &s.Sensors[index]
+		sensor := &s.sensors[index]
 		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Heard = from.Seq, from.Promise, from.Profile, from.Heard
 		s.restoreBreaches(index, from)
 		s.doubtRate(index, from.RateDoubted, from.JumpExcused)
@@ -226,7 +226,7 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 		s.redraw(index)
 	}
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
-		s.summarize(&s.SampleGroups[b])
+		s.summarize(&s.sampleGroups[b])
 	}
 	s.joinTimings(station)
 	s.changed(station)

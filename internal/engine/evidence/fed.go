@@ -21,14 +21,14 @@ var notMeasured = wire.Measured{Sample: NoSample}
 
 func (s *Store) feed(index int32, feeding source.Feeding) {
 	if s.feds == nil {
-		s.feds = make([]fed, len(s.Sensors))
+		s.feds = make([]fed, len(s.sensors))
 	}
-	s.feds[index], s.Sensors[index].isFed, s.Sensors[index].deadband = fed{feeding, notMeasured, notMeasured}, true, feeding.Deadband
+	s.feds[index], s.sensors[index].isFed, s.sensors[index].deadband = fed{feeding, notMeasured, notMeasured}, true, feeding.Deadband
 }
 
 // fedOf is nil unless the sensor is fed.
 func (s *Store) fedOf(index int32) *fed {
-	if s.feds == nil || !s.Sensors[index].isFed {
+	if s.feds == nil || !s.sensors[index].isFed {
 		return nil
 	}
 	return &s.feds[index]
@@ -59,8 +59,8 @@ func (sensor *Sensor) around(v float64) interval.Interval {
 }
 
 func (s *Store) eachFed(station int32, visit func(sampleGroup *SampleGroup, index int32, f *fed)) {
-	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
-		sampleGroup := &s.SampleGroups[b]
+	for b := s.stations[station].FirstSampleGroup; b < s.stations[station].EndSampleGroup; b++ {
+		sampleGroup := &s.sampleGroups[b]
 		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Fed; i++ {
 			if f := s.fedOf(i); f != nil {
 				visit(sampleGroup, i, f)

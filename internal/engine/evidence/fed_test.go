@@ -27,7 +27,7 @@ func newFedBench(t *testing.T) *fedBench {
 }
 
 func (b *fedBench) send(sampling clock.Time, f wire.Frame) {
-	f.Station, f.Incarnation, f.Seq, f.Sampling = "s", 2, b.Stations[0].Seq+1, sampling
+	f.Station, f.Incarnation, f.Seq, f.Sampling = "s", 2, b.stations[0].Seq+1, sampling
 	at := sampling.Add(b.lost)
 	b.Take(at, 1, Moment{at, at}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, Frames: []wire.Frame{f}}}}, b)
 }
@@ -42,7 +42,7 @@ func (b *fedBench) sample(k int64, age time.Duration) {
 }
 
 func (b *fedBench) at(sampling clock.Time) interval.Interval {
-	view := b.View(b.Sensors[rated].SampleGroup, Instant{At: sampling.Add(b.lost)})
+	view := b.View(b.sensors[rated].SampleGroup, Instant{At: sampling.Add(b.lost)})
 	have, _, _ := view.At(rated)
 	return have
 }

@@ -105,7 +105,7 @@ func (f *Field) noteGap(gateway int, gap time.Duration) {
 
 // Open starts a generation with this store.
 func (s *Store) Open(now clock.Time) {
-	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}, RelatedAt: -clock.Never, WidenedAt: -clock.Never, absent: -clock.Never}
+	f := &Field{byName: make(map[string]*Cursor, len(s.stations)), byKey: map[uint64]*Process{}, RelatedAt: -clock.Never, WidenedAt: -clock.Never, absent: -clock.Never}
 	f.losses = clock.Losses{{At: -clock.Never + 1, Most: clock.AnyLoss}} // for the frames that have no date
 	f.queue = sharedQueue{newest: -clock.Never, appliedAt: -clock.Never}
 	for i := range f.stalled {
@@ -122,8 +122,8 @@ func (s *Store) bind(now clock.Time, f *Field) {
 	for _, p := range f.Processes {
 		p.Stations = 0
 	}
-	for i := range s.Stations {
-		state := &s.Stations[i]
+	for i := range s.stations {
+		state := &s.stations[i]
 		state.Cursor = f.cursor(s.Inventory.Stations[i].Name)
 		if state.station = int32(i); state.Process != nil {
 			state.Process.Stations++

@@ -20,13 +20,13 @@ func (s *Store) fits(station int32, f *wire.Frame) bool {
 	own := &s.Inventory.Stations[station]
 	ok := isReading(f.Sampling)
 	longest := time.Duration(1)
-	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
-		longest = max(longest, s.SampleGroups[b].SampleLength)
+	for b := s.stations[station].FirstSampleGroup; b < s.stations[station].EndSampleGroup; b++ {
+		longest = max(longest, s.sampleGroups[b].SampleLength)
 	}
 	safe := clock.Never.Sample(longest) // Below that, there is no need to wait for the sensor's state.
 	check := func(sensor uint16, sample int64) {
 		if ok = ok && int32(sensor) < own.End-own.First; ok && (sample <= -safe || safe <= sample) {
-			last := clock.Never.Sample(s.SampleGroups[s.Sensors[own.First+int32(sensor)].SampleGroup].SampleLength)
+			last := clock.Never.Sample(s.sampleGroups[s.sensors[own.First+int32(sensor)].SampleGroup].SampleLength)
 			ok = -last < sample && sample < last
 		}
 	}

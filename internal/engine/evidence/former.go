@@ -27,7 +27,7 @@ func (v *View) Limits(sensor int32) interval.Interval {
 
 // limitsSince holds all the limits that a sensor has had since a time.
 func (s *Store) limitsSince(index int32, at clock.Time) interval.Interval {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	limits := sensor.Limits
 	if !sensor.narrowed {
 		return limits
@@ -47,7 +47,7 @@ func (s *Store) widestLimits(index int32) interval.Interval {
 
 // setLimits makes every change of a sensor's limits.
 func (s *Store) setLimits(index int32, limits interval.Interval) {
-	b, sensor := s.breaches[index], &s.Sensors[index]
+	b, sensor := s.breaches[index], &s.sensors[index]
 	both := limits.Hull(sensor.Limits)
 	if both != limits {
 		b.former = append(b.former, formerLimits{sensor.Limits, s.now})
@@ -62,11 +62,11 @@ func (s *Store) setLimits(index int32, limits interval.Interval) {
 func (s *Store) forgetFormer(now clock.Time, index int32) {
 	b := s.breaches[index]
 	b.former = slices.DeleteFunc(b.former, func(f formerLimits) bool { return now.Sub(f.until) > Memory+Slack })
-	s.Sensors[index].narrowed = len(b.former) > 0
+	s.sensors[index].narrowed = len(b.former) > 0
 }
 
 // refute notes that a limit or a rate of one of a station's sensors has turned out false, and so may all that was tallied from it.
 func (s *Store) refute(station int32) {
 	s.Refutations++
-	s.Stations[station].Refuted = s.Refutations
+	s.stations[station].Refuted = s.Refutations
 }

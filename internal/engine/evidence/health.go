@@ -21,7 +21,7 @@ func (s *Store) Lag(sensor int32) time.Duration {
 func (s *Store) summarize(sampleGroup *SampleGroup) {
 	sampleGroup.Troubled, sampleGroup.SlowestLag = false, 0
 	for i := sampleGroup.First; i < sampleGroup.End; i++ {
-		sensor := &s.Sensors[i]
+		sensor := &s.sensors[i]
 		lag := min(sensor.Lag+time.Millisecond-1, Unhealthy)
 		if sensor.Bad || sensor.OutOfRange || sensor.JumpWithheld || sensor.OutOfService || sensor.SilentSince != clock.Never {
 			sampleGroup.Troubled, lag = true, Unhealthy

@@ -12,12 +12,12 @@ func (sensor *Sensor) awaitsVerdict() bool { return sensor.rateDoubted && !senso
 
 // judgeJump must follow each change in what is known of a sensor's rate.
 func (s *Store) judgeJump(index int32) {
-	b, sensor := s.breachesOf(index), &s.Sensors[index]
+	b, sensor := s.breachesOf(index), &s.sensors[index]
 	withheld := sensor.awaitsVerdict() && b.logged.Rate == nil || b.rateIsUnlogged()
 	if withheld == sensor.JumpWithheld {
 		return
 	}
-	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	for k, aside := range b.aside {
 		if c := &s.row(sampleGroup, int64(k))[index-sampleGroup.First]; aside.mark != 0 && c.holds(int64(aside.sample)) {
 			c.Interval = c.Meet(aside.Interval)
@@ -32,8 +32,8 @@ func (s *Store) judgeJump(index int32) {
 
 // keepAside takes the evidence about sample k of a sensor whose jump is withheld, and returns what stands in for it.
 func (s *Store) keepAside(index int32, k int64, value interval.Interval, mark uint32) interval.Interval {
-	b, sensor := s.breaches[index], &s.Sensors[index]
-	rowMask := s.SampleGroups[sensor.SampleGroup].rowMask
+	b, sensor := s.breaches[index], &s.sensors[index]
+	rowMask := s.sampleGroups[sensor.SampleGroup].rowMask
 	if b.aside == nil {
 		b.aside = make([]cell, rowMask+1)
 	}
@@ -43,9 +43,9 @@ func (s *Store) keepAside(index int32, k int64, value interval.Interval, mark ui
 
 // latestAside is what the sensor's Latest would be if nothing were withheld.
 func (s *Store) latestAside(index int32) interval.Interval {
-	sensor := &s.Sensors[index]
+	sensor := &s.sensors[index]
 	if sensor.JumpWithheld && s.breaches[index].aside != nil {
-		if c := &s.breaches[index].aside[sensor.LatestSample&s.SampleGroups[sensor.SampleGroup].rowMask]; c.holds(sensor.LatestSample) {
+		if c := &s.breaches[index].aside[sensor.LatestSample&s.sampleGroups[sensor.SampleGroup].rowMask]; c.holds(sensor.LatestSample) {
 			return sensor.Latest.Meet(c.Interval)
 		}
 	}

@@ -19,7 +19,7 @@ func TestValueAfterAJumpWaitsForTheLogOrAnExcuse(t *testing.T) {
 			t.Helper()
 			b.expect(rated, midway(0), 50, 50)
 			b.expect(rated, midway(1), 0, 100)
-			if b.expect(rated, midway(2), 0, 100); !b.Sensors[rated].AwaitsLog() {
+			if b.expect(rated, midway(2), 0, 100); !b.sensors[rated].AwaitsLog() {
 				t.Error("its push may be acknowledged")
 			}
 		}
@@ -29,7 +29,7 @@ func TestValueAfterAJumpWaitsForTheLogOrAnExcuse(t *testing.T) {
 			b.commit(2, b.Amendment(math.MaxInt, false))
 		}
 		b.expect(rated, midway(1), 70, 70)
-		if b.expect(rated, midway(2), 65, 75); b.Sensors[rated].AwaitsLog() {
+		if b.expect(rated, midway(2), 65, 75); b.sensors[rated].AwaitsLog() {
 			t.Errorf("after %+v, its push must still wait", verdict)
 		}
 	}

@@ -58,7 +58,7 @@ func appendDigested(to []byte, s wire.Spec) []byte {
 
 // SensorList is a station's sensors, as it is told them.
 func (s *Store) SensorList(station int32) *wire.SensorList {
-	sensorList := &wire.SensorList{Digest: s.Stations[station].WantedDigest, Roster: s.Inventory.Rosters()[s.Inventory.Stations[station].Name]}
+	sensorList := &wire.SensorList{Digest: s.stations[station].WantedDigest, Roster: s.Inventory.Rosters()[s.Inventory.Stations[station].Name]}
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
 		sensorList.Sensors = append(sensorList.Sensors, s.Inventory.At(i).Spec())
 	}

@@ -114,7 +114,7 @@ func (l *leads) adopt(theirs []Lead, stoppedBy *clock.Time) {
 
 // noteLead takes the bounds on a station's clock that a frame has left.
 func (s *Store) noteLead(station int32, lead Lead, least time.Duration) {
-	state := &s.Stations[station]
+	state := &s.stations[station]
 	if state.Process != nil && state.leads.note(state.Process.Key, lead, least) {
 		s.voidOutlived(station)
 	}
@@ -122,12 +122,12 @@ func (s *Store) noteLead(station int32, lead Lead, least time.Duration) {
 
 // voidOutlived must follow a stop, and the dating of samples that were kept through an edit.
 func (s *Store) voidOutlived(station int32) {
-	if !s.Stations[station].fed {
+	if !s.stations[station].fed {
 		return
 	}
 	s.revise(station)
 	s.eachFed(station, func(sampleGroup *SampleGroup, index int32, _ *fed) {
-		latest := s.Sensors[index].LatestSample
+		latest := s.sensors[index].LatestSample
 		for k := latest - sampleGroup.rowMask; k <= latest; k++ {
 			if c := s.row(sampleGroup, k)[index-sampleGroup.First]; c.holds(k) && s.outlived(index, k) {
 				s.record(index, k, c.Interval, c.mark)
@@ -139,17 +139,17 @@ func (s *Store) voidOutlived(station int32) {
 
 // outlived reports whether a sample may have been taken of a fed value that no longer stood. It then proves only the limits.
 func (s *Store) outlived(index int32, k int64) bool {
-	sensor := &s.Sensors[index]
-	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	sensor := &s.sensors[index]
+	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	if !sensor.isFed || sampleGroup.Kind != wire.Periodic {
 		return false
 	}
 	if s.feds[index].OwnClock {
 		// The device went on to later samples while the station's clock stood still. It may have stood at the very reading that showed that, which the link rounds down.
-		return clock.StartOf(k, sampleGroup.Period) < s.Stations[sampleGroup.Station].leads.stoppedBy.Add(wire.Tick)
+		return clock.StartOf(k, sampleGroup.Period) < s.stations[sampleGroup.Station].leads.stoppedBy.Add(wire.Tick)
 	}
 	measured := s.measuredFrom(sampleGroup, index, k)
-	stood := s.Stations[sampleGroup.Station].leads.stoodSinceFed(measured)
+	stood := s.stations[sampleGroup.Station].leads.stoodSinceFed(measured)
 	return stood > leadNoise && clock.StartOf(k, sampleGroup.Period).Sub(measured)+stood > s.feds[index].Heartbeat
 }
 

@@ -55,7 +55,7 @@ func (s *Store) Unlogged() (all []breach.Breach) {
 	for _, index := range s.breached {
 		b := s.breaches[index]
 		owed := b.seen
-		if !s.Sensors[index].Unlogged {
+		if !s.sensors[index].Unlogged {
 			owed.Stretch = nil
 		}
 		if !b.rateIsUnlogged() {
@@ -71,7 +71,7 @@ func (s *Store) Unlogged() (all []breach.Breach) {
 // Ended returns the ends of those breaches that are known here to be over.
 func (s *Store) Ended(some []breach.Breach) (ends []breach.End) {
 	for _, b := range some {
-		if index, found := b.In(s.Inventory); found && s.Sensors[index].side == inside && s.place(index).Ends(b.Stretch) {
+		if index, found := b.In(s.Inventory); found && s.sensors[index].side == inside && s.place(index).Ends(b.Stretch) {
 			ends = append(ends, breach.End{Key: b.Key, At: s.place(index)})
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Store) recall(index int32, seen breach.Breach) {
 		b.seen.Rate = seen.Rate
 	}
 	// A value inside the limits says more, and so does the latest of the same excursion.
-	if side := s.Sensors[index].side; seen.Stretch != nil && side != inside && (side != outside || b.seen.Stretch == nil || b.seen.Stretch.At != seen.Stretch.At) {
+	if side := s.sensors[index].side; seen.Stretch != nil && side != inside && (side != outside || b.seen.Stretch == nil || b.seen.Stretch.At != seen.Stretch.At) {
 		stretch := *b.seen.Stretch.Join(seen.Stretch)
 		if b.ended.Outlasts(&stretch) { // The ledger has lost it, and not ended it.
 			stretch, b.ended = *stretch.Join(b.ended), nil
@@ -106,7 +106,7 @@ func seenUnder(seen breach.Breach, row *inventory.Sensor) breach.Breach {
 
 // restoreBreaches takes what another server has seen of a sensor.
 func (s *Store) restoreBreaches(index int32, from *SensorExtract) {
-	if s.Sensors[index].side = side(from.Side); from.Stretch != nil || s.breaches[index] != nil {
+	if s.sensors[index].side = side(from.Side); from.Stretch != nil || s.breaches[index] != nil {
 		if b := s.breachesOf(index); side(from.Side) == inside || side(from.Side) == outside {
 			b.seen.Stretch = from.Stretch
 		} else {
@@ -126,7 +126,7 @@ func (s *Store) inheritBreaches(last *Store) {
 		if index, found := b.seen.In(s.Inventory); found {
 			row := new(s.Inventory.At(index))
 			b.seen, b.logged = seenUnder(b.seen, row), b.logged.Under(row)
-			if !s.Sensors[index].JumpWithheld {
+			if !s.sensors[index].JumpWithheld {
 				b.aside = nil // The rest of its evidence was not inherited either.
 			}
 			if *s.breachesOf(index) = b; b.logged.Rate != nil {
@@ -141,7 +141,7 @@ func (s *Store) inheritBreaches(last *Store) {
 func (s *Store) summarizeRestated() {
 	slices.Sort(s.unsummarized)
 	for _, sampleGroup := range slices.Compact(s.unsummarized) {
-		s.summarize(&s.SampleGroups[sampleGroup])
+		s.summarize(&s.sampleGroups[sampleGroup])
 	}
 	s.unsummarized = nil
 }
@@ -159,7 +159,7 @@ func (s *Store) Review(now clock.Time) (perhapsBack []int32) {
 	some := s.breached[s.reviewed:min(s.reviewed+reviewedAtOnce, len(s.breached))]
 	left := slices.DeleteFunc(some, func(index int32) bool {
 		s.forgetEnded(now, index)
-		if sensor := &s.Sensors[index]; s.awaitsValue(index) && (sensor.Heard || sensor.Promise.Live()) && !sensor.Bad {
+		if sensor := &s.sensors[index]; s.awaitsValue(index) && (sensor.Heard || sensor.Promise.Live()) && !sensor.Bad {
 			perhapsBack = append(perhapsBack, index)
 		}
 		return s.breaches[index] == nil
@@ -172,12 +172,12 @@ func (s *Store) Review(now clock.Time) (perhapsBack []int32) {
 
 // awaitsValue reports whether the sensor is out of range, or would be under its earlier limits.
 func (s *Store) awaitsValue(index int32) bool {
-	b, sensor := s.breaches[index], &s.Sensors[index]
+	b, sensor := s.breaches[index], &s.sensors[index]
 	return sensor.OutOfRange || b != nil && b.logged.Stretch != nil && sensor.side != inside
 }
 
 func (s *Store) forgetEnded(now clock.Time, index int32) {
-	b, sensor := s.breaches[index], &s.Sensors[index]
+	b, sensor := s.breaches[index], &s.sensors[index]
 	if b.ended != nil && now >= b.endedUntil {
 		if b.ended.Outlasts(b.seen.Stretch) { // This server has missed the value that ended it.
 			b.seen.Stretch, sensor.side = nil, unknown
@@ -256,7 +256,7 @@ func (s *Store) Stretched() *query.Stretched {
 	s.sortBreached()
 	all := make([]query.Stretch, 0, len(s.breached))
 	for _, index := range s.breached {
-		if sensor := &s.Sensors[index]; sensor.OutOfRange {
+		if sensor := &s.sensors[index]; sensor.OutOfRange {
 			all = append(all, query.Stretch{Sensor: index, Limits: sensor.Limits, Named: sensor.Named})
 		}
 	}
@@ -272,9 +272,9 @@ func (s *Store) BrokenRates() []int32 {
 // Unbounded yields the on-demand sensors that nothing bounds between reads, since their rates or their limits are false.
 func (s *Store) Unbounded(yield func(sensor int32) bool) {
 	for _, index := range s.breached {
-		sensor := &s.Sensors[index]
+		sensor := &s.sensors[index]
 		unbounded := s.breaches[index].logged.Rate != nil || sensor.OutOfRange && sensor.SilentSince == clock.Never
-		if unbounded && s.SampleGroups[sensor.SampleGroup].Kind != wire.Periodic && !yield(index) {
+		if unbounded && s.sampleGroups[sensor.SampleGroup].Kind != wire.Periodic && !yield(index) {
 			return
 		}
 	}

@@ -32,7 +32,7 @@ func (o *offers) succeed(last offers) {
 // Offered notes an offer on its way to a sensor.
 func (s *Store) Offered(sensor int32, offer wire.Promise) {
 	s.offers.made++
-	*s.offers.at(s.offers.made), s.Sensors[sensor].offer, s.Sensors[sensor].offered = offer, s.offers.made, offer.Number
+	*s.offers.at(s.offers.made), s.sensors[sensor].offer, s.sensors[sensor].offered = offer, s.offers.made, offer.Number
 }
 
 // Expected is the promise that a sensor most likely holds.

@@ -20,7 +20,7 @@ import (
 
 // recordLive keeps the read of a live sensor, whose frame left at a reading of the sampling clock, and arrived by a time.
 func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left clock.Time) {
-	sensor, reading := &s.Sensors[index], r.Values[len(r.Values)-1]
+	sensor, reading := &s.sensors[index], r.Values[len(r.Values)-1]
 	if r.Seq <= sensor.Seq {
 		return
 	}
@@ -43,12 +43,12 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	sensor.ReadAt = from // Until now it has dated the anchor that a bad read drops.
 
 	// The period by which a device may be late is in true time, and no clock measured it.
-	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	asked := clock.StartOf(from+1, wire.LiveSample).Add(sampleGroup.Period)
 	if f := s.fedOf(index); f != nil && f.measured.Sample == r.Sample {
 		asked = f.measured.At // Nor did the station's measure the age that a feeder gave.
 	}
-	s.ageRead(index, s.Stations[sampleGroup.Station].stoodSince(arrived, asked))
+	s.ageRead(index, s.stations[sampleGroup.Station].stoodSince(arrived, asked))
 }
 
 // ageOfRead is how long before its frame left a live sensor's read may have been true. It is zero for other sensors.
@@ -78,16 +78,16 @@ func carriedOutwards(declared *inventory.Sensor, read interval.Interval, age tim
 
 // ageReads allows for time that has passed since a station's live sensors were read, and that its clock may not have counted.
 func (s *Store) ageReads(station int32, by time.Duration) {
-	state := &s.Stations[station]
+	state := &s.stations[station]
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup && state.OnDemand; b++ {
-		for i := s.SampleGroups[b].First; i < s.SampleGroups[b].End && s.SampleGroups[b].Kind == wire.Live; i++ {
+		for i := s.sampleGroups[b].First; i < s.sampleGroups[b].End && s.sampleGroups[b].Kind == wire.Live; i++ {
 			s.ageRead(i, by)
 		}
 	}
 }
 
 func (s *Store) ageRead(index int32, by time.Duration) {
-	switch sensor := &s.Sensors[index]; {
+	switch sensor := &s.sensors[index]; {
 	case sensor.latestSeq == 0 || sensor.Bad || by == 0:
 	case by >= clock.AnyLoss, !sensor.TrustsRate() && by > Slack:
 		s.forgetSensor(index)
@@ -104,8 +104,8 @@ func (s *Store) ageRead(index int32, by time.Duration) {
 
 // WidthAfterRead is the most that an on-demand sensor's width will be at an instant, if it is read between two times.
 func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time) float64 {
-	sensor := &s.Sensors[index]
-	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	sensor := &s.sensors[index]
+	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	switch {
 	case sampleGroup.Kind == wire.Live:
 		if !sensor.TrustsRate() {
@@ -126,15 +126,15 @@ func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4)
 // It visits the on-demand sensors that are silent.
 func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
 	s.now = now
-	for b := range s.SampleGroups {
-		sampleGroup := &s.SampleGroups[b]
+	for b := range s.sampleGroups {
+		sampleGroup := &s.sampleGroups[b]
 		onDemand := sampleGroup.Kind != wire.Periodic
 		lost := onDemand && s.Lost(now, sampleGroup.Station)
 		for i := sampleGroup.First; i < sampleGroup.End && (lost || sampleGroup.Troubled); i++ {
-			sensor := &s.Sensors[i]
+			sensor := &s.sensors[i]
 			if sensor.latestSeq != 0 && (lost || now.Sub(sensor.SilentSince) >= Overdue) && (onDemand || s.restsOnOldSample(i)) {
-				if s.forgetSensor(i); !onDemand && !s.Probes[i].InFlight {
-					s.Probes[i].forget()
+				if s.forgetSensor(i); !onDemand && !s.probes[i].InFlight {
+					s.probes[i].forget()
 				}
 				s.changed(sampleGroup.Station)
 			}
@@ -147,6 +147,6 @@ func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
 
 // restsOnOldSample is false for a sensor that has just returned, since its sample may come before the news that its silence has ended.
 func (s *Store) restsOnOldSample(index int32) bool {
-	view := s.View(s.Sensors[index].SampleGroup, Instant{At: s.now})
-	return view.knows(index) && s.now.Sub(view.TakenAt(s.Sensors[index].LatestSample)) >= Overdue
+	view := s.View(s.sensors[index].SampleGroup, Instant{At: s.now})
+	return view.knows(index) && s.now.Sub(view.TakenAt(s.sensors[index].LatestSample)) >= Overdue
 }

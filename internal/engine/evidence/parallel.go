@@ -114,14 +114,14 @@ func (s *Store) applyShare(now clock.Time, share []int32) {
 // isRoutine reports whether a frame is the next of a sound station, and tells of nothing wrong.
 // Applying such a frame must write nothing that belongs to the store as a whole, such as its breaches or its trouble.
 func (s *Store) isRoutine(now clock.Time, c *Cursor, r *received) bool {
-	state := &s.Stations[c.station]
+	state := &s.stations[c.station]
 	isNext := c.Synced && c.Process == r.from && c.speaker == r.from.Key && c.Incarnation == r.Incarnation && r.Seq == c.Seq+1 && len(c.waiting) == 0
 	isPlain := c.Digest == state.WantedDigest && state.beforeEdit == nil && !state.OnDemand && !state.fed && now.Sub(state.OwedSince) < Overdue
 	if !isNext || !isPlain || r.Snapshot || len(r.Rows)+len(r.Timings)+len(r.Unread)+len(r.Measured) > 0 || !s.fits(c.station, r.Frame) {
 		return false
 	}
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
-		if s.SampleGroups[b].Troubled {
+		if s.sampleGroups[b].Troubled {
 			return false
 		}
 	}
@@ -130,14 +130,14 @@ func (s *Store) isRoutine(now clock.Time, c *Cursor, r *received) bool {
 
 func (s *Store) tellsOfNothingWrong(first int32, f *wire.Frame) bool {
 	for _, h := range f.Health {
-		sensor := &s.Sensors[first+int32(h.Sensor)]
+		sensor := &s.sensors[first+int32(h.Sensor)]
 		if h.Lag <= 0 || h != (wire.Health{Sensor: h.Sensor, Lag: h.Lag}) || sensor.rateDoubted || sensor.jumpExcused || sensor.SilentSince != clock.Never {
 			return false
 		}
 	}
 	for i := range f.Reports {
 		r := &f.Reports[i]
-		sensor := &s.Sensors[first+int32(r.Sensor)]
+		sensor := &s.sensors[first+int32(r.Sensor)]
 		if r.RateBroken || sensor.OutOfRange || sensor.anchored || sensor.silenceInherited {
 			return false
 		}

@@ -98,7 +98,7 @@ func (l Lease) Lasts() time.Duration {
 
 // NoteLease notes a standing order that was sent at the given time.
 func (s *Store) NoteLease(at clock.Time, lease Lease) {
-	l := &s.Stations[lease.Station].Link
+	l := &s.stations[lease.Station].Link
 	l.LeaseUntil, l.Every, l.Patience = at.Add(lease.Lasts()), lease.Every, lease.Patience
 }
 
@@ -107,8 +107,8 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if request := s.Layout.RequestOf(r.Sensor); request != nil {
 		return s.recordRequest(at, r, request)
 	}
-	p, sensor := &s.Probes[r.Sensor], &s.Sensors[r.Sensor]
-	process, asked := s.Stations[s.StationOf(r.Sensor)].Process, at
+	p, sensor := &s.probes[r.Sensor], &s.sensors[r.Sensor]
+	process, asked := s.stations[s.StationOf(r.Sensor)].Process, at
 	if s.HoldsBackProbe(at, r.Sensor) {
 		return false
 	}
@@ -138,7 +138,7 @@ func nearby(samples int64) int16 { return int16(min(max(samples, math.MinInt16),
 func (s *Store) RecordVouchRequest(at clock.Time, station int32, due clock.Time) {
 	s.revise(station)
 	s.spendAtStation(station, 1)
-	state := &s.Stations[station]
+	state := &s.stations[station]
 	if state.OwedSince == clock.Never {
 		state.OwedSince = at
 	}
@@ -170,7 +170,7 @@ func (s *Store) noteAnswers(now clock.Time, from *Process, a answers) {
 
 // answered notes that a station has spoken.
 func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Frame) (a answers) {
-	state, own := &s.Stations[station], &s.Inventory.Stations[station]
+	state, own := &s.stations[station], &s.Inventory.Stations[station]
 	if len(f.Rows) > 0 || state.OnDemand {
 		s.revise(station)
 	} else if f.Vouch != nil || len(f.Reports) == 0 || state.OwedSince != clock.Never {
@@ -194,7 +194,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 		r := &f.Reports[i]
 		sensor := own.First + int32(r.Sensor)
 		s.reviseOne(station, sensor)
-		if p := &s.Probes[sensor]; s.Layout.RequestOf(sensor) != nil {
+		if p := &s.probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
 		} else if p.InFlight && r.Sample >= p.Through-s.samplesShort(sensor, r, p.Through) && r.Sample-int64(len(r.Values)) < p.From {
 			// A push, or the reply to another probe, may begin too late to stand in for this one's.
@@ -205,7 +205,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 	}
 	for _, row := range f.Rows {
 		for _, r := range row.Readings {
-			if p := &s.Probes[own.First+int32(r.Sensor)]; p.answeredByRow(now, row.Sample) {
+			if p := &s.probes[own.First+int32(r.Sensor)]; p.answeredByRow(now, row.Sample) {
 				p.InFlight, p.Through = false, p.Through-s.unreadSamples(own.First+int32(r.Sensor), p.Through)
 			}
 		}
@@ -223,15 +223,15 @@ func (p *Probe) answeredByRow(now clock.Time, sample int64) bool {
 
 func (s *Store) forgetProbes(station int32) {
 	own := &s.Inventory.Stations[station]
-	clear(s.Probes[own.First:own.End])
-	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
-		s.SampleGroups[b].LastProbe = Probe{}
+	clear(s.probes[own.First:own.End])
+	for b := s.stations[station].FirstSampleGroup; b < s.stations[station].EndSampleGroup; b++ {
+		s.sampleGroups[b].LastProbe = Probe{}
 	}
 }
 
 // SilentAt returns when a station counts as silent unless it is heard, and since when it will then have been.
 func (s *Store) SilentAt(station int32) (at, since clock.Time) {
-	state := &s.Stations[station]
+	state := &s.stations[station]
 	p := state.Process
 	if p == nil {
 		return -clock.Never, state.OwedSince

@@ -7,8 +7,8 @@ import (
 
 // PrefetchView starts to fetch what a View of the sample group reads.
 func (s *Store) PrefetchView(sampleGroup, station int32) {
-	prefetch.Of(&s.SampleGroups[sampleGroup])
-	prefetch.Of(&s.Stations[station])
+	prefetch.Of(&s.sampleGroups[sampleGroup])
+	prefetch.Of(&s.stations[station])
 }
 
 // PrefetchCells does so for Held. The row may be the zero one, or out of date.
@@ -34,8 +34,8 @@ func prefetchColumn[T any](column []T, offset int32, sensors []int32) {
 
 // PrefetchSensor does so for all that tells whether a sensor can be tightened.
 func (s *Store) PrefetchSensor(sensor int32) {
-	prefetch.Of(&s.Sensors[sensor].state)
-	prefetch.Of(&s.Probes[sensor])
+	prefetch.Of(&s.sensors[sensor].state)
+	prefetch.Of(&s.probes[sensor])
 }
 
 // prefetchStations does so for those of a batch's first frames. On a large site none is in any cache, and each frame would wait for a dozen lines in turn.
@@ -53,9 +53,9 @@ func (s *Store) prefetchStations(b *Batch) {
 	}
 	for _, c := range cursors {
 		if station := c.station; station >= 0 {
-			prefetch.Of(&s.Stations[station])
+			prefetch.Of(&s.stations[station])
 			prefetch.Of(&s.Inventory.Stations[station])
-			prefetch.Each(&s.Revisions[station], &s.revisedWhole[station], &s.shared.Stations[station], c)
+			prefetch.Each(&s.revisions[station], &s.revisedWhole[station], &s.shared.Stations[station], c)
 			if all := c.leads.all; len(all) > 0 {
 				prefetch.Of(&all[len(all)-1])
 			}
@@ -81,14 +81,14 @@ func (s *Store) prefetchFrame(c *Cursor, f *wire.Frame) {
 
 // prefetchReport finds the cells without the sensor's state, which has yet to come.
 func (s *Store) prefetchReport(station int32, r *wire.Report) {
-	state := &s.Stations[station]
-	sensor := s.SampleGroups[state.FirstSampleGroup].First + int32(r.Sensor)
+	state := &s.stations[station]
+	sensor := s.sampleGroups[state.FirstSampleGroup].First + int32(r.Sensor)
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
-		if sampleGroup := &s.SampleGroups[b]; sensor < sampleGroup.End {
-			prefetch.Of(&s.Sensors[sensor])
-			prefetch.Each(&s.Probes[sensor], &s.sketches[sensor], &s.probeTags[sensor], &s.revised[sensor])
+		if sampleGroup := &s.sampleGroups[b]; sensor < sampleGroup.End {
+			prefetch.Of(&s.sensors[sensor])
+			prefetch.Each(&s.probes[sensor], &s.sketches[sensor], &s.probeTags[sensor], &s.revised[sensor])
 			at := func(k int64) *cell { return &s.row(sampleGroup, k)[sensor-sampleGroup.First] }
-			prefetch.Each(at(r.Sample), at(r.Sample-1), at(r.Sample-2), &s.Probes[sensor].InFlight)
+			prefetch.Each(at(r.Sample), at(r.Sample-1), at(r.Sample-2), &s.probes[sensor].InFlight)
 			prefetch.Of(r)
 			return
 		}
@@ -97,14 +97,14 @@ func (s *Store) prefetchReport(station int32, r *wire.Report) {
 
 // PrefetchProbe does so for what it takes to record a probe, and to give it terms.
 func (s *Store) PrefetchProbe(sensor int32) {
-	prefetch.Of(&s.Sensors[sensor])
-	prefetch.Each(&s.Probes[sensor], &s.Probes[sensor].NotBefore, &s.probeTags[sensor], &s.revised[sensor])
+	prefetch.Of(&s.sensors[sensor])
+	prefetch.Each(&s.probes[sensor], &s.probes[sensor].NotBefore, &s.probeTags[sensor], &s.revised[sensor])
 }
 
 // prefetchAhead is how many sensors before its turn one is asked of memory, as a vouch passes over them.
 const prefetchAhead = 8
 
 func (s *Store) prefetchExtend(sampleGroup *SampleGroup, sensor int32, k int64) {
-	prefetch.Of(&s.Sensors[sensor].proof)
-	prefetch.Each(&s.row(sampleGroup, k)[sensor-sampleGroup.First], &s.sketches[sensor], &s.Sensors[sensor].SilentSince, sampleGroup)
+	prefetch.Of(&s.sensors[sensor].proof)
+	prefetch.Each(&s.row(sampleGroup, k)[sensor-sampleGroup.First], &s.sketches[sensor], &s.sensors[sensor].SilentSince, sampleGroup)
 }

@@ -39,7 +39,7 @@ func (sensor *Sensor) TrustsRate() bool { return !math.IsInf(sensor.Step, 1) }
 
 // noteRead comes before a read is recorded, which replaces the sensor's Latest.
 func (s *Store) noteRead(index int32, read liveRead) {
-	sensor, reads := &s.Sensors[index], s.reads[index]
+	sensor, reads := &s.sensors[index], s.reads[index]
 	if len(reads) > 0 {
 		reads[len(reads)-1].value = sensor.Latest
 	}
@@ -48,7 +48,7 @@ func (s *Store) noteRead(index int32, read liveRead) {
 	}
 	if read.through = read.left - 1; s.isFresh(index, time.Duration(read.left-read.from)*wire.LiveSample) {
 		// A slow device delays its next read. A slow link does not, since the order for it may already be on its way.
-		period := s.SampleGroups[sensor.SampleGroup].Period
+		period := s.sampleGroups[sensor.SampleGroup].Period
 		least := period/2 + sensor.Lag
 		read.through = read.left + int64(max(least, min(period, least+s.linkTrip(index)))/wire.LiveSample)
 	}
@@ -56,16 +56,16 @@ func (s *Store) noteRead(index int32, read liveRead) {
 }
 
 func (s *Store) linkTrip(index int32) time.Duration {
-	return s.Stations[s.StationOf(index)].Process.RoundTrip
+	return s.stations[s.StationOf(index)].Process.RoundTrip
 }
 
 // isFresh reports whether a read that spans so long would have passed as a periodic sample.
 func (s *Store) isFresh(index int32, span time.Duration) bool {
-	sensor := &s.Sensors[index]
-	period := s.SampleGroups[sensor.SampleGroup].Period
+	sensor := &s.sensors[index]
+	period := s.sampleGroups[sensor.SampleGroup].Period
 	age := span - period - s.linkTrip(index) - Slack
 	if f := s.fedOf(index); f != nil {
-		return age <= f.Heartbeat+s.Briefs[index].Latency
+		return age <= f.Heartbeat+s.briefs[index].Latency
 	}
 	if age -= 4 * sensor.Lag; age <= freshPeriods*period || sensor.TrustsRate() {
 		return age <= freshPeriods*period // The source is parsed only if that matters.
@@ -77,7 +77,7 @@ func (s *Store) isFresh(index int32, span time.Duration) bool {
 
 // live is At for a live sensor, with the earliest sample at which any read behind the interval can have been measured.
 func (v *View) live(index int32) (have interval.Interval, seq uint32, from int64) {
-	sensor, limits := &v.store.Sensors[index], v.Limits(index)
+	sensor, limits := &v.store.sensors[index], v.Limits(index)
 	if sensor.latestSeq == 0 {
 		return limits, 0, NoSample
 	}
@@ -125,7 +125,7 @@ func (v *View) surelyHad(read *liveRead) bool { return v.at >= read.arrived || v
 
 // ReadCountsFrom is later than the view's instant if a sensor's latest read says nothing of that, but does of that later one.
 func (v *View) ReadCountsFrom(index int32) clock.Time {
-	if v.sampleGroup.Kind != wire.Live || v.store.Sensors[index].TrustsRate() || len(v.store.reads[index]) == 0 {
+	if v.sampleGroup.Kind != wire.Live || v.store.sensors[index].TrustsRate() || len(v.store.reads[index]) == 0 {
 		return -clock.Never
 	}
 	if read := &v.store.reads[index][len(v.store.reads[index])-1]; read.through >= read.left && !v.surelyHad(read) {

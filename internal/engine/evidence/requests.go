@@ -69,16 +69,16 @@ func (s *Store) CostOf(sensor int32) float64 {
 	if request := s.Layout.RequestOf(sensor); request != nil {
 		return request.Cost
 	}
-	return s.Sensors[sensor].Cost
+	return s.sensors[sensor].Cost
 }
 
 // recordRequest is RecordProbe for a live sensor.
 func (s *Store) recordRequest(at clock.Time, r ProbeRequest, request *DeviceRequest) (isNew bool) {
-	if p := &s.Probes[r.Sensor]; p.InFlight && at.Sub(p.SentAt) < ProbeRetry || p.Sent && !p.InFlight && r.Through <= p.Through {
+	if p := &s.probes[r.Sensor]; p.InFlight && at.Sub(p.SentAt) < ProbeRetry || p.Sent && !p.InFlight && r.Through <= p.Through {
 		return false
 	}
 	for _, sensor := range request.Sensors {
-		s.Probes[sensor] = Probe{SentAt: at.Add(r.Wait), From: r.From, Through: r.Through, Sent: true, InFlight: true}
+		s.probes[sensor] = Probe{SentAt: at.Add(r.Wait), From: r.From, Through: r.Through, Sent: true, InFlight: true}
 	}
 	s.revise(s.StationOf(r.Sensor))
 	s.Totals.Probes++

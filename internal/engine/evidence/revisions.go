@@ -8,20 +8,20 @@ type wholeRevisions struct{ any, reply uint32 }
 
 // revise notes a change that may concern any of a station's sensors.
 func (s *Store) revise(station int32) {
-	s.Revisions[station]++
-	s.revisedWhole[station].any = s.Revisions[station]
+	s.revisions[station]++
+	s.revisedWhole[station].any = s.revisions[station]
 }
 
 // reviseAwaited notes a vouch or another reply, which concerns only the sensors that were waiting for the station.
 func (s *Store) reviseAwaited(station int32) {
-	s.Revisions[station]++
-	s.revisedWhole[station].reply = s.Revisions[station]
+	s.revisions[station]++
+	s.revisedWhole[station].reply = s.revisions[station]
 }
 
 // reviseOne notes a change that concerns only one.
 func (s *Store) reviseOne(station, sensor int32) {
-	s.Revisions[station]++
-	s.revised[sensor] = s.Revisions[station]
+	s.revisions[station]++
+	s.revised[sensor] = s.revisions[station]
 }
 
 // Unchanged reports whether nothing has happened to some sensors of a station since it had that revision.
@@ -29,7 +29,7 @@ func (s *Store) reviseOne(station, sensor int32) {
 // A frame that speaks of other sensors may still have ended its silence, or narrowed the doubt about its clock.
 func (s *Store) Unchanged(station int32, sensors []int32, since uint32, awaits bool) bool {
 	// Revisions wrap around. One that is so old as to seem new costs only a read.
-	later, whole := s.Revisions[station]-since, s.revisedWhole[station]
+	later, whole := s.revisions[station]-since, s.revisedWhole[station]
 	if whole.any-since-1 < later || awaits && whole.reply-since-1 < later {
 		return false
 	}

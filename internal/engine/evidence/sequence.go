@@ -176,7 +176,7 @@ func (c *Cursor) furthest() Cursor {
 // GiveUpOnLost moves a station past waiting frames whose process is lost, and so will never fill the gap.
 // A server that copied this one is there already, and would disagree with it for good.
 func (s *Store) GiveUpOnLost(now clock.Time, station int32) {
-	if c := s.Stations[station].Cursor; len(c.waiting) > 0 {
+	if c := s.stations[station].Cursor; len(c.waiting) > 0 {
 		if p := c.furthest().Process; p != c.Process && now >= p.OverdueAt() {
 			s.dropWaiting(now, c)
 		}
@@ -193,7 +193,7 @@ func (s *Store) dropWaiting(now clock.Time, c *Cursor) {
 func (s *Store) unsync(now clock.Time, c *Cursor) {
 	if c.Synced {
 		s.forgetSamples(c.station)
-		c.Synced, s.Stations[c.station].OwedSince = false, now
+		c.Synced, s.stations[c.station].OwedSince = false, now
 	}
 }
 
@@ -216,12 +216,12 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 		return
 	}
 	switch {
-	case c.Digest != s.Stations[c.station].WantedDigest || !s.fits(c.station, r.Frame):
+	case c.Digest != s.stations[c.station].WantedDigest || !s.fits(c.station, r.Frame):
 		s.unsync(now, c)
 	case !r.Snapshot && !c.Synced:
 	default:
 		c.Synced = true
-		edited := s.Stations[c.station].beforeEdit != nil
+		edited := s.stations[c.station].beforeEdit != nil
 		s.takeBack(c.station, r)
 		if s.observe(now, c.station, r.dating, r.Sampling) {
 			s.RelatedAt = now

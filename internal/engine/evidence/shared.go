@@ -6,7 +6,7 @@ type SharedCost struct{ Pushes, Stations []float32 }
 // TakeSharedCost returns what has been spent since it was last called.
 func (s *Store) TakeSharedCost() SharedCost {
 	taken := s.shared
-	s.shared = SharedCost{make([]float32, len(s.Sensors)), make([]float32, len(s.Stations))}
+	s.shared = SharedCost{make([]float32, len(s.sensors)), make([]float32, len(s.stations))}
 	return taken
 }
 
@@ -17,6 +17,6 @@ func (s *Store) spendAtStation(station int32, cost float64) {
 
 func (s *Store) spendOnPush(sensor int32) {
 	s.Totals.Pushes++
-	s.Totals.SensorCost += s.Sensors[sensor].Cost
-	s.shared.Pushes[sensor] += float32(s.Sensors[sensor].Cost)
+	s.Totals.SensorCost += s.sensors[sensor].Cost
+	s.shared.Pushes[sensor] += float32(s.sensors[sensor].Cost)
 }

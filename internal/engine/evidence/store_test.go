@@ -63,7 +63,7 @@ func (b *bench) commit(k int64, a *breach.Amendment) {
 
 func (b *bench) hearUnlogged(k int64, f wire.Frame) {
 	b.t.Helper()
-	state := &b.Stations[0]
+	state := &b.stations[0]
 	f.Station, f.Incarnation, f.Seq, f.Digest, f.Sampling = "s", max(f.Incarnation, state.Incarnation), state.Seq+1, state.WantedDigest, midway(k)
 	if b.take(k, f); !state.Synced || state.Seq != f.Seq {
 		b.t.Fatalf("%+v was not applied", f)
@@ -85,7 +85,7 @@ func (b *bench) vouch(k int64, behind ...wire.Behind) {
 
 func (b *bench) expect(sensor int32, instant clock.Time, lo, hi float64) {
 	b.t.Helper()
-	view := b.View(b.Sensors[sensor].SampleGroup, Instant{At: instant})
+	view := b.View(b.sensors[sensor].SampleGroup, Instant{At: instant})
 	if got, _, _ := view.At(sensor); got.Lo > lo || got.Hi < hi || got.Width() > hi-lo+1e-9 {
 		b.t.Errorf("at %v sensor %d is in %v, want [%g, %g]", time.Duration(instant), sensor, got, lo, hi)
 	}
@@ -157,7 +157,7 @@ func TestDoubtedRateIsSetAsideUntilItsStationClearsItOrRestarts(t *testing.T) {
 	if b.hear(3, doubt); b.alarms != 0 {
 		t.Error("a doubt was logged")
 	}
-	restart := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Health: []wire.Health{{Sensor: rated}}}
+	restart := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.stations[0].WantedDigest, Health: []wire.Health{{Sensor: rated}}}
 	b.Take(midway(4), 1, Moment{midway(4), midway(4)}, &Batch{Arrivals: []Arrival{{Process: 2, Move: 1, Frames: []wire.Frame{restart}}}}, b)
 	if b.commit(4, b.Amendment(math.MaxInt, false)); b.alarms != 1 {
 		t.Error("a restart cleared the doubt")
@@ -166,7 +166,7 @@ func TestDoubtedRateIsSetAsideUntilItsStationClearsItOrRestarts(t *testing.T) {
 
 func TestProbeOfAnOldSampleIsNeitherReplacedNorAnsweredByOneOfNewerSamples(t *testing.T) {
 	b := newBench(t)
-	old, probe := b.View(0, Instant{At: midway(1)}), &b.Probes[rated]
+	old, probe := b.View(0, Instant{At: midway(1)}), &b.probes[rated]
 	if b.RecordProbe(midway(5), ProbeRequest{Sensor: rated, From: 5, Through: 5}); !probe.Skips(&old) {
 		t.Error("a probe of sample 5 is waited for, to learn sample 1")
 	}
@@ -206,7 +206,7 @@ func TestRestartedStationLosesItsSamples(t *testing.T) {
 func TestPromiseWithoutAFiniteBandCountsAsNone(t *testing.T) {
 	b := newBench(t)
 	b.hear(0, wire.Frame{Promises: []wire.Standing{{Sensor: unrated, Seq: 1, Promise: wire.Promise{Number: 3, Hi: 60, Slope: float32(math.NaN())}}}})
-	if b.Sensors[unrated].Promise.Live() {
+	if b.sensors[unrated].Promise.Live() {
 		t.Error("the promise was kept")
 	}
 }
@@ -231,7 +231,7 @@ func TestFrameDoesNotFitIfItNamesAStrangerOrAnImpossibleTime(t *testing.T) {
 
 func TestFrameOfALostCopyDoesNotWaitForEver(t *testing.T) {
 	b := newBench(t)
-	station := &b.Stations[0]
+	station := &b.stations[0]
 	copied := wire.Frame{Station: station.Name, Incarnation: station.Incarnation + 1, Seq: 2}
 	now := midway(11)
 	b.Take(now, 1, Moment{now, now}, &Batch{Arrivals: []Arrival{{Process: 99, Frames: []wire.Frame{copied}}}}, b)
@@ -251,8 +251,8 @@ func TestSampleGroupStillCarriesAfterACopyOrANewInventory(t *testing.T) {
 	copied.Import(now, now, Moment{now, now}, new(b.Export(Instant{At: now}, b.Cursors[0])), b)
 	successor.Succeed(now, b.Store)
 	for name, s := range map[string]*Store{"original": b.Store, "copy": copied, "successor": successor} {
-		if !s.Sensors[unrated].Carried() || !s.SampleGroups[0].Carries {
-			t.Errorf("the %s has the promise %+v, and Carries is %v", name, s.Sensors[unrated].Promise, s.SampleGroups[0].Carries)
+		if !s.sensors[unrated].Carried() || !s.sampleGroups[0].Carries {
+			t.Errorf("the %s has the promise %+v, and Carries is %v", name, s.sensors[unrated].Promise, s.sampleGroups[0].Carries)
 		}
 	}
 }
@@ -274,7 +274,7 @@ func TestUnreachableSensorLosesEvenASampleThatIsStillItsLatest(t *testing.T) {
 func TestProbeIsNotRepeatedToAProcessThatIsBehind(t *testing.T) {
 	b := newBench(t)
 	probe := func(k int64) bool { return b.RecordProbe(midway(k), ProbeRequest{Sensor: rated, From: k, Through: k}) }
-	b.Stations[0].Process.backlog.add(midway(1), 2*mostBacklog)
+	b.stations[0].Process.backlog.add(midway(1), 2*mostBacklog)
 	if first, repeat, later := probe(1), probe(2), probe(10); !first || repeat || !later {
 		t.Errorf("the first is sent: %v, its repeat: %v, and one when the backlog has faded: %v", first, repeat, later)
 	}

@@ -16,36 +16,36 @@ const stationsPerCopier = 256
 // so it only copies memory, and on every core.
 func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 	var synced []int32
-	silentSince := make([]clock.Time, len(last.Stations))
-	for i := range int32(len(last.Stations)) {
-		if last.Stations[i].Synced {
+	silentSince := make([]clock.Time, len(last.stations))
+	for i := range int32(len(last.stations)) {
+		if last.stations[i].Synced {
 			synced = append(synced, i)
 		}
-		silentSince[i] = min(now, last.Stations[i].OwedSince)
+		silentSince[i] = min(now, last.stations[i].OwedSince)
 		if at, since := last.SilentAt(i); now >= at {
 			silentSince[i] = min(now, since)
 		}
 	}
 	s.bind(now, last.Field)
 	s.stops = last.stops
-	s.ClockLosses, sampleGroups = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.SampleGroups))
+	s.ClockLosses, sampleGroups = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.sampleGroups))
 	if s.offers.succeed(last.offers); last.timings != nil {
-		s.timings = make([]timing, len(s.Sensors))
+		s.timings = make([]timing, len(s.sensors))
 	}
 	if last.anchors != nil {
-		s.anchors = make([]anchor, len(s.Sensors))
+		s.anchors = make([]anchor, len(s.sensors))
 	}
 	var copying sync.WaitGroup
 	for some := range slices.Chunk(synced, stationsPerCopier) {
 		copying.Go(func() {
 			for _, was := range some {
-				s.inheritStation(now, last, &last.Stations[was], sampleGroups)
+				s.inheritStation(now, last, &last.stations[was], sampleGroups)
 			}
 		})
 	}
 	copying.Wait()
-	for i := range last.Stations {
-		if old := &last.Stations[i]; !old.Synced {
+	for i := range last.stations {
+		if old := &last.stations[i]; !old.Synced {
 			s.inheritSilence(last, old, silentSince[i])
 			s.inheritTraces(last, i)
 		}
@@ -59,7 +59,7 @@ func (s *Store) inheritStation(now clock.Time, last *Store, old *Station, sample
 	if old.station < 0 {
 		return
 	}
-	state := &s.Stations[old.station]
+	state := &s.stations[old.station]
 	if old.Digest != state.WantedDigest {
 		s.setAside(last, old)
 		return
@@ -68,17 +68,17 @@ func (s *Store) inheritStation(now clock.Time, last *Store, old *Station, sample
 	state.stationClock = old.stationClock
 	for b := range state.EndSampleGroup - state.FirstSampleGroup {
 		sampleGroups[state.FirstSampleGroup+b] = old.FirstSampleGroup + b
-		s.inheritSampleGroup(now, last, &last.SampleGroups[old.FirstSampleGroup+b], state.FirstSampleGroup+b)
+		s.inheritSampleGroup(now, last, &last.sampleGroups[old.FirstSampleGroup+b], state.FirstSampleGroup+b)
 	}
 }
 
 // inheritSampleGroup copies sensors that may differ only in their costs, latencies and marks of service.
 func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGroup, index int32) {
-	to := &s.SampleGroups[index]
+	to := &s.sampleGroups[index]
 	to.Troubled, to.SlowestLag, to.Carries, to.LastProbe = from.Troubled, from.SlowestLag, from.Carries, from.LastProbe
 	to.timing = from.timing
-	copy(s.Sensors[to.First:to.End], last.Sensors[from.First:])
-	copy(s.Probes[to.First:to.End], last.Probes[from.First:])
+	copy(s.sensors[to.First:to.End], last.sensors[from.First:])
+	copy(s.probes[to.First:to.End], last.probes[from.First:])
 	copy(s.lagsMs[to.First:to.End], last.lagsMs[from.First:])
 	copy(s.sketches[to.First:to.End], last.sketches[from.First:])
 	if last.timings != nil {
@@ -97,10 +97,10 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 		copy(s.row(to, k), last.row(from, k))
 	}
 	for i := to.First; i < to.End; i++ {
-		s.Sensors[i].SampleGroup, s.Sensors[i].Cost = index, s.Inventory.Numbers(i).Cost
-		s.probeTags[i].through = uint32(s.Probes[i].Through)
+		s.sensors[i].SampleGroup, s.sensors[i].Cost = index, s.Inventory.Numbers(i).Cost
+		s.probeTags[i].through = uint32(s.probes[i].Through)
 		// A request names a sensor by its place in a layout, so one that has yet to reach its gateway is lost, and must be made again.
-		if p := &s.Probes[i]; p.InFlight && now.Sub(p.SentAt) < Slack {
+		if p := &s.probes[i]; p.InFlight && now.Sub(p.SentAt) < Slack {
 			*p = Probe{}
 		}
 	}
@@ -109,13 +109,13 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 // Remark takes an inventory of the same layout, in which other sensors may be out of service.
 func (s *Store) Remark(inv *inventory.Inventory) {
 	s.Inventory = inv
-	for i := range s.Sensors {
-		sensor := &s.Sensors[i]
+	for i := range s.sensors {
+		sensor := &s.sensors[i]
 		if out := inv.IsOutOfService(int32(i)); out != sensor.OutOfService {
-			sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+			sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
 			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
-			s.Probes[i].forget()
+			s.probes[i].forget()
 			s.forgetSensor(int32(i))
 			s.summarize(sampleGroup)
 			s.changed(sampleGroup.Station)

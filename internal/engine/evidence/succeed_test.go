@@ -30,7 +30,7 @@ func TestNewInventoryForgetsOnlyTheProbesThatMayNotHaveLeft(t *testing.T) {
 	b := newBench(t)
 	b.RecordProbe(midway(0), ProbeRequest{Sensor: rated})
 	b.RecordProbe(midway(0).Add(-2*Slack), ProbeRequest{Sensor: unrated})
-	if b.edit(func(s *inventory.Sensor) { s.Cost = 5 }); b.Probes[rated].InFlight || !b.Probes[unrated].InFlight {
-		t.Errorf("the probes are %+v", b.Probes)
+	if b.edit(func(s *inventory.Sensor) { s.Cost = 5 }); b.probes[rated].InFlight || !b.probes[unrated].InFlight {
+		t.Errorf("the probes are %+v", b.probes)
 	}
 }

@@ -35,7 +35,7 @@ func (s *Store) timingOf(sensor int32) *timing {
 func (s *Store) setTiming(sensor int32, lateness wire.Lateness, unreadUntil clock.Time) {
 	if t := (timing{lateness, unreadUntil}); t != *s.timingOf(sensor) {
 		if s.timings == nil {
-			s.timings = make([]timing, len(s.Sensors))
+			s.timings = make([]timing, len(s.sensors))
 		}
 		s.timings[sensor] = t
 	}
@@ -60,8 +60,8 @@ func (s *Store) takeTimings(station int32, f *wire.Frame) {
 }
 
 func (s *Store) joinTimings(station int32) {
-	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
-		sampleGroup := &s.SampleGroups[b]
+	for b := s.stations[station].FirstSampleGroup; b < s.stations[station].EndSampleGroup; b++ {
+		sampleGroup := &s.sampleGroups[b]
 		sampleGroup.timing = timing{}
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
 			sampleGroup.timing.join(s.timingOf(i))
@@ -120,15 +120,15 @@ func (sensor *Sensor) Fed() bool { return sensor.isFed }
 
 // unreadSamples is 1 if the sensor was lately found not to have been asked for sample k, so that a probe for that gets the one before.
 func (s *Store) unreadSamples(sensor int32, k int64) int64 {
-	state := &s.Sensors[sensor]
+	state := &s.sensors[sensor]
 	until := s.timingOf(sensor).unreadUntil
-	return int64(bit(until != 0 && until.Sample(s.SampleGroups[state.SampleGroup].SampleLength) == k))
+	return int64(bit(until != 0 && until.Sample(s.sampleGroups[state.SampleGroup].SampleLength) == k))
 }
 
 // samplesShort is 1 if a report of the sample before k may be all that a probe for k gets. A device that is waiting for its turn
 // replies with that one, and its frame cannot say so if the device has been read by the time that it leaves.
 func (s *Store) samplesShort(sensor int32, r *wire.Report, k int64) int64 {
-	if !r.Pushed && s.SampleGroups[s.Sensors[sensor].SampleGroup].Timed() {
+	if !r.Pushed && s.sampleGroups[s.sensors[sensor].SampleGroup].Timed() {
 		return 1
 	}
 	return s.unreadSamples(sensor, k)

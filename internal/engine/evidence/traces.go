@@ -34,8 +34,8 @@ func (e *Edition) keeps(station *Station) bool {
 
 // Departing has the traces of the sensors that leave for other slices.
 func (s *Store) Departing(now clock.Time, e *Edition) (departing []Trace) {
-	for n := range int32(len(s.Stations)) {
-		if e.keeps(&s.Stations[n]) {
+	for n := range int32(len(s.stations)) {
+		if e.keeps(&s.stations[n]) {
 			continue
 		}
 		lostSince := clock.Never
@@ -56,7 +56,7 @@ func (s *Store) Departing(now clock.Time, e *Edition) (departing []Trace) {
 // lostSince is Never unless they leave a lost station, whose silence they take along.
 func (s *Store) traces(now clock.Time, station int32, lostSince clock.Time, wanted func(*Sensor) bool) (all []Trace) {
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
-		sensor := &s.Sensors[i]
+		sensor := &s.sensors[i]
 		if wanted != nil && !wanted(sensor) {
 			continue
 		}
@@ -91,7 +91,7 @@ func (s *Store) Adopt(at Moment, partition uint64, traces []Trace) {
 			continue
 		}
 		if index, found := trace.In(s.Inventory); found {
-			if s.importAnchor(at.Earliest, index, trace.Anchor); !s.Sensors[index].gaveValue {
+			if s.importAnchor(at.Earliest, index, trace.Anchor); !s.sensors[index].gaveValue {
 				s.adoptSilence(at, index, trace)
 			}
 		}
@@ -109,7 +109,7 @@ func (s *Store) ImportTraces(at Moment, x *Extract) {
 }
 
 func (s *Store) adoptSilence(at Moment, index int32, trace *Trace) {
-	if sensor := &s.Sensors[index]; trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
+	if sensor := &s.sensors[index]; trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
 		sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Latest.Add(-trace.SilentFor)), true
 		s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
 		s.changed(s.StationOf(index))
@@ -119,14 +119,14 @@ func (s *Store) adoptSilence(at Moment, index int32, trace *Trace) {
 // inheritTraces is for a station of another store, whose evidence was not copied.
 func (s *Store) inheritTraces(from *Store, station int) {
 	for i := from.Inventory.Stations[station].First; i < from.Inventory.Stations[station].End; i++ {
-		was, index, found := &from.Sensors[i], i, from.Layout.ID == s.Layout.ID
+		was, index, found := &from.sensors[i], i, from.Layout.ID == s.Layout.ID
 		if !found && (was.gaveValue || was.anchored || was.latestSeq != 0) {
 			index, found = breach.KeyOf(new(from.Inventory.At(i))).In(s.Inventory)
 		}
 		if !found {
 			continue
 		}
-		s.Sensors[index].gaveValue = was.gaveValue
+		s.sensors[index].gaveValue = was.gaveValue
 		if a, found := from.anchorOf(i); found && from.Inventory.Numbers(i).MaxRate == s.Inventory.Numbers(index).MaxRate {
 			s.setAnchor(index, a)
 		}
@@ -136,7 +136,7 @@ func (s *Store) inheritTraces(from *Store, station int) {
 // Inherit takes over what outlives a generation.
 func (s *Store) Inherit(from *Store) {
 	s.stops = from.stops
-	for station := range from.Stations {
+	for station := range from.stations {
 		s.inheritTraces(from, station)
 	}
 	s.inheritBreaches(from)

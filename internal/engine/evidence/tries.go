@@ -9,7 +9,7 @@ func (s *Store) NoteTry(at clock.Time, probed int32) {
 		tried = request.Sensors
 	}
 	for _, index := range tried {
-		if sensor := &s.Sensors[index]; !sensor.Heard && !sensor.tried {
+		if sensor := &s.sensors[index]; !sensor.Heard && !sensor.tried {
 			sensor.tried, sensor.triedAt = true, at
 		}
 	}

@@ -30,7 +30,7 @@ type SensorTrouble struct{ Unreachable, OutOfRange bool }
 
 // Trouble looks at every station. It is good until the store next changes.
 func (s *Store) Trouble(now clock.Time) *Trouble {
-	for station := range int32(len(s.Stations)) {
+	for station := range int32(len(s.stations)) {
 		s.TroubleAt(now, station)
 	}
 	return &s.trouble
@@ -65,12 +65,12 @@ func relistAt(now clock.Time) clock.Time {
 }
 
 func (s *Store) listTrouble(now clock.Time, station int32) {
-	t, state, lost := &s.trouble, &s.Stations[station], s.Lost(now, station)
+	t, state, lost := &s.trouble, &s.stations[station], s.Lost(now, station)
 	own := &t.stations[station]
 	was := own.some
 	*own = stationTrouble{until: relistAt(now)}
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
-		sampleGroup := &s.SampleGroups[b]
+		sampleGroup := &s.sampleGroups[b]
 		var view View
 		if lost {
 			view = s.View(b, Instant{At: now})
@@ -79,7 +79,7 @@ func (s *Store) listTrouble(now clock.Time, station int32) {
 			// A long period's sample is still the latest, and its sensor is not overdue however long its station has been silent.
 			lost := lost && (sampleGroup.Kind != wire.Periodic || !view.knows(i))
 			found := SensorTrouble{Unreachable: lost}
-			if sensor := &s.Sensors[i]; s.Lag(i) == Unhealthy {
+			if sensor := &s.sensors[i]; s.Lag(i) == Unhealthy {
 				found = SensorTrouble{lost || sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue, sensor.Named}
 			}
 			t.Sensors[i], own.some = found, own.some || found != SensorTrouble{}
@@ -95,7 +95,7 @@ func (v *View) knows(sensor int32) bool {
 
 // Lost reports whether a station has been silent for so long that its sensors are unreachable, once their evidence has ended.
 func (s *Store) Lost(now clock.Time, station int32) bool {
-	if state := &s.Stations[station]; state.OnDemand && state.Synced && now.Sub(state.lostSince()) >= Overdue {
+	if state := &s.stations[station]; state.OnDemand && state.Synced && now.Sub(state.lostSince()) >= Overdue {
 		return true // It may have been asked for a reply only much later.
 	}
 	at, since := s.SilentAt(station)
@@ -110,13 +110,13 @@ func (s *Store) passOnSilence(now clock.Time, station int32) {
 	}
 	s.listTrouble(now, station)
 	_, since := s.SilentAt(station)
-	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
-		sampleGroup := &s.SampleGroups[b]
+	for b := s.stations[station].FirstSampleGroup; b < s.stations[station].EndSampleGroup; b++ {
+		sampleGroup := &s.sampleGroups[b]
 		if sampleGroup.Kind != wire.Periodic || !sampleGroup.Fed && !sampleGroup.Timed() {
 			continue
 		}
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
-			if sensor := &s.Sensors[i]; sensor.Heard && !sensor.OutOfService && s.trouble.Sensors[i].Unreachable {
+			if sensor := &s.sensors[i]; sensor.Heard && !sensor.OutOfService && s.trouble.Sensors[i].Unreachable {
 				sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, since), true
 			}
 		}
@@ -126,9 +126,9 @@ func (s *Store) passOnSilence(now clock.Time, station int32) {
 
 // InheritsSilence reports whether some sensor counts as silent only on the word of an earlier start of its station.
 func (s *Store) InheritsSilence(station int32) bool {
-	state := &s.Stations[station]
-	for _, b := range s.SampleGroups[state.FirstSampleGroup:state.EndSampleGroup] {
-		if b.Troubled && slices.ContainsFunc(s.Sensors[b.First:b.End], func(sensor Sensor) bool { return sensor.silenceInherited }) {
+	state := &s.stations[station]
+	for _, b := range s.sampleGroups[state.FirstSampleGroup:state.EndSampleGroup] {
+		if b.Troubled && slices.ContainsFunc(s.sensors[b.First:b.End], func(sensor Sensor) bool { return sensor.silenceInherited }) {
 			return true
 		}
 	}

@@ -32,7 +32,7 @@ func TestRecoveryAndAReadingOutOfRangeAreListedAtOnce(t *testing.T) {
 // A count that the rate had settled must be read again. Any frame revises its station, but this news can also come without one.
 func TestBrokenRateRevisesItsStation(t *testing.T) {
 	b := newBench(t)
-	before := b.Revisions[0]
+	before := b.revisions[0]
 	b.breachesOf(rated).logged.Rate = new(breach.RateOf(new(b.Inventory.At(rated))))
 	if b.judge(rated); b.Unchanged(0, []int32{rated}, before, false) {
 		t.Error("it did not")
@@ -76,7 +76,7 @@ func TestCopyKnowsThatASilenceIsInherited(t *testing.T) {
 		copied.Open(now)
 		copied.Import(now, now, Moment{now, now}, new(b.Export(Instant{At: now}, b.Cursors[0])), b)
 		if !copied.Trouble(now).Sensors[rated].Unreachable || copied.InheritsSilence(0) != restarted {
-			t.Errorf("with a restart (%v), the copy has %+v", restarted, copied.Sensors[rated])
+			t.Errorf("with a restart (%v), the copy has %+v", restarted, copied.sensors[rated])
 		}
 	}
 }
@@ -102,7 +102,7 @@ func TestNewsOfASilenceThatWasHeldUpDoesNotRestartIt(t *testing.T) {
 		}
 		frame := wire.Frame{Station: "s", Incarnation: 1, Seq: 2, Sampling: midway(3), Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: time.Second}}}
 		b.Take(midway(10), 1, sealed, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, EchoAge: 8 * time.Second, Held: time.Second, Frames: []wire.Frame{frame}}}}, b)
-		if since := b.Sensors[rated].SilentSince; since.Sub(midway(2)).Abs() > Slack {
+		if since := b.sensors[rated].SilentSince; since.Sub(midway(2)).Abs() > Slack {
 			t.Errorf("with the clocks related (%v), it is silent since %v", related, time.Duration(since))
 		}
 	}
@@ -153,7 +153,7 @@ func TestDeviceThatWasLostWithItsStationIsUnreachableUntilItIsHeard(t *testing.T
 			t.Errorf("back at %d s: %+v", back, sensors)
 		}
 		b.hear(back, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 1, Sample: back, Values: []float64{50}}}})
-		if b.Sensors[rated].SilentSince != clock.Never {
+		if b.sensors[rated].SilentSince != clock.Never {
 			t.Error("it is still silent once it is heard")
 		}
 	}

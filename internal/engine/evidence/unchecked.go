@@ -15,7 +15,7 @@ const RecheckEvery = time.Minute
 // awaitsCheck is false for a sensor that cannot be read. That one stands at its limits, like any that is silent.
 func (v *View) awaitsCheck(index int32) bool {
 	const lasts = RecheckEvery + Overdue
-	sensor, last, now := &v.store.Sensors[index], &v.store.Probes[index], max(v.at, v.store.now)
+	sensor, last, now := &v.store.sensors[index], &v.store.probes[index], max(v.at, v.store.now)
 	if sensor.latestSeq != 0 && v.Known {
 		sample := sensor.LatestSample
 		if v.sampleGroup.Kind == wire.Live {

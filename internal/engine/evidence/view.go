@@ -37,14 +37,14 @@ type Instant = clock.Instant
 
 // SamplingClock bounds a station's sampling clock at an instant, if that has been related to this server's.
 func (s *Store) SamplingClock(station int32, instant Instant) (earliest, latest clock.Time, known bool) {
-	state := &s.Stations[station]
+	state := &s.stations[station]
 	earliest, latest = state.bounds(instant.At)
 	return earliest, latest.Add(instant.Hidden), state.sampling.Known()
 }
 
 // View returns a sample group as it was at an instant.
 func (s *Store) View(sampleGroup int32, at Instant) View {
-	b, instant := &s.SampleGroups[sampleGroup], at.At
+	b, instant := &s.sampleGroups[sampleGroup], at.At
 	earliest, latest, known := s.SamplingClock(b.Station, at)
 	if !known {
 		return View{at: instant, store: s, sampleGroup: b}
@@ -90,7 +90,7 @@ func (v *View) At(sensor int32) (interval.Interval, Basis, uint32) {
 	if c := &v.row[sensor-v.sampleGroup.First]; c.holds(v.Last) {
 		return c.Interval, Basis(c.mark & 1), c.mark >> 1
 	}
-	widened, seq := v.store.Sensors[sensor].widened(v.Last, v.sampleGroup, v.Limits(sensor))
+	widened, seq := v.store.sensors[sensor].widened(v.Last, v.sampleGroup, v.Limits(sensor))
 	return widened, Missing, seq
 }
 
@@ -135,7 +135,7 @@ func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest
 		have, seq, _ := v.live(sensor)
 		return have, Missing, seq
 	}
-	state, limits, own := &v.store.Sensors[sensor], v.Limits(sensor), v.Of(sensor)
+	state, limits, own := &v.store.sensors[sensor], v.Limits(sensor), v.Of(sensor)
 	if !v.Known || own.Last-own.First > v.sampleGroup.rowMask {
 		return limits, Missing, 0
 	}

@@ -28,7 +28,7 @@ func TestReportsCountTowardsTheGapAlthoughTheyShareTheirMessages(t *testing.T) {
 
 func TestOrdersWaitForTheGapUnlessTheyAnswerAFrame(t *testing.T) {
 	r := newRecorder(t)
-	frame := wire.Frame{Station: "a", Incarnation: 1, Seq: 1, Snapshot: true, Digest: r.store.Stations[0].WantedDigest}
+	frame := wire.Frame{Station: "a", Incarnation: 1, Seq: 1, Snapshot: true, Digest: r.store.Station(0).WantedDigest}
 	r.say(1, frame)
 	r.arrivedAt(r.self)
 	r.Flush(r.now, r.now)

@@ -100,7 +100,7 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 	g.dropHeldAcks()
 	g.offering = offering{}
 	g.departures, g.unacknowledged = nil, map[int32]*wire.Report{}
-	g.store, g.needs, g.outbox = store, make([]vouchNeed, len(store.SampleGroups)), outbox{slots: make([]int32, len(store.Stations))}
+	g.store, g.needs, g.outbox = store, make([]vouchNeed, store.NumSampleGroups()), outbox{slots: make([]int32, store.NumStations())}
 	for sampleGroup, was := range from {
 		if was >= 0 {
 			g.needs[sampleGroup] = old[was]
@@ -111,12 +111,12 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 
 // Holds reports whether a station's orders go through this server.
 func (g *Gateway) Holds(station int32) bool {
-	return g.linkOf(g.store.Stations[station].Process) != nil
+	return g.linkOf(g.store.Station(station).Process) != nil
 }
 
 // MayHold is a quicker Holds, which ignores a link that has just closed.
 func (g *Gateway) MayHold(station int32) bool {
-	p := g.store.Stations[station].Process
+	p := g.store.Station(station).Process
 	return p != nil && p.Gateway == g.self
 }
 

@@ -72,7 +72,7 @@ func TestOnlyMessagesThatCanBeUsedArePassedOn(t *testing.T) {
 func TestOrdersFollowTheNewestConnectionOfAProcess(t *testing.T) {
 	r := newRecorder(t)
 	r.LinkUp(r.now, 2)
-	r.say(2, wire.Frame{Station: "a", Incarnation: 1, Seq: 1, Snapshot: true, Digest: r.store.Stations[0].WantedDigest})
+	r.say(2, wire.Frame{Station: "a", Incarnation: 1, Seq: 1, Snapshot: true, Digest: r.store.Station(0).WantedDigest})
 	r.say(1)
 	r.LinkDown(1)
 	r.arrivedAt(r.self)

@@ -60,8 +60,8 @@ func (g *Gateway) SetPromptOffers(offers int) { g.promptOffers = offers }
 
 // acknowledge uses a push's acknowledgement, which is free, to give the sensor a promise that suits today's demand.
 func (g *Gateway) acknowledge(now clock.Time, station, sensor int32, r *wire.Report) {
-	state, o := &g.store.Sensors[sensor], &g.offering
-	c := choice{sensor: sensor, station: station, incarnation: g.store.Stations[station].Incarnation, push: r, limits: state.Limits, ack: wire.Command{Sensor: r.Sensor}}
+	state, o := g.store.Sensor(sensor), &g.offering
+	c := choice{sensor: sensor, station: station, incarnation: g.store.Station(station).Incarnation, push: r, limits: state.Limits, ack: wire.Command{Sensor: r.Sensor}}
 	if !state.OutOfService {
 		c.ack.Terms = g.policy.Terms(now, sensor, true)
 	}
@@ -112,14 +112,14 @@ func (g *Gateway) orderChoices(made []choice) (rest []choice) {
 	for n < len(made) && made[n].station == station && made[n].incarnation == incarnation {
 		n++
 	}
-	if s := &g.store.Stations[station]; !s.Synced || s.Incarnation != incarnation || !g.Holds(station) {
+	if s := g.store.Station(station); !s.Synced || s.Incarnation != incarnation || !g.Holds(station) {
 		return made[n:]
 	}
 	order := g.orderFor(station)
 	acks := make([]wire.Command, n, n+len(order.Commands))
 	for i := range acks {
 		c := &made[i]
-		if c.push.Seq != g.store.Sensors[c.sensor].Seq {
+		if c.push.Seq != g.store.Sensor(c.sensor).Seq {
 			c.ack.Offer = wire.Promise{}
 		}
 		g.noteOffer(c)

@@ -11,7 +11,7 @@ import (
 
 // Frame answers a frame that has become stable, if its process is at this server.
 func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f *wire.Frame, outcome evidence.Outcome) {
-	l, s := g.linkOf(from), &g.store.Stations[station]
+	l, s := g.linkOf(from), g.store.Station(station)
 	if l == nil {
 		return
 	}
@@ -48,7 +48,7 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 			r := &f.Reports[i]
 			switch sensor := first + int32(r.Sensor); {
 			case !r.Pushed:
-			case g.store.Sensors[sensor].AwaitsLog():
+			case g.store.Sensor(sensor).AwaitsLog():
 				g.unacknowledged[sensor] = r
 			default:
 				delete(g.unacknowledged, sensor)
@@ -76,7 +76,7 @@ func (g *Gateway) acknowledgeExcused(now clock.Time, station int32, f *wire.Fram
 func (g *Gateway) AcknowledgeLogged(now clock.Time) {
 	var logged []int32
 	for sensor := range g.unacknowledged {
-		if !g.store.Sensors[sensor].AwaitsLog() {
+		if !g.store.Sensor(sensor).AwaitsLog() {
 			logged = append(logged, sensor)
 		}
 	}
@@ -89,10 +89,10 @@ func (g *Gateway) AcknowledgeLogged(now clock.Time) {
 // acknowledgeLate answers a sensor's push that was held back, unless it must still wait.
 func (g *Gateway) acknowledgeLate(now clock.Time, sensor int32) {
 	r := g.unacknowledged[sensor]
-	if r == nil || g.store.Sensors[sensor].AwaitsLog() {
+	if r == nil || g.store.Sensor(sensor).AwaitsLog() {
 		return
 	}
-	if station := g.store.StationOf(sensor); g.Holds(station) && r.Seq == g.store.Sensors[sensor].Seq {
+	if station := g.store.StationOf(sensor); g.Holds(station) && r.Seq == g.store.Sensor(sensor).Seq {
 		g.acknowledge(now, station, sensor, r)
 	}
 	delete(g.unacknowledged, sensor)
@@ -104,7 +104,7 @@ func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 		return
 	}
 	probe := wire.Command{Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First), Probe: true, From: p.From, Through: p.Through}
-	if g.store.SampleGroups[g.store.Sensors[p.Sensor].SampleGroup].Kind == wire.Periodic {
+	if g.store.SampleGroup(g.store.Sensor(p.Sensor).SampleGroup).Kind == wire.Periodic {
 		probe.Terms = g.policy.Terms(now, p.Sensor, false)
 	}
 	order := g.orderFor(station)
@@ -116,7 +116,7 @@ func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 // AskVouch sends a request for a vouch that the store has found to be new, if its station is at this server.
 func (g *Gateway) AskVouch(now clock.Time, v evidence.VouchRequest) {
 	g.needs[v.SampleGroup].deadlines.note(now, v.Deadline)
-	if station := g.store.SampleGroups[v.SampleGroup].Station; g.Holds(station) {
+	if station := g.store.SampleGroup(v.SampleGroup).Station; g.Holds(station) {
 		order := g.orderFor(station)
 		if order.VouchNow = true; v.LastCall {
 			order.Patience = prospect.NoPatience
@@ -136,8 +136,8 @@ func (g *Gateway) repeatOrders(now clock.Time) {
 	if len(g.moved) == 0 {
 		return
 	}
-	for i := range int32(len(g.store.Stations)) {
-		s := &g.store.Stations[i]
+	for i := range int32(g.store.NumStations()) {
+		s := g.store.Station(i)
 		if !g.moved[s.Process] || !s.Synced || !g.Holds(i) {
 			continue
 		}
@@ -145,7 +145,7 @@ func (g *Gateway) repeatOrders(now clock.Time) {
 			g.orderFor(i).VouchNow = true
 		}
 		for sensor := g.store.Inventory.Stations[i].First; sensor < g.store.Inventory.Stations[i].End; sensor++ {
-			if p := &g.store.Probes[sensor]; p.InFlight && p.SentAt <= now && now.Sub(p.SentAt) < evidence.ProbeRetry {
+			if p := g.store.Probe(sensor); p.InFlight && p.SentAt <= now && now.Sub(p.SentAt) < evidence.ProbeRetry {
 				g.sendProbe(now, evidence.ProbeRequest{Sensor: sensor, From: p.From, Through: p.Through})
 			}
 		}

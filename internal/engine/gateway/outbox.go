@@ -22,7 +22,7 @@ type outbox struct {
 func (g *Gateway) orderFor(station int32) *wire.Order {
 	box := &g.outbox
 	if box.slots[station] == 0 {
-		box.orders = append(box.orders, wire.Order{Station: g.store.Stations[station].Name})
+		box.orders = append(box.orders, wire.Order{Station: g.store.Station(station).Name})
 		box.stations = append(box.stations, station)
 		box.slots[station] = int32(len(box.orders))
 	}
@@ -48,7 +48,7 @@ func (g *Gateway) sendOrders(now clock.Time) {
 	kept := 0
 	for i, station := range box.stations {
 		box.slots[station] = 0
-		switch l := g.linkOf(g.store.Stations[station].Process); {
+		switch l := g.linkOf(g.store.Station(station).Process); {
 		case l == nil:
 		case waits(l):
 			box.orders[kept], box.stations[kept] = box.orders[i], station

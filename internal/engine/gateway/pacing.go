@@ -15,7 +15,7 @@ func (g *Gateway) Probe(now clock.Time, p evidence.ProbeRequest) {
 	if p.Wait == 0 {
 		g.sendProbe(now, p)
 	} else {
-		heap.Push(&g.departures, clock.Due[int32]{At: g.store.Probes[p.Sensor].SentAt, Value: p.Sensor})
+		heap.Push(&g.departures, clock.Due[int32]{At: g.store.Probe(p.Sensor).SentAt, Value: p.Sensor})
 	}
 }
 
@@ -24,7 +24,7 @@ func (g *Gateway) depart(now clock.Time) {
 	for len(g.departures) > 0 && g.departures[0].At <= now {
 		next := g.departures[0]
 		heap.Pop(&g.departures)
-		if p := &g.store.Probes[next.Value]; p.InFlight && p.SentAt == next.At {
+		if p := g.store.Probe(next.Value); p.InFlight && p.SentAt == next.At {
 			g.sendProbe(now, evidence.ProbeRequest{Sensor: next.Value, From: p.From, Through: p.Through})
 		}
 	}

@@ -46,7 +46,7 @@ func TestStationSendsRowsOnlyIfItReadsItsDevicesAndThatIsFewerBytes(t *testing.T
 		pushes := s.store().Totals.Pushes
 		s.askFor(20)
 		_, bytes, _ := p.traffic()
-		if rows := s.store().Sensors[1].Carried(); rows != c.rows || rows && (bytes > 20*meters || s.store().Totals.Pushes > pushes) {
+		if rows := s.store().Sensor(1).Carried(); rows != c.rows || rows && (bytes > 20*meters || s.store().Totals.Pushes > pushes) {
 			t.Errorf("%s: rows are %t, with %d bytes and %d pushes", name, rows, bytes, s.store().Totals.Pushes-pushes)
 		}
 	}
@@ -65,7 +65,7 @@ func TestPromisesAreTriedAgainAfterManyRows(t *testing.T) {
 		return 100 * rand.New(rand.NewPCG(uint64(sensor), uint64(k))).Float64()
 	})
 	samples := 0
-	for ; s.store().Sensors[1].Carried() && samples < 1000; samples++ {
+	for ; s.store().Sensor(1).Carried() && samples < 1000; samples++ {
 		s.askFor(1)
 	}
 	if samples < 100 || samples == 1000 {
@@ -136,7 +136,7 @@ func TestRowsStayTrueThroughBadReadingsProbesAndLosses(t *testing.T) {
 						exact++
 					}
 				}
-				if s.store().Sensors[i].Carried() {
+				if s.store().Sensor(int32(i)).Carried() {
 					carried++
 				}
 			}
@@ -159,7 +159,7 @@ func TestSensorThatNoQuestionHasNeededIsNotCarried(t *testing.T) {
 			}
 		}
 	}
-	if s.askFor(3); !s.store().Sensors[1].Carried() {
+	if s.askFor(3); !s.store().Sensor(1).Carried() {
 		t.Error("the others are no longer carried")
 	}
 }
@@ -177,7 +177,7 @@ func TestStationOnASlowLinkAnswersItsFirstProbesWithARow(t *testing.T) {
 	}
 	for range 2 {
 		s.expect("a", 1, restless(1, s.now.Sample(period)))
-		if s.store().Probes[0].InFlight || !s.store().Sensors[0].Heard {
+		if s.store().Probe(0).InFlight || !s.store().Sensor(0).Heard {
 			t.Error("a sensor is still awaited")
 		}
 		s.pass(period)

@@ -169,7 +169,7 @@ func (s *site) store() *evidence.Store { return s.live()[0].store }
 
 func (s *site) station(name string) (index int32, state *evidence.Station) {
 	index, _ = s.store().Find(name)
-	return index, &s.store().Stations[index]
+	return index, s.store().Station(index)
 }
 
 // probe has every sensor of a station probed for the present sample.
@@ -212,7 +212,7 @@ func (s *site) expect(name string, sensor int, want float64) {
 }
 
 // inUse is the link that the first station's frames come through.
-func (s *site) inUse() int { return s.store().Stations[0].Process.Gateway - 1 }
+func (s *site) inUse() int { return s.store().Station(0).Process.Gateway - 1 }
 
 func afterLength(message []byte) []byte {
 	_, n := binary.Uvarint(message)

@@ -35,7 +35,7 @@ func (g *Gateway) tellTerse(l *link, d *wire.Down) {
 
 // holdAck reports whether a frame's acknowledgement can wait. A process that keeps a gap sends nothing more until it is answered.
 func (g *Gateway) holdAck(now clock.Time, l *link, station int32, f *wire.Frame) bool {
-	s := &g.store.Stations[station]
+	s := g.store.Station(station)
 	if !l.terse || l.toldGap || !f.Routine() || s.LeaseUntil <= now.Add(leaseMargin+s.Process.RoundTrip) {
 		return false
 	}
@@ -55,7 +55,7 @@ func (g *Gateway) releaseAcks(now clock.Time) {
 		return
 	}
 	for _, station := range g.outbox.stations {
-		if l := g.linkOf(g.store.Stations[station].Process); l != nil {
+		if l := g.linkOf(g.store.Station(station).Process); l != nil {
 			g.release(l)
 		}
 	}
@@ -69,7 +69,7 @@ func (g *Gateway) releaseAcks(now clock.Time) {
 
 func (g *Gateway) release(l *link) {
 	for _, station := range l.held.stations {
-		if s := &g.store.Stations[station]; s.Synced && g.linkOf(s.Process) == l {
+		if s := g.store.Station(station); s.Synced && g.linkOf(s.Process) == l {
 			g.orderFor(station).Ack = s.Seq
 		}
 	}

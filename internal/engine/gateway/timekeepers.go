@@ -111,7 +111,7 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, l *link, up *wire.Up) {
 
 // NeedsNoCheck reports whether a station's clock is this server's own, while the witnesses are elsewhere.
 func (g *Gateway) NeedsNoCheck(station int32) bool {
-	p := g.store.Stations[station].Process
+	p := g.store.Station(station).Process
 	return g.RemoteWitness() && p != nil && g.local[p.Key]
 }
 

@@ -105,10 +105,10 @@ func (n *vouchNeed) stride(now clock.Time, period time.Duration, price float32) 
 
 // renewLease puts the standing order for vouches on an order that is going out anyway. A last call keeps its own patience.
 func (g *Gateway) renewLease(now clock.Time, station int32, order *wire.Order) {
-	s := &g.store.Stations[station]
+	s := g.store.Station(station)
 	var every, deadline time.Duration
 	for b := s.FirstSampleGroup; b < s.EndSampleGroup; b++ {
-		n, period := &g.needs[b], g.store.SampleGroups[b].Period
+		n, period := &g.needs[b], g.store.SampleGroup(b).Period
 		if sampleGroupEvery := time.Duration(n.stride(now, period, float32(s.Cheapest))) * period; sampleGroupEvery > 0 && (every == 0 || sampleGroupEvery < every) {
 			every = sampleGroupEvery
 		}

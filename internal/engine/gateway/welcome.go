@@ -60,7 +60,7 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 	station, listed := g.store.Find(h.station)
 	if h.opens {
 		// The barrier has brought in every frame of a rival that any server can have used before that snapshot.
-		if listed && g.isNewSite() && g.store.Stations[station].HeardOnly(h.link.process) {
+		if listed && g.isNewSite() && g.store.Station(station).HeardOnly(h.link.process) {
 			g.outbox.add(h.link, wire.Order{Station: h.station, First: true})
 		}
 		return
@@ -77,7 +77,7 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 		g.outbox.add(h.link, wire.Order{Station: h.station, Unlisted: true})
 		return
 	}
-	s := &g.store.Stations[station]
+	s := g.store.Station(station)
 	if h.displaced && now.Sub(h.link.contestedAt) >= contestEvery {
 		g.reportContest(now, h.link, s)
 	}
@@ -120,7 +120,7 @@ func (g *Gateway) welcomeChanged(now clock.Time) {
 	g.welcomeListed(now)
 	for _, c := range g.store.Cursors {
 		station, listed := g.store.Find(c.Name)
-		if l := g.linkOf(c.Process); l != nil && g.unlisted[c.Name] != l && (!listed || c.Digest != g.store.Stations[station].WantedDigest) {
+		if l := g.linkOf(c.Process); l != nil && g.unlisted[c.Name] != l && (!listed || c.Digest != g.store.Station(station).WantedDigest) {
 			g.hear(now, hello{station: c.Name, link: l, digest: c.Digest, floor: c.Incarnation})
 		}
 	}
@@ -149,9 +149,9 @@ func (g *Gateway) mendStations(now clock.Time) {
 	if asking && g.site != nil {
 		g.missedAt = now
 	}
-	for i := range int32(len(g.store.Stations)) {
+	for i := range int32(g.store.NumStations()) {
 		g.store.GiveUpOnLost(now, i)
-		switch s := &g.store.Stations[i]; {
+		switch s := g.store.Station(i); {
 		case s.Process == nil:
 		case now >= s.Process.OverdueAt():
 			g.missedAt = now
@@ -171,7 +171,7 @@ func (g *Gateway) mendStations(now clock.Time) {
 
 // AskSnapshot is for a station whose evidence some server lacks.
 func (g *Gateway) AskSnapshot(now clock.Time, station int32) {
-	s := &g.store.Stations[station]
+	s := g.store.Station(station)
 	switch l := g.linkOf(s.Process); {
 	case l == nil:
 	case s.Digest != s.WantedDigest:

@@ -60,8 +60,8 @@ func TestReportNumbersBeginAgainInANewIncarnationLongBeforeTheyWrap(t *testing.T
 	p.Report(s.now, 0, &wire.Report{Seq: 1 << 30, Pushed: true, Sample: s.now.Sample(period), Values: []float64{10}})
 	p.reads(20)
 	s.pass(period)
-	if s.expect("a", 0, 20); state.Incarnation <= before || s.store().Sensors[0].Seq != 1 {
-		t.Errorf("incarnation %d follows %d, with report %d", state.Incarnation, before, s.store().Sensors[0].Seq)
+	if s.expect("a", 0, 20); state.Incarnation <= before || s.store().Sensor(0).Seq != 1 {
+		t.Errorf("incarnation %d follows %d, with report %d", state.Incarnation, before, s.store().Sensor(0).Seq)
 	}
 }
 
@@ -194,7 +194,7 @@ func TestIdleStationIsAskedForASnapshotUntilOneComes(t *testing.T) {
 func TestHelloIsAnsweredAfterABarrierAndAboveItsLastIncarnation(t *testing.T) {
 	r := newRecorder(t)
 	const last = 1<<wire.GenerationShift + 7
-	r.say(1, wire.Frame{Station: "a", Hello: true, Incarnation: last, Digest: r.store.Stations[0].WantedDigest})
+	r.say(1, wire.Frame{Station: "a", Hello: true, Incarnation: last, Digest: r.store.Station(0).WantedDigest})
 	if r.Flush(r.now, r.now-1); len(r.orders()) > 0 {
 		t.Fatal("it was answered before the barrier")
 	}

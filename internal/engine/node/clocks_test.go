@@ -53,8 +53,8 @@ func TestReadsAgeWhileTheirStationsClockStandsStill(t *testing.T) {
 			// Nothing proves a stop that a round trip, the ticks and the clocks' drift could hide.
 			provable := shortest > 2*linkDelay+m.downBy+20*ms
 			m.pass(time.Second)
-			for i := range m.node.store.Sensors {
-				if provable && math.IsInf(m.node.store.Sensors[i].Step, 1) {
+			for i := range m.node.store.NumSensors() {
+				if provable && math.IsInf(m.node.store.Sensor(int32(i)).Step, 1) {
 					t.Fatalf("the sound rate of point %d is distrusted", i)
 				}
 			}
@@ -135,7 +135,7 @@ func TestJumpBreaksARateUnlessAStopOfItsStationsClockExplainsIt(t *testing.T) {
 			m.offset = -rate * c.leap.Seconds()
 		}
 		m.pass(time.Second)
-		if distrusted := math.IsInf(m.node.store.Sensors[0].Step, 1); distrusted != c.broken {
+		if distrusted := math.IsInf(m.node.store.Sensor(0).Step, 1); distrusted != c.broken {
 			t.Errorf("after %s, whether the rate is distrusted is %t", name, distrusted)
 		}
 		if watched := m.readsDuring(10*time.Second) > 0; watched != c.broken {

@@ -86,7 +86,7 @@ func TestServerLearnsOfItsRemovalFromTheOthersBeats(t *testing.T) {
 func TestFieldLeavesAServerThatLacksTheInventory(t *testing.T) {
 	g := newRig(t, 1)
 	g.mustAnswer(1)
-	gateway := g.servers[0].store.Stations[0].Process.Gateway
+	gateway := g.servers[0].store.Station(0).Process.Gateway
 	other := gateway%3 + 1
 	g.buildSecond(other, other%3+1)
 	g.pass(6 * time.Second)

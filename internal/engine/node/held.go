@@ -7,7 +7,7 @@ func (n *Node) StationsHeld(now clock.Time) (held int) {
 	if !n.Ready(now) {
 		return 0
 	}
-	for station := range int32(len(n.store.Stations)) {
+	for station := range int32(n.store.NumStations()) {
 		if n.gateway.Holds(station) {
 			held++
 		}

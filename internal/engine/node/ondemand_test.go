@@ -293,8 +293,8 @@ func TestPeersRequestThatItsReplyHasOvertakenIsNotAwaited(t *testing.T) {
 	m.peerAsks(made, 0)
 	m.pass(40 * ms)
 	// Its doubt about the station's clock is longer than the read took.
-	if m.peerAsks(made, 30*ms); m.reads != 1 || m.node.store.Probes[0].InFlight {
-		t.Errorf("after %d reads it has %+v", m.reads, m.node.store.Probes[0])
+	if m.peerAsks(made, 30*ms); m.reads != 1 || m.node.store.Probe(0).InFlight {
+		t.Errorf("after %d reads it has %+v", m.reads, m.node.store.Probe(0))
 	}
 }
 
@@ -396,7 +396,7 @@ func TestWaitingQueryDropsARateThatBreaksMeanwhile(t *testing.T) {
 	before := m.ask(`sum(level{id=~"p0[0-3]."})`, 10, time.Second)
 	m.offset, m.trip = 30, 1500*ms
 	m.pass(3 * time.Second)
-	m.node.store.Sensors[40].Lag = m.trip / 2
+	m.node.store.Sensor(40).Lag = m.trip / 2
 	ticket := m.send(api.Request{Query: `sum(level{id=~"p0[0-3].|p040"})`, Accuracy: api.Within(50), DeadlineMs: 5000})
 	m.pass(200 * ms)
 	m.trip = 20 * ms

@@ -108,7 +108,7 @@ func TestSmallBudgetChecksEveryLimitInTurn(t *testing.T) {
 		m.askPaying(over, 0.5)
 	}
 	for meter := range meterCount {
-		if m.node.store.Probes[meter*pointsEach].SentAt < began {
+		if m.node.store.Probe(int32(meter*pointsEach)).SentAt < began {
 			t.Errorf("meter %d was never read again", meter)
 		}
 	}

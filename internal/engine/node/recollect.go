@@ -39,10 +39,10 @@ func (n *Node) recollect() {
 
 func (n *Node) sendRecollection(server int, asked *Recollect) {
 	r := &Recollection{From: asked.From, Next: max(0, asked.From)}
-	for ; r.Next < len(n.store.Stations) && n.store.Inventory.Stations[r.Next].First < n.store.Inventory.Stations[max(0, r.From)].First+copySensors; r.Next++ {
+	for ; r.Next < n.store.NumStations() && n.store.Inventory.Stations[r.Next].First < n.store.Inventory.Stations[max(0, r.From)].First+copySensors; r.Next++ {
 		r.Traces = append(r.Traces, n.store.Recollect(n.now, n.Partition, int32(r.Next))...)
 	}
-	r.Last = r.Next >= len(n.store.Stations)
+	r.Last = r.Next >= n.store.NumStations()
 	n.Out.ToPeer(server, &Message{Recollection: r, TracedAt: n.now})
 }
 

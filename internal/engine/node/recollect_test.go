@@ -20,7 +20,7 @@ func TestAnchorPassesFromASurvivorToTheServersThatRestarted(t *testing.T) {
 	}
 	g.pass(time.Second)
 	for _, s := range g.servers {
-		if traces := s.store.Recollect(g.now, wire.SitePartition, int32(len(s.store.Stations)-1)); len(traces) != perStation || traces[0].Anchor == nil {
+		if traces := s.store.Recollect(g.now, wire.SitePartition, int32(s.store.NumStations()-1)); len(traces) != perStation || traces[0].Anchor == nil {
 			t.Errorf("server %d has %+v", s.Self, traces)
 		}
 	}

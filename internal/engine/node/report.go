@@ -44,12 +44,12 @@ func (n *Node) Report(now clock.Time) *Report {
 	s := n.store
 	r := &Report{
 		Totals: s.Totals, Generation: n.replica.Generation(), StreamingCost: s.Layout.StreamingCost, StreamBytes: s.Layout.StreamBytes, ByteRate: s.ByteRate(now),
-		Stations: len(s.Stations), StationsAt: map[int]int{}, Pending: n.Pending(),
+		Stations: s.NumStations(), StationsAt: map[int]int{}, Pending: n.Pending(),
 	}
-	for i := range int32(len(s.Stations)) {
+	for i := range int32(s.NumStations()) {
 		if silentAt, _ := s.SilentAt(i); now < silentAt {
 			r.StationsSynced++
-			r.StationsAt[s.Stations[i].Process.Gateway]++
+			r.StationsAt[s.Station(i).Process.Gateway]++
 		}
 	}
 	for _, sensor := range s.BrokenRates() {
@@ -58,13 +58,13 @@ func (n *Node) Report(now clock.Time) *Report {
 		}
 	}
 	for i, trouble := range s.Trouble(now).Sensors {
-		if s.Sensors[i].ReadOutside() { // An operator must hear of one that cannot be stored too.
+		if s.Sensor(int32(i)).ReadOutside() { // An operator must hear of one that cannot be stored too.
 			if r.OutOfRange++; len(r.OutOfRangeSensors) < maxListed {
 				r.OutOfRangeSensors = append(r.OutOfRangeSensors, s.Inventory.ID(int32(i)))
 			}
 		}
 		if trouble.Unreachable {
-			since := s.Sensors[i].SilentSince
+			since := s.Sensor(int32(i)).SilentSince
 			if at, stationSince := s.SilentAt(s.StationOf(int32(i))); now >= at {
 				since = min(since, stationSince)
 			}
@@ -89,7 +89,7 @@ func (n *Node) TakeSharedCost() evidence.SharedCost {
 
 // EachClock visits the bounds that this server puts on the stations' sampling clocks.
 func (n *Node) EachClock(now clock.Time, visit func(station int32, earliest, latest clock.Time)) {
-	for station := int32(0); n.store != nil && int(station) < len(n.store.Stations); station++ {
+	for station := int32(0); n.store != nil && int(station) < n.store.NumStations(); station++ {
 		if earliest, latest, known := n.store.SamplingClock(station, evidence.Instant{At: now}); known {
 			visit(station, earliest, latest)
 		}
@@ -108,8 +108,8 @@ func (n *Node) watchField() {
 		return
 	}
 	var lost, returned []string
-	for i := range n.store.Stations {
-		s := &n.store.Stations[i]
+	for i := range n.store.NumStations() {
+		s := n.store.Station(int32(i))
 		switch gone := s.Process != nil && n.now >= s.Process.OverdueAt(); {
 		case gone && !n.lost[s.Name]:
 			n.lost[s.Name], lost = true, append(lost, s.Name)

@@ -84,7 +84,7 @@ func (n *Node) prefetchProbes(next []evidence.ProbeRequest) {
 // readForPeer allows for servers applying a request and a reply in either order. One that came since may be this request's own,
 // and no other would follow. And only the station can tell whether a read is still under way.
 func (n *Node) readForPeer(earliest, at clock.Time, probe evidence.ProbeRequest) {
-	if !n.store.Probes[probe.Sensor].ReadSince(earliest) {
+	if !n.store.Probe(probe.Sensor).ReadSince(earliest) {
 		n.planner.Prober.Underway.NoteProbe(at, probe)
 	}
 	n.gateway.Probe(n.now, probe)

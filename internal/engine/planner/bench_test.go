@@ -151,7 +151,7 @@ func (b *bench) hearLate(i int32, f wire.Frame, late time.Duration) {
 		return
 	}
 	b.meters[i].frames++
-	station := &b.store.Stations[i]
+	station := b.store.Station(i)
 	f.Station, f.Incarnation, f.Seq, f.Digest, f.Sampling = station.Name, 1, b.meters[i].frames, station.WantedDigest, b.now.Add(-doubt/2-late)
 	batch := evidence.Batch{Arrivals: []evidence.Arrival{{Process: 1, Move: 1, EchoAge: doubt + late, Frames: []wire.Frame{f}}}}
 	b.store.Take(b.now, 1, evidence.Moment{Earliest: b.now, Latest: b.now}, &batch, b)

@@ -75,7 +75,7 @@ func (p *replier) blameDeadbands(g *group, ceiling float64) bool {
 	for _, part := range unsettledParts(nil, g) {
 		named, members := partMembers{part: part.part}, g.members[g.parts[part.part].first:]
 		p.reader.visitMembers(p.now, p.round, g, []partMembers{part}, false, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-			banded := p.store.Sensors[sensor].Deadband(s.SampleGroup) > 0
+			banded := p.store.Sensor(sensor).Deadband(s.SampleGroup) > 0
 			isNamed := term.Lo < ceiling && (banded || o.Blocks())
 			if isNamed {
 				named.members, found = named.members|1<<slices.Index(members, sensor), found || banded

@@ -83,7 +83,7 @@ func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float
 	left, a, gain := r.replyBy.Sub(now), r.lane.Arithmetic, 0.0
 	lacking := func(price float64) float64 { return cover.Lacking(ch.candidates, (1+2*lateShare)*need, price) }
 	ch.reader.eachBargain(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-		switch state, width := &ch.store.Sensors[sensor], gainOfProbe(s, a, sensor, expectedTerm(a, sensor, term, o)); {
+		switch state, width := ch.store.Sensor(sensor), gainOfProbe(s, a, sensor, expectedTerm(a, sensor, term, o)); {
 		case !s.CanProbe(sensor, o):
 		case s.WidensOn():
 			ch.offers.Consider(s, a, sensor, term)
@@ -105,7 +105,7 @@ func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float
 
 // gainOfProbe is how much narrower a probe would make the term that is expected of a sensor.
 func gainOfProbe(s *prospect.Setting, a tally.Arithmetic, sensor int32, term interval.Interval) float64 {
-	state := &s.Store.Sensors[sensor]
+	state := s.Store.Sensor(sensor)
 	left := 2 * state.Deadband(s.SampleGroup)
 	if left == 0 {
 		return term.Width()
@@ -238,10 +238,10 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 		ch.contenders = append(ch.contenders, c)
 	}
 	ch.reader.eachBelow(now, r, g, ceiling, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-		switch state := &ch.store.Sensors[sensor]; {
+		switch state := ch.store.Sensor(sensor); {
 		case o.Prospect == prospect.Probing && term.Lo < ceiling:
 			// Its reply is a scout's that has been paid for.
-			offer(sensor, term, 0, ch.store.Probes[sensor].SentAt.Add(s.RoundTrip(state)).Sub(now))
+			offer(sensor, term, 0, ch.store.Probe(sensor).SentAt.Add(s.RoundTrip(state)).Sub(now))
 		case !s.CanProbe(sensor, o):
 		case s.WidensOn():
 			ch.offers.Consider(s, a, sensor, term)
@@ -279,7 +279,7 @@ func outdone(g *group, term interval.Interval, ceiling, deadband float64) bool {
 
 // guess is where in its term a sensor most likely is, give or take the doubt.
 func (s *shared) guess(r *round, sensor int32, term interval.Interval) (guess, doubt float64) {
-	state, anywhere := &s.store.Sensors[sensor], term.Width()/math.Sqrt(12)
+	state, anywhere := s.store.Sensor(sensor), term.Width()/math.Sqrt(12)
 	reading, known := state.Guess()
 	if !known {
 		return term.Mid(), anywhere

@@ -46,7 +46,7 @@ func (rd *reader) awaitsProbes(now clock.Time, l *layout, t *partTally) bool {
 	}
 	members := l.members[l.parts[t.part].first:]
 	for rest := t.probing; rest != 0; rest &= rest - 1 {
-		if rd.store.Probes[members[bits.TrailingZeros32(rest)]].InFlight {
+		if rd.store.Probe(members[bits.TrailingZeros32(rest)]).InFlight {
 			return true
 		}
 	}

@@ -24,7 +24,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 			p.steadySince = now // Otherwise it has succeeded the last, and has its evidence.
 		}
 		p.Prober.Underway.Use(store)
-		p.reader.startAfresh(len(store.SampleGroups))
+		p.reader.startAfresh(store.NumSampleGroups())
 	}
 	if catalog != p.catalog {
 		p.edit = edit{at: now}

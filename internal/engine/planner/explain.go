@@ -30,7 +30,7 @@ func (p *replier) explain(g *group, add func(deal.Explanation)) {
 			}
 		}
 		// Nothing is wrong with a sensor that has told both of the samples that may be current, or all that its deadband allows.
-		told := basis == evidence.Read && p.store.Sensors[sensor].Deadband(s.SampleGroup) > 0
+		told := basis == evidence.Read && p.store.Sensor(sensor).Deadband(s.SampleGroup) > 0
 		exact := have.Width() == 0 || o.Prospect == prospect.Spent && (told || s.View.First != s.View.Last)
 		// Nor with one that was read on demand in time, although no read can narrow it further.
 		inTime := o.Prospect == prospect.Hopeless && o.Why == api.WhyTooSlow && s.WidensOn() && one.seq != 0 && s.JustRead(sensor, have)

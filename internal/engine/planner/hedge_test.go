@@ -22,7 +22,7 @@ func TestPlanOfRiskyProbesCanDoWithoutOne(t *testing.T) {
 func TestPromiseThatMayLapseIsProbedWhileThereIsTime(t *testing.T) {
 	for deadlineMs, probed := range map[int][]int32{900: {0}, 3000: nil} {
 		b := newBench(t, within(1).away(600*ms))
-		b.store.Sensors[0].Promise.PushUntil = 1
+		b.store.Sensor(0).Promise.PushUntil = 1
 		b.expect(2020*ms, request("sum(load)", 5, deadlineMs), api.Answer, probed...)
 	}
 }
@@ -30,7 +30,7 @@ func TestPromiseThatMayLapseIsProbedWhileThereIsTime(t *testing.T) {
 func TestSlowBlockerIsProbedIfItsPromiseMayHaveLapsed(t *testing.T) {
 	for pushUntil, probed := range map[int64][]int32{1: {0}, wire.Forever: nil} {
 		b := newBench(t, within(1).away(1100*ms))
-		b.store.Sensors[0].Promise.PushUntil = pushUntil
+		b.store.Sensor(0).Promise.PushUntil = pushUntil
 		b.expect(2020*ms, request("min(load)", 5, 1000), api.Answer, probed...)
 	}
 }
@@ -165,7 +165,7 @@ func TestMinAmongEqualsStopsScoutingWhileALateReplyStillFits(t *testing.T) {
 	b := newBench(t, slices.Repeat([]meter{{value: 5, hi: 5}}, 200)...)
 	for i := range b.meters {
 		b.meters[i].actual = 30 * ms
-		b.store.Sensors[i].Reading = 1 // Each is hoped to lower the ceiling, and none does.
+		b.store.Sensor(int32(i)).Reading = 1 // Each is hoped to lower the ceiling, and none does.
 	}
 	if b.send(1600*ms, request("min(load)", 4, 400)); b.await().Status != api.Answer || b.now > clock.Time(1870*ms) {
 		t.Errorf("at %v got %+v", time.Duration(b.now), b.replies[0])

@@ -63,7 +63,7 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 		p := &parts[i]
 		own, first := keys[:p.size], len(g.members)-len(keys)
 		keys = keys[p.size:]
-		if deadlineMs := int64(p.deadlineMs); !p.holds(r) || p.revision != rd.store.Revisions[p.station] ||
+		if deadlineMs := int64(p.deadlineMs); !p.holds(r) || p.revision != rd.store.Revision(p.station) ||
 			deadlineMs > soonestMs && deadlineMs > outlook.VouchDeadline(p.takenAt).Milliseconds() {
 			unread = append(unread, int32(i))
 			continue

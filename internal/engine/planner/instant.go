@@ -24,7 +24,7 @@ type mover struct {
 // nearBoundary reports whether either of two samples may be current for a part at the given time.
 func (m *mover) nearBoundary(r *round, part *part, at clock.Time) (view evidence.View, near bool) {
 	view = m.store.View(part.sampleGroup, evidence.Instant{At: at, Hidden: r.instant.Hidden})
-	return view, view.First != view.Last && m.store.SampleGroups[part.sampleGroup].Kind != wire.Live
+	return view, view.First != view.Last && m.store.SampleGroup(part.sampleGroup).Kind != wire.Live
 }
 
 // clearInstant is just after the round's own if an unsettled part is near a boundary then, and no part is at the later one.

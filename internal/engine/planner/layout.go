@@ -93,13 +93,13 @@ func (l *layout) laidOut() int {
 
 // extend puts about so many more members in parts, and returns how many.
 func (rd *reader) extend(l *layout, members int) int {
-	from, had, briefs := l.laidOut(), len(l.parts), rd.store.Briefs
+	from, had, store := l.laidOut(), len(l.parts), rd.store
 	slowest, streamingCost := l.slowest, l.streamingCost
 	for i := from; i < min(from+members, len(l.members)); {
-		next := part{sampleGroup: briefs[l.members[i]].SampleGroup, first: int32(i)}
-		prefetch.Of(&rd.store.SampleGroups[next.sampleGroup].Station)
-		for end := min(i+maxPart, len(l.members)); i < end && briefs[l.members[i]].SampleGroup == next.sampleGroup; i++ {
-			brief := &briefs[l.members[i]]
+		next := part{sampleGroup: store.Brief(l.members[i]).SampleGroup, first: int32(i)}
+		prefetch.Of(&rd.store.SampleGroup(next.sampleGroup).Station)
+		for end := min(i+maxPart, len(l.members)); i < end && store.Brief(l.members[i]).SampleGroup == next.sampleGroup; i++ {
+			brief := store.Brief(l.members[i])
 			slowest, streamingCost = max(slowest, brief.Latency), streamingCost+float64(brief.StreamingCost)
 		}
 		next.end = int32(i)
@@ -107,7 +107,7 @@ func (rd *reader) extend(l *layout, members int) int {
 	}
 	l.slowest, l.streamingCost = slowest, streamingCost
 	for i := had; i < len(l.parts); i++ {
-		sampleGroup := &rd.store.SampleGroups[l.parts[i].sampleGroup]
+		sampleGroup := rd.store.SampleGroup(l.parts[i].sampleGroup)
 		l.parts[i].station, l.parts[i].period = sampleGroup.Station, sampleGroup.Period
 		l.periodic, l.onDemand = l.periodic || sampleGroup.Kind == wire.Periodic, l.onDemand || sampleGroup.Kind != wire.Periodic
 		l.fed = l.fed || sampleGroup.Fed

@@ -116,7 +116,7 @@ func (m *makeUp) findLate() {
 		if b.width <= 0 || !awaited {
 			return true
 		}
-		m.spreading = m.spreading || b.silent && m.store.Sensors[sensor].SilentSince == clock.Never && s.HasVouched()
+		m.spreading = m.spreading || b.silent && m.store.Sensor(sensor).SilentSince == clock.Never && s.HasVouched()
 		m.least = max(0, m.least-b.width)
 		if n := len(m.late) - 1; n >= 0 && b.silent && m.late[n].silent && m.late[n].station == b.station && !s.HasVouched() {
 			m.late[n].width += b.width

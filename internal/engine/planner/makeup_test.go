@@ -53,7 +53,7 @@ func TestLikelyAnswerIsBoughtAtAnyCostAlthoughNoneIsOwed(t *testing.T) {
 func TestServerThatHasHeardOfNoOrderGivesAStationItsPatience(t *testing.T) {
 	b := newBench(t, within(1).away(120*ms), within(10))
 	b.runUntil(2001 * ms)
-	link := &b.store.Stations[0].Link
+	link := &b.store.Station(0).Link
 	link.Every, link.Patience = 0, 0
 	b.deaf = true // It is waiting for the signal.
 	b.expect(2005*ms, request("sum(load)", 110, 200), api.Answer)

@@ -29,7 +29,7 @@ type partRead struct {
 
 // stillHolds reports whether a read of one of the layout's parts still stands.
 func (rd *reader) stillHolds(now clock.Time, l *layout, t *partRead) bool {
-	if revision := rd.store.Revisions[t.station]; t.revision != revision {
+	if revision := rd.store.Revision(t.station); t.revision != revision {
 		if part := &l.parts[t.part]; t.unsure || !rd.store.Unchanged(t.station, l.members[part.first:part.end], t.revision, t.awaits) {
 			return false
 		}
@@ -67,7 +67,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		rd.prefetchSensors(members, unread&^s.View.HeldOf(members))
 	}
 	s.Complete(rd.store, now, r.outlook(), part.sampleGroup)
-	*out = partTally{partRead: partRead{part: index, station: part.station, revision: rd.store.Revisions[part.station], changes: clock.Never}, Tally: a.Empty()}
+	*out = partTally{partRead: partRead{part: index, station: part.station, revision: rd.store.Revision(part.station), changes: clock.Never}, Tally: a.Empty()}
 	out.unsure = !s.View.Known || s.View.First != s.View.Last || now >= s.SilentAt
 	if a.Ranked {
 		g.ranked.settle(index, part, nil)
@@ -87,7 +87,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		}
 		if !counting {
 			out.Magnitude += max(term.Hi, -term.Lo)
-			if basis == evidence.Vouched || basis == evidence.Missing && rd.store.Sensors[sensor].Promise.Live() || s.SampleGroup.Carries && rd.store.Sensors[sensor].Carried() {
+			if basis == evidence.Vouched || basis == evidence.Missing && rd.store.Sensor(sensor).Promise.Live() || s.SampleGroup.Carries && rd.store.Sensor(sensor).Carried() {
 				stride = 1
 			}
 		}
@@ -105,7 +105,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 				} else if o.Prospect == prospect.Hopeless && o.Why == api.WhyTooSlow && s.WidensOn() && r.tolerates(g, term) {
 					o = prospect.Status{Prospect: prospect.Idle, Changes: o.Changes}
 				}
-				out.awaits = out.awaits || (basis == evidence.Missing || o.Why == api.WhySilent) && rd.store.Sensors[sensor].SilentSince == clock.Never
+				out.awaits = out.awaits || (basis == evidence.Missing || o.Why == api.WhySilent) && rd.store.Sensor(sensor).SilentSince == clock.Never
 				if o.Prospect == prospect.Probing {
 					out.probing |= unread & -unread
 				}

@@ -201,7 +201,7 @@ func (p *plant) silence(sensor int32, silent bool) {
 }
 
 func (p *plant) hear(station int32, f wire.Frame) {
-	s, known := &p.stations[station], &p.store.Stations[station]
+	s, known := &p.stations[station], p.store.Station(station)
 	if s.cut {
 		return
 	}
@@ -253,7 +253,7 @@ func (p *plant) tick() (behind bool) {
 		}
 	}
 	for _, v := range p.Requests.Vouches {
-		station := p.store.SampleGroups[v.SampleGroup].Station
+		station := p.store.SampleGroup(v.SampleGroup).Station
 		p.after(doubt, func() { p.hear(station, wire.Frame{Vouch: p.vouch(station)}) })
 	}
 	if p.ticked != nil {

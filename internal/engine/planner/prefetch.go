@@ -26,7 +26,7 @@ func (rd *reader) readParts(now clock.Time, r *round, g *group, indexes []int32)
 		}
 		if next := i + prefetchAhead/2; next >= 0 && next < len(indexes) {
 			if part := &g.parts[indexes[next]]; !rd.seemsQuick(r, part) {
-				prefetch.Of(rd.store.Stations[part.station].Cursor)
+				prefetch.Of(rd.store.Station(part.station).Cursor)
 			}
 		}
 		if i >= 0 {

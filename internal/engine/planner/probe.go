@@ -48,8 +48,8 @@ func (pr *Prober) viewsOf(now clock.Time, instant evidence.Instant, sampleGroup 
 
 // probe asks a sensor for its samples from the instant on, outside any plan. A congested field makes do with the promises that it has.
 func (pr *Prober) probe(now, instant clock.Time, sensor int32) {
-	last := &pr.store.Probes[sensor]
-	if pr.store.Congested(now, sensor) && pr.store.Sensors[sensor].Promise.Live() && last.Sent && now.Sub(last.SentAt) < congestedRenewal {
+	last := pr.store.Probe(sensor)
+	if pr.store.Congested(now, sensor) && pr.store.Sensor(sensor).Promise.Live() && last.Sent && now.Sub(last.SentAt) < congestedRenewal {
 		return
 	}
 	pr.views.known = false // It may be called between ticks.
@@ -61,17 +61,17 @@ func (pr *Prober) probeAfter(now clock.Time, instant evidence.Instant, sensor in
 	if late := pr.tickedAt.Sub(now); late > 0 { // Its step has paused.
 		now, wait = pr.tickedAt, max(0, wait-late)
 	}
-	current, then := pr.viewsOf(now, instant, pr.store.Sensors[sensor].SampleGroup)
+	current, then := pr.viewsOf(now, instant, pr.store.Sensor(sensor).SampleGroup)
 	request := evidence.ProbeRequest{Sensor: sensor, From: then.Of(sensor).First, Through: current.Begun(), Copies: copies}
 	if pr.store.Layout.RequestOf(sensor) == nil {
 		request.Wait = wait
-		if notBefore := pr.store.Probes[sensor].NotBefore; notBefore != 0 {
+		if notBefore := pr.store.Probe(sensor).NotBefore; notBefore != 0 {
 			request.Wait = max(wait, notBefore.Sub(now))
 		}
 	}
 	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
 	// A lone server's round allows for more lost time than a barrier does, so its instant may be in a later sample still.
-	if last := &pr.store.Probes[sensor]; last.Sent && last.Through >= request.Through {
+	if last := pr.store.Probe(sensor); last.Sent && last.Through >= request.Through {
 		request.Through = max(current.Last, then.Last)
 	} else if current.Doubt < smallDoubt {
 		request.Through = current.Last
@@ -83,13 +83,13 @@ func (pr *Prober) probeAfter(now clock.Time, instant evidence.Instant, sensor in
 
 // roundTrip is the typical time that a probe takes. The sensor's station must be in step.
 func (pr *Prober) roundTrip(sensor int32) time.Duration {
-	return 2*pr.store.Sensors[sensor].Lag + pr.store.Stations[pr.store.StationOf(sensor)].Process.RoundTrip
+	return 2*pr.store.Sensor(sensor).Lag + pr.store.Station(pr.store.StationOf(sensor)).Process.RoundTrip
 }
 
 // copiesFor is how many copies should go with a probe that may well be late.
 // A real device's station answers probes itself, and reads on demand take turns.
 func (pr *Prober) copiesFor(sensor int32, left time.Duration, tolerated float64) uint8 {
-	if sampleGroup := &pr.store.SampleGroups[pr.store.Sensors[sensor].SampleGroup]; sampleGroup.Kind != wire.Periodic || sampleGroup.Timed() {
+	if sampleGroup := pr.store.SampleGroup(pr.store.Sensor(sensor).SampleGroup); sampleGroup.Kind != wire.Periodic || sampleGroup.Timed() {
 		return 0
 	}
 	if pr.store.Congested(pr.tickedAt, sensor) {
@@ -121,7 +121,7 @@ func (pr *Prober) costOf(chosen []cover.Candidate) (cost float64) {
 // No other plan is tried again, since that would add to an overload.
 func (pr *Prober) maySoonSend(now clock.Time, probes []cover.Candidate) bool {
 	return len(probes) <= urgentProbes && slices.ContainsFunc(probes, func(c cover.Candidate) bool {
-		waited := now.Sub(pr.store.Probes[c.Sensor].SentAt)
+		waited := now.Sub(pr.store.Probe(c.Sensor).SentAt)
 		return waited > 0 && pr.store.HoldsBackProbe(now, c.Sensor) && waited < prospect.BatchTime(pr.roundTrip(c.Sensor))
 	})
 }

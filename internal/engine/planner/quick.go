@@ -59,7 +59,7 @@ func (g *sampleGroupSummary) leastDeadlineMs(lag time.Duration) uint16 {
 }
 
 func (rd *reader) isCurrent(summary *sampleGroupSummary, r *round, part *part) bool {
-	return summary.revision == rd.store.Revisions[part.station] && summary.holds(r)
+	return summary.revision == rd.store.Revision(part.station) && summary.holds(r)
 }
 
 // summaryOf is nil if more than one of the sample group's samples may be current at the round's instant, or it is fed or read on demand.
@@ -76,7 +76,7 @@ func (rd *reader) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSu
 		sampleSpan: sampleSpan{min(at, max(clock.NoLater(at, s.View.Settled.Sub(at))+1, s.Station.SteadySince(at))), clock.After(s.View.Ends, r.instant.Hidden)},
 		silentAt:   s.SilentAt, linkTripMs: roundedUpMs(s.LinkTrip), lagMs: roundedUpMs(s.SampleGroup.SlowestLag),
 		takenAt: s.View.TakenAt(s.View.Last), carries: s.SampleGroup.Carries, awaited: s.Station.Vouched < clock.StartOf(s.View.Last, part.period),
-		row: s.View.Row(), revision: rd.store.Revisions[part.station], probed: s.SampleGroup.LastProbe.Covers(&s.View, s.View.Began.Add(-s.View.Doubt)),
+		row: s.View.Row(), revision: rd.store.Revision(part.station), probed: s.SampleGroup.LastProbe.Covers(&s.View, s.View.Began.Add(-s.View.Doubt)),
 	}
 	if summary.probed {
 		summary.probedMs = roundedUpMs(max(0, s.SampleGroup.LastProbe.SentAt.Sub(summary.takenAt)))
@@ -97,7 +97,7 @@ func (rd *reader) probed(summary *sampleGroupSummary, members []int32, at clock.
 		suspects = rd.store.MayBeProbed(summary.row, members)
 	}
 	for ; suspects != 0; suspects &= suspects - 1 {
-		if last := &rd.store.Probes[members[bits.TrailingZeros32(suspects)]]; last.Sent && (last.Through >= summary.row.Sample || last.SentAt >= at) {
+		if last := rd.store.Probe(members[bits.TrailingZeros32(suspects)]); last.Sent && (last.Through >= summary.row.Sample || last.SentAt >= at) {
 			probed |= suspects & -suspects
 		}
 	}
@@ -168,7 +168,7 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	return true
 }
 
-func (rd *reader) carried(sensor int32) bool { return rd.store.Sensors[sensor].Carried() }
+func (rd *reader) carried(sensor int32) bool { return rd.store.Sensor(sensor).Carried() }
 
 // joinSome adds the terms of some members of a count. It reports false unless the row holds them all.
 func (rd *reader) joinSome(a tally.Arithmetic, row evidence.Row, members []int32, some memberMask, t *idlePart) (vouched memberMask, held bool) {

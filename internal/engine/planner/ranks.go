@@ -96,7 +96,7 @@ func (ch *chooser) chooseRanked(now clock.Time, r *round, g *group, aim *tally.A
 		if s.WidensOn() {
 			ch.offers.Consider(s, a, sensor, term)
 		} else {
-			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: sensor, Cost: ch.store.Sensors[sensor].Cost})
+			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: sensor, Cost: ch.store.Sensor(sensor).Cost})
 		}
 	}
 	ties := 0
@@ -115,14 +115,14 @@ func (ch *chooser) chooseRanked(now clock.Time, r *round, g *group, aim *tally.A
 		if term = expectedTerm(a, sensor, term, o); !s.CanProbe(sensor, o) || gainOfProbe(s, a, sensor, term) == 0 {
 			return true
 		}
-		trip := s.RoundTrip(&ch.store.Sensors[sensor])
+		trip := s.RoundTrip(ch.store.Sensor(sensor))
 		// Reads on demand take turns, so no wait is known to be safe for them.
 		canWait := aim.Guesses() && prospect.BatchTime(trip) <= lastBatch && ch.store.Layout.RequestOf(sensor) == nil
 		taken := !canWait && aim.Catches(term) || slices.ContainsFunc(aim.Scouting, func(w tally.Window) bool { return w.Catches(term) || leads(w, sensor, term) })
 		if aim.StraddledBy(term) && (taken || ch.store.Layout.RequestOf(sensor) == nil) {
 			c := cover.Contender{Sensor: sensor, Lo: term.Lo, Hi: term.Hi}
 			if c.Guess, c.Doubt = ch.guess(r, sensor, term); !taken {
-				c.Cost = ch.store.Sensors[sensor].Cost * prospect.LateFactor(trip, left)
+				c.Cost = ch.store.Sensor(sensor).Cost * prospect.LateFactor(trip, left)
 			}
 			ch.contenders = append(ch.contenders, c)
 		}

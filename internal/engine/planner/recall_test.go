@@ -26,7 +26,7 @@ func TestRecalledPartIsReadAgainForARoundThatNeedsItsVouchesSooner(t *testing.T)
 func TestSampleIsNotTakenToReachBackPastAJumpOfItsClock(t *testing.T) {
 	b := newBench(t, within(1))
 	b.runUntil(2500 * ms)
-	station := &b.store.Stations[0]
+	station := b.store.Station(0)
 	jump := wire.Frame{Station: station.Name, Incarnation: 1, Seq: station.Seq + 1, Sampling: b.now.Add(time.Second)}
 	batch := evidence.Batch{Arrivals: []evidence.Arrival{{Process: 1, Move: 1, EchoAge: doubt, Frames: []wire.Frame{jump}}}}
 	b.store.Take(b.now, 1, evidence.Moment{Earliest: b.now, Latest: b.now}, &batch, b)

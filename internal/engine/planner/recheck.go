@@ -100,7 +100,7 @@ type wantedRead struct {
 }
 
 func (pr *Prober) lastAsked(sensor int32) clock.Time {
-	if last := &pr.store.Probes[sensor]; last.Sent {
+	if last := pr.store.Probe(sensor); last.Sent {
 		return last.SentAt
 	}
 	return -clock.Never
@@ -108,13 +108,13 @@ func (pr *Prober) lastAsked(sensor int32) clock.Time {
 
 // surveyPart adds the sensors that must be read to wanted, and reads those that matter less if the budget has plenty.
 func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part, wanted *[]wantedRead) (unread bool) {
-	sampleGroup := &pr.store.SampleGroups[part.sampleGroup]
+	sampleGroup := pr.store.SampleGroup(part.sampleGroup)
 	if sampleGroup.Kind == wire.Periodic || pr.store.Lost(now, part.station) {
 		return false
 	}
 	view, settled := pr.store.View(part.sampleGroup, evidence.Instant{At: now}), w.settledByLimits()
 	for _, sensor := range set.members[part.first:part.end] {
-		state, last := &pr.store.Sensors[sensor], &pr.store.Probes[sensor]
+		state, last := pr.store.Sensor(sensor), pr.store.Probe(sensor)
 		if silentFor := now.Sub(state.SilentSince); state.SilentSince != clock.Never {
 			if pr.recheck(now, sensor, retryAfter(silentFor)); state.GivenUp(now) {
 				continue
@@ -219,7 +219,7 @@ func (l *lane) badFor(now clock.Time, sensor int32, bad bool) time.Duration {
 // readFor counts a read as the query's own, since its round will find it under way and ask for no other.
 func (pr *Prober) readFor(now clock.Time, w *waiter, sensor int32) (denied bool) {
 	before, cost := pr.sent, pr.store.CostOf(sensor)
-	atOnce := w.floor != clock.Never && !pr.store.Probes[sensor].InFlight
+	atOnce := w.floor != clock.Never && !pr.store.Probe(sensor).InFlight
 	if !atOnce && !pr.mayRenew(now, sensor) || !pr.mayRead(now, sensor, 0) {
 		return false
 	}
@@ -245,9 +245,9 @@ func (pr *Prober) Recheck(now clock.Time, sensor int32) { pr.recheck(now, sensor
 // ReadEachPeriod keeps up with an on-demand sensor whose rate or limits cannot be trusted.
 func (pr *Prober) ReadEachPeriod(now clock.Time, sensor int32) {
 	silentAt, _ := pr.store.SilentAt(pr.store.StationOf(sensor))
-	switch sampleGroup := &pr.store.SampleGroups[pr.store.Sensors[sensor].SampleGroup]; {
+	switch sampleGroup := pr.store.SampleGroup(pr.store.Sensor(sensor).SampleGroup); {
 	case sampleGroup.Kind == wire.Periodic || now >= silentAt:
-	case pr.store.Probes[sensor].InFlight || 4*pr.store.Sensors[sensor].Lag > sampleGroup.Period:
+	case pr.store.Probe(sensor).InFlight || 4*pr.store.Sensor(sensor).Lag > sampleGroup.Period:
 		pr.recheck(now, sensor, sampleGroup.Period) // One that is slow or failing must not keep its line from the others.
 	default:
 		pr.readAfter(now, sensor, sampleGroup.Period)
@@ -256,7 +256,7 @@ func (pr *Prober) ReadEachPeriod(now clock.Time, sensor int32) {
 
 // recheckBlocker reads an on-demand sensor that is in the way, if it may have recovered or become as quick as it should be.
 func (pr *Prober) recheckBlocker(s *prospect.Setting, sensor int32, o *prospect.Status) {
-	state := &pr.store.Sensors[sensor]
+	state := pr.store.Sensor(sensor)
 	if o.Why == api.WhySilent && state.SilentSince != clock.Never || o.Why == api.WhyBadReading || o.Why == api.WhyTooSlow && s.HasSlowed(sensor) {
 		pr.recheck(s.Now, sensor, 0)
 	}
@@ -276,7 +276,7 @@ func (pr *Prober) readAfter(now clock.Time, sensor int32, after time.Duration) {
 }
 
 func (pr *Prober) mayRead(now clock.Time, sensor int32, after time.Duration) bool {
-	if last := &pr.store.Probes[sensor]; last.Sent && now.Sub(last.SentAt) < after {
+	if last := pr.store.Probe(sensor); last.Sent && now.Sub(last.SentAt) < after {
 		return false
 	}
 	request := pr.store.Layout.RequestOf(sensor)

@@ -13,7 +13,7 @@ func (rd *reader) dropRefuted(now clock.Time, r *round) (changed bool) {
 		return false
 	}
 	for i := range r.groups {
-		if g := &r.groups[i]; slices.ContainsFunc(g.parts, func(part part) bool { return rd.store.Stations[part.station].Refuted > since }) {
+		if g := &r.groups[i]; slices.ContainsFunc(g.parts, func(part part) bool { return rd.store.Station(part.station).Refuted > since }) {
 			g.planned, changed = 0, true
 			rd.readAll(now, r, g)
 		}
@@ -30,7 +30,7 @@ func (rd *reader) lastRefuted(r *round) uint64 {
 		l.refutations, l.refuted = r.refutations, 0
 		for _, set := range l.layouts {
 			for _, part := range set.parts {
-				l.refuted = max(l.refuted, min(r.refutations, rd.store.Stations[part.station].Refuted))
+				l.refuted = max(l.refuted, min(r.refutations, rd.store.Station(part.station).Refuted))
 			}
 		}
 	}

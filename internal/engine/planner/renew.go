@@ -34,12 +34,12 @@ func (r *round) blockedFor(g *group) bool {
 func (tg *tightener) renewBlockers(now clock.Time, r *round, g *group) {
 	a, visits, inTheWay := r.lane.Arithmetic, 0, r.inTheWay(g)
 	tg.reader.eachHeldUp(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-		state := &tg.store.Sensors[sensor]
+		state := tg.store.Sensor(sensor)
 		// A tie counts, since a sensor that is yet to be probed may stand at the same limit.
 		matters := !a.Extreme || !a.Ranked && term.Lo <= g.total.Expected.Lo || inTheWay.Catches(term)
 		standing := o.Why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.Deadline && o.Prospect == prospect.Hopeless &&
 			(!state.Promise.Live() || s.View.Last-state.Promise.Start > 8)
-		switch last := &tg.store.Probes[sensor]; {
+		switch last := tg.store.Probe(sensor); {
 		case !matters:
 		case s.SampleGroup.Kind != wire.Periodic:
 			tg.prober.recheckBlocker(s, sensor, o)
@@ -55,8 +55,8 @@ func (tg *tightener) renewBlockers(now clock.Time, r *round, g *group) {
 
 // Renew probes a periodic sensor for the sake of later queries, unless that was tried lately or cannot work.
 func (pr *Prober) Renew(now clock.Time, sensor int32) {
-	state := &pr.store.Sensors[sensor]
-	sampleGroup := &pr.store.SampleGroups[state.SampleGroup]
+	state := pr.store.Sensor(sensor)
+	sampleGroup := pr.store.SampleGroup(state.SampleGroup)
 	// A silent sensor shows by its next signal when it is back, so it is tried only in the long gaps between those.
 	knownSilent := state.SilentSince != clock.Never &&
 		now.Sub(pr.store.View(state.SampleGroup, evidence.Instant{At: now}).Began) < prospect.ProbeBackoff
@@ -66,7 +66,7 @@ func (pr *Prober) Renew(now clock.Time, sensor int32) {
 }
 
 func (pr *Prober) mayRenew(now clock.Time, sensor int32) bool {
-	state, last, station := &pr.store.Sensors[sensor], &pr.store.Probes[sensor], pr.store.StationOf(sensor)
+	state, last, station := pr.store.Sensor(sensor), pr.store.Probe(sensor), pr.store.StationOf(sensor)
 	if silentAt, _ := pr.store.SilentAt(station); state.OutOfService || now >= silentAt {
 		return false
 	}

@@ -58,7 +58,7 @@ func (ch *chooser) chooseSlowBlockers(now clock.Time, r *round, g *group, allowe
 		if s.MayOnlyBeSlow(sensor, o) {
 			have, _, _ := s.At(sensor)
 			// A promise that does not push may have lapsed, and no probe could follow that news.
-			if state := &ch.store.Sensors[sensor]; s.View.Last <= ch.store.Expected(state).PushUntil {
+			if state := ch.store.Sensor(sensor); s.View.Last <= ch.store.Expected(state).PushUntil {
 				have = s.WithinPromise(state, have)
 			}
 			term := a.Term(sensor, have)
@@ -68,7 +68,7 @@ func (ch *chooser) chooseSlowBlockers(now clock.Time, r *round, g *group, allowe
 	})
 	for _, b := range ch.slowBlockers {
 		if b.hoped.Width() > 0 && (!a.Extreme || inTheWay.Catches(b.hoped) || !a.Ranked && b.hoped.Lo < min(hoped.Hi, g.total.Blocked.Hi)-allowed) {
-			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: b.sensor, Gain: b.hoped.Width(), Cost: ch.store.Sensors[b.sensor].Cost})
+			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: b.sensor, Gain: b.hoped.Width(), Cost: ch.store.Sensor(b.sensor).Cost})
 		}
 	}
 	if a.Extreme {

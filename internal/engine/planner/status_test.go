@@ -52,7 +52,7 @@ func TestExactSumMovesIfAnExactPartComesNearABoundaryMeanwhile(t *testing.T) {
 func TestLoneServerProbesForASampleThatMayHaveBegunInTimeThatItLost(t *testing.T) {
 	b, r := newBench(t, within(5)), request("sum(load)", 0, 2000)
 	b.expect(1900*ms, r, api.Answer, 0)
-	b.store.Sensors[0].Promise = wire.Promise{}
+	b.store.Sensor(0).Promise = wire.Promise{}
 	b.SetClockChecked(evidence.Instant{At: b.now})
 	b.send(1985*ms, r)
 	b.step()

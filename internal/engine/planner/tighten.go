@@ -114,7 +114,7 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 	r.probed = slices.Grow(r.probed, len(probes))
 	hurries := tg.crowd.present && r.short && len(probes) <= hurriedProbes
 	for i, c := range probes {
-		last := &tg.store.Probes[c.Sensor]
+		last := tg.store.Probe(c.Sensor)
 		was := *last
 		switch {
 		case len(probes) > urgentProbes && hurries:
@@ -129,7 +129,7 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 			payer.cost += float64(copies) * tg.store.CostOf(c.Sensor)
 		}
 		isNew = isNew || !was.InFlight || last.From < was.From || last.Through > was.Through
-		r.probed, dearest = append(r.probed, c.Sensor), max(dearest, tg.store.Sensors[c.Sensor].Cost/c.Gain)
+		r.probed, dearest = append(r.probed, c.Sensor), max(dearest, tg.store.Sensor(c.Sensor).Cost/c.Gain)
 	}
 	if !r.lane.Extreme && payer.account == nil && len(probes) > 0 && g.periodic {
 		tg.notes.note(payer, g, evidence.Asked{Dearest: dearest, Width: g.probedFor(r, payer)})

@@ -32,7 +32,7 @@ func slowRead(store *evidence.Store, now clock.Time, r *round, members []int32) 
 	total.Tally = a.Empty()
 	for _, sensor := range members {
 		var s prospect.Setting
-		s.Set(store, now, r.outlook(), store.Sensors[sensor].SampleGroup)
+		s.Set(store, now, r.outlook(), store.Sensor(sensor).SampleGroup)
 		have, basis, sample := s.Dated(sensor)
 		if s.SampleGroup.Fed {
 			total.SampledAt = min(total.SampledAt, s.OldestMeasurement([]int32{sensor}))

@@ -93,15 +93,15 @@ func (pr *Prober) tryUnheard(now clock.Time, l *lane, floor clock.Time) {
 			if !pr.isUnheard(now, sensor, floor) {
 				continue
 			}
-			state := &pr.store.Sensors[sensor]
+			state := pr.store.Sensor(sensor)
 			h.sensors[i], h.next = append(h.sensors[i], sensor), h.next.Add(workWeight*sensorTime)
 			one := tally.Unheard{Sensors: 1, Terms: l.Term(sensor, state.Limits)}
 			if room--; room >= 0 || h.unheard[i].Sensors == 0 {
 				one.Named = []tally.Blocker{pr.nameUnheard(now, sensor)}
 			}
 			h.unheard[i].Join(l.Arithmetic, one)
-			periodic, synced := pr.store.SampleGroups[state.SampleGroup].Kind == wire.Periodic, pr.store.Stations[pr.store.StationOf(sensor)].Synced
-			if h.awaited = h.awaited || periodic || !synced; periodic && synced && !pr.store.Probes[sensor].Sent {
+			periodic, synced := pr.store.SampleGroup(state.SampleGroup).Kind == wire.Periodic, pr.store.Station(pr.store.StationOf(sensor)).Synced
+			if h.awaited = h.awaited || periodic || !synced; periodic && synced && !pr.store.Probe(sensor).Sent {
 				pr.probe(now, now, sensor)
 			}
 		}
@@ -110,7 +110,7 @@ func (pr *Prober) tryUnheard(now clock.Time, l *lane, floor clock.Time) {
 
 func (pr *Prober) nameUnheard(now clock.Time, sensor int32) tally.Blocker {
 	station := pr.store.StationOf(sensor)
-	b := tally.Blocker{Sensor: pr.store.Inventory.ID(sensor), Station: pr.store.Stations[station].Name}
+	b := tally.Blocker{Sensor: pr.store.Inventory.ID(sensor), Station: pr.store.Station(station).Name}
 	if at, since := pr.store.SilentAt(station); now >= at {
 		b.SilentMs = max(0, now.Sub(since).Milliseconds())
 	}
@@ -118,9 +118,9 @@ func (pr *Prober) nameUnheard(now clock.Time, sensor int32) tally.Blocker {
 }
 
 func (pr *Prober) isUnheard(now clock.Time, sensor int32, floor clock.Time) bool {
-	state := &pr.store.Sensors[sensor]
+	state := pr.store.Sensor(sensor)
 	unheard := !state.Heard && !state.TriedInVain(now)
-	if state.Heard && pr.store.SampleGroups[state.SampleGroup].Kind != wire.Periodic {
+	if state.Heard && pr.store.SampleGroup(state.SampleGroup).Kind != wire.Periodic {
 		if unheard = gaveNoValue(state) && state.OnTrial(now); !unheard && floor != clock.Never {
 			view := pr.store.View(state.SampleGroup, evidence.Instant{At: now})
 			unheard = !measuredSince(&view, sensor, floor)

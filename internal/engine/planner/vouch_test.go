@@ -21,7 +21,7 @@ func TestSecondTryHurriesAStationOnlyIfItSaysWhatWasSpent(t *testing.T) {
 			b, r := newBench(t, within(1)), request("sum(load)", 5, c.deadlineMs)
 			b.vouchEvery(2)
 			b.runUntil(3015 * ms)
-			station := &b.store.Stations[0]
+			station := b.store.Station(0)
 			usual := station.Patience
 			r.SpentMs = c.spentMs
 			b.Ask(b.now, 0, Ask{Request: r, Left: 85 * ms}, clock.Never)

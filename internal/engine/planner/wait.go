@@ -45,7 +45,7 @@ func (tg *tightener) awaitsPushesUntil(r *round, g *group, target float64) clock
 	}
 	slowest := g.slowest
 	for i := range g.parts {
-		slowest = max(slowest, 2*tg.store.SampleGroups[g.parts[i].sampleGroup].SlowestLag)
+		slowest = max(slowest, 2*tg.store.SampleGroup(g.parts[i].sampleGroup).SlowestLag)
 	}
 	// Two batches must still fit, as the first may find a sensor silent.
 	return min(r.instant.At.Add(r.leisure), r.replyBy.Add(-2*prospect.BatchTime(slowest)))
@@ -68,5 +68,5 @@ func (tg *tightener) putsOff(now clock.Time, r *round, g *group) bool {
 	if g.total.Coming == 0 {
 		g.holdUntil = min(g.holdUntil, r.instant.At)
 	}
-	return now < g.holdUntil && (g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return tg.store.Probes[sensor].InFlight }))
+	return now < g.holdUntil && (g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return tg.store.Probe(sensor).InFlight }))
 }

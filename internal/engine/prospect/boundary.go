@@ -17,7 +17,7 @@ func PastBoundary(view *evidence.View, deadline time.Duration) clock.Time {
 // NextClear is past a sensor's boundary, or else now if a frame has ended the doubt about its clock since the instant.
 func (s *Setting) NextClear(sensor int32, view *evidence.View) clock.Time {
 	next := PastBoundary(view, s.Deadline)
-	if present := s.Store.View(s.Store.Sensors[sensor].SampleGroup, evidence.Instant{At: s.Now, Hidden: s.Instant.Hidden}); present.First == present.Last && s.Now > s.Instant.At {
+	if present := s.Store.View(s.Store.Sensor(sensor).SampleGroup, evidence.Instant{At: s.Now, Hidden: s.Instant.Hidden}); present.First == present.Last && s.Now > s.Instant.At {
 		return min(next, s.Now)
 	}
 	return next

@@ -41,7 +41,7 @@ func (s *Setting) OldestMeasurement(sensors []int32) clock.Time {
 
 func (s *Setting) ageCountsFrom(sensor int32) clock.Time {
 	switch _, _, sample := s.Dated(sensor); {
-	case sample == evidence.NoSample || !s.Store.Sensors[sensor].Fed():
+	case sample == evidence.NoSample || !s.Store.Sensor(sensor).Fed():
 		return s.View.TakenAt(sample)
 	case s.SampleGroup.Kind == wire.Live:
 		return s.View.MeasuredFrom(sensor).Add(s.SampleGroup.Period) // That a device may show a value late is no part of a read's age.
@@ -53,7 +53,7 @@ func (s *Setting) ageCountsFrom(sensor int32) clock.Time {
 // PastOldSample is the round's own instant, unless only a later one can give the sensor a measurement above the floor.
 func (s *Setting) PastOldSample(sensor int32) clock.Time {
 	view, period := &s.View, s.SampleGroup.Period
-	switch last := &s.Store.Probes[sensor]; {
+	switch last := s.Store.Probe(sensor); {
 	case !view.Known || s.Now >= s.SilentAt:
 	case s.SampleGroup.Kind == wire.Live:
 		if last.Sent && !last.InFlight && last.SentAt >= s.Instant.At && s.belowFloor(sensor) {

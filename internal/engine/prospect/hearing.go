@@ -16,7 +16,7 @@ func (s *Setting) ChanceOfHearing(sensor int32, o *Status) (chance float64, awai
 	if o.Prospect > Doubtful || !s.View.Known && !silentStation || s.SampleGroup.Kind != wire.Periodic || s.SampleGroup.Timed() {
 		return 0, false // A real device waits its turn on a line.
 	}
-	state, last, unheard := &s.Store.Sensors[sensor], &s.Store.Probes[sensor], 1.0
+	state, last, unheard := s.Store.Sensor(sensor), s.Store.Probe(sensor), 1.0
 	if silentStation {
 		return Arrival{From: s.silentSince, Usual: state.Lag + s.LinkTrip, UnheardAt: s.Now, Troubled: true}.ChanceBy(s.FirstReplyBy), true
 	}

@@ -17,12 +17,12 @@ const untriedTrip = 250 * time.Millisecond
 
 // LineTime is how long a request usually keeps its line busy.
 func (p *Pending) LineTime(request *evidence.DeviceRequest) time.Duration {
-	return 2 * p.store.Sensors[request.Sensors[0]].Lag
+	return 2 * p.store.Sensor(request.Sensors[0]).Lag
 }
 
 // LongestLineTime is LineTime, unless that is only a guess.
 func (p *Pending) LongestLineTime(request *evidence.DeviceRequest) time.Duration {
-	if !p.store.Sensors[request.Sensors[0]].Heard {
+	if !p.store.Sensor(request.Sensors[0]).Heard {
 		return max(untriedTrip, p.LineTime(request))
 	}
 	return p.LineTime(request)
@@ -31,7 +31,7 @@ func (p *Pending) LongestLineTime(request *evidence.DeviceRequest) time.Duration
 // Backlog is how long a line is expected to be busy with the requests of all servers, and how long it well may be.
 func (p *Pending) Backlog(now clock.Time, line *evidence.Line) (expected, atMost time.Duration) {
 	for _, request := range line.Requests {
-		if last, takes := &p.store.Probes[request.Sensors[0]], p.LineTime(request); last.InFlight && now < p.onLineUntil[request] {
+		if last, takes := p.store.Probe(request.Sensors[0]), p.LineTime(request); last.InFlight && now < p.onLineUntil[request] {
 			expected, atMost = expected+min(takes, max(0, last.SentAt.Add(takes).Sub(now))), atMost+p.LongestLineTime(request)
 		}
 	}

@@ -39,7 +39,7 @@ func (p *Pending) NoteProbe(at clock.Time, r evidence.ProbeRequest) (isNew bool)
 		return false
 	}
 	p.takeTurn(at, r.Wait)
-	sensor, station := &p.store.Sensors[r.Sensor], &p.store.Stations[p.store.StationOf(r.Sensor)]
+	sensor, station := p.store.Sensor(r.Sensor), p.store.Station(p.store.StationOf(r.Sensor))
 	if station.Synced && sensor.SilentSince == clock.Never {
 		expect(station.Process, at.Add(r.Wait+replyLags*sensor.Lag))
 	}
@@ -48,8 +48,8 @@ func (p *Pending) NoteProbe(at clock.Time, r evidence.ProbeRequest) (isNew bool)
 
 // NoteVouch notes a request for a vouch, and reports whether it asks for more than is on its way.
 func (p *Pending) NoteVouch(at clock.Time, r evidence.VouchRequest) (isNew bool) {
-	station := p.store.SampleGroups[r.SampleGroup].Station
-	state, patience := &p.store.Stations[station], PatienceFor(r.Deadline)
+	station := p.store.SampleGroup(r.SampleGroup).Station
+	state, patience := p.store.Station(station), PatienceFor(r.Deadline)
 	if r.LastCall {
 		patience = NoPatience
 	}

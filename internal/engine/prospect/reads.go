@@ -13,7 +13,7 @@ func (s *Setting) WidensOn() bool { return s.SampleGroup.Kind == wire.Live || s.
 
 // readStatus is status for such a sensor.
 func (s *Setting) readStatus(sensor int32, have interval.Interval) Status {
-	state, last := &s.Store.Sensors[sensor], &s.Store.Probes[sensor]
+	state, last := s.Store.Sensor(sensor), s.Store.Probe(sensor)
 	if s.View.ReadCountsFrom(sensor) > s.Instant.At {
 		return blocked(Spent, api.WhyTooSlow)
 	}
@@ -32,8 +32,8 @@ func (s *Setting) readStatus(sensor int32, have interval.Interval) Status {
 
 // JustRead reports whether such a sensor's last read has come, and is new enough for the round.
 func (s *Setting) JustRead(sensor int32, have interval.Interval) bool {
-	last := &s.Store.Probes[sensor]
-	if !s.Store.Sensors[sensor].TrustsRate() && last.ReadSince(s.Instant.At) && have != s.View.Limits(sensor) {
+	last := s.Store.Probe(sensor)
+	if !s.Store.Sensor(sensor).TrustsRate() && last.ReadSince(s.Instant.At) && have != s.View.Limits(sensor) {
 		return true // The round has moved to where it counts.
 	}
 	return last.Sent && !last.InFlight && (last.SentAt >= s.Instant.At || !s.Rereads && s.readLately(sensor, have))
@@ -41,19 +41,19 @@ func (s *Setting) JustRead(sensor int32, have interval.Interval) bool {
 
 // readLately reports whether a second read would gain so little that it is made only if an answer depends on it.
 func (s *Setting) readLately(sensor int32, have interval.Interval) bool {
-	stands := s.SampleGroup.Kind == wire.Live && !s.Store.Sensors[sensor].TrustsRate()
-	return have != s.View.Limits(sensor) && (stands || min(s.Now, s.Instant.At).Sub(s.Store.Probes[sensor].SentAt) < s.SampleGroup.Period/2)
+	stands := s.SampleGroup.Kind == wire.Live && !s.Store.Sensor(sensor).TrustsRate()
+	return have != s.View.Limits(sensor) && (stands || min(s.Now, s.Instant.At).Sub(s.Store.Probe(sensor).SentAt) < s.SampleGroup.Period/2)
 }
 
 // WorthRereading reports whether a live sensor blocks only because it was read lately, and a new read would be in time.
 func (s *Setting) WorthRereading(sensor int32, o *Status) bool {
 	have, _, _ := s.At(sensor)
-	return s.SampleGroup.Kind == wire.Live && o.Why == api.WhyTooSlow && s.Store.Probes[sensor].SentAt < s.Instant.At && s.readLately(sensor, have) &&
-		s.Now.Add(BatchTime(s.RoundTrip(&s.Store.Sensors[sensor]))) < s.ReplyBy
+	return s.SampleGroup.Kind == wire.Live && o.Why == api.WhyTooSlow && s.Store.Probe(sensor).SentAt < s.Instant.At && s.readLately(sensor, have) &&
+		s.Now.Add(BatchTime(s.RoundTrip(s.Store.Sensor(sensor)))) < s.ReplyBy
 }
 
 // WidthAfterRead is the most that a sensor's width should be at the instant, if its read is asked for at that time.
 func (s *Setting) WidthAfterRead(sensor int32, asked clock.Time) float64 {
-	answered := asked.Add(Tail(s.RoundTrip(&s.Store.Sensors[sensor])))
+	answered := asked.Add(Tail(s.RoundTrip(s.Store.Sensor(sensor))))
 	return s.Store.WidthAfterRead(sensor, s.Instant.At, asked.Add(-s.View.Doubt), answered)
 }

@@ -91,8 +91,8 @@ func (s *Setting) Set(store *evidence.Store, now clock.Time, r Round, sampleGrou
 
 // Complete sets all but the view.
 func (s *Setting) Complete(store *evidence.Store, now clock.Time, r Round, sampleGroup int32) {
-	s.Round, s.Store, s.Now, s.SampleGroup = r, store, now, &store.SampleGroups[sampleGroup]
-	s.Station, s.View.LatestOnly, s.vouch.known = &store.Stations[s.SampleGroup.Station], r.Floored, false
+	s.Round, s.Store, s.Now, s.SampleGroup = r, store, now, store.SampleGroup(sampleGroup)
+	s.Station, s.View.LatestOnly, s.vouch.known = store.Station(s.SampleGroup.Station), r.Floored, false
 	if s.SilentAt, s.silentSince = store.SilentAt(s.SampleGroup.Station); s.Station.Synced {
 		s.resumed, s.LinkTrip = store.Resumed(s.Station.Process), store.LinkTrip(now, s.Station.Process)
 	}

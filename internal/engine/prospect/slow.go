@@ -27,10 +27,10 @@ func (s *Setting) slow(state *evidence.Sensor, soonest, changes clock.Time) Stat
 // MayOnlyBeSlow reports whether a sensor blocks for its delay alone, and has no probe although one might be in time.
 // A real device's station answers probes itself, and has nothing more to tell until the device has replied.
 func (s *Setting) MayOnlyBeSlow(sensor int32, o *Status) bool {
-	state := &s.Store.Sensors[sensor]
+	state := s.Store.Sensor(sensor)
 	late := o.Why == api.WhyTooSlow && o.Prospect != Spent || o.Why == api.WhySilent && o.Prospect <= Doubtful
 	return late && s.SampleGroup.Kind == wire.Periodic && !s.SampleGroup.Timed() && s.View.Known && s.Now < s.SilentAt &&
-		!s.Store.Probes[sensor].Covers(&s.View, s.Instant.At) && s.mayReplyInTime(state, s.Now)
+		!s.Store.Probe(sensor).Covers(&s.View, s.Instant.At) && s.mayReplyInTime(state, s.Now)
 }
 
 func (s *Setting) mayReplyInTime(state *evidence.Sensor, probedAt clock.Time) bool {
@@ -40,12 +40,12 @@ func (s *Setting) mayReplyInTime(state *evidence.Sensor, probedAt clock.Time) bo
 // HasSlowed reports whether a sensor was too slow for the deadline when it was last heard, and slower than declared.
 // It is false if signals come so often that they would soon show a recovery.
 func (s *Setting) HasSlowed(sensor int32) bool {
-	state := &s.Store.Sensors[sensor]
+	state := s.Store.Sensor(sensor)
 	return (s.SampleGroup.Kind != wire.Periodic || s.SampleGroup.Period > rareSignals) &&
 		!s.mayFit(state) && state.Lag > s.Store.Inventory.Numbers(sensor).Latency
 }
 
 // recoveredBy is when its latest read will be back if it is as quick as declared again.
 func (s *Setting) recoveredBy(sensor int32) clock.Time {
-	return s.Store.Probes[sensor].SentAt.Add(BatchTime(s.Store.Inventory.Numbers(sensor).Latency + s.LinkTrip))
+	return s.Store.Probe(sensor).SentAt.Add(BatchTime(s.Store.Inventory.Numbers(sensor).Latency + s.LinkTrip))
 }

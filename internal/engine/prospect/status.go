@@ -78,7 +78,7 @@ func (s *Setting) mayFit(sensor *evidence.Sensor) bool {
 
 // SurelyIdle is a short cut to the commonest status. It spares reading the sensor's state, which is seldom in the cache.
 func (s *Setting) SurelyIdle(sensor int32, basis evidence.Basis) bool {
-	return basis == evidence.Vouched && s.Store.Lag(sensor) <= s.calmLag && (!s.probed || !s.Store.Probes[sensor].Covers(&s.View, s.Instant.At))
+	return basis == evidence.Vouched && s.Store.Lag(sensor) <= s.calmLag && (!s.probed || !s.Store.Probe(sensor).Covers(&s.View, s.Instant.At))
 }
 
 // Calm reports whether neither the health nor the speed of a sensor stands in the way of a probe.
@@ -106,7 +106,7 @@ func (s *Setting) of(sensor int32) Setting {
 
 // judge needs the view to be the sensor's own.
 func (s *Setting) judge(sensor int32, have interval.Interval, basis evidence.Basis) Status {
-	state, last := &s.Store.Sensors[sensor], &s.Store.Probes[sensor]
+	state, last := s.Store.Sensor(sensor), s.Store.Probe(sensor)
 	switch {
 	case state.OutOfService:
 		return blocked(Hopeless, api.WhyOutOfService)
@@ -204,7 +204,7 @@ func (s *Setting) unlessSignalIsOverdue(state *evidence.Sensor, probed Status) S
 
 // CanProbe holds also for a probe that would come too late for this round, since that still serves the next.
 func (s *Setting) CanProbe(sensor int32, o *Status) bool {
-	switch state := &s.Store.Sensors[sensor]; {
+	switch state := s.Store.Sensor(sensor); {
 	case o.Prospect > Vouching:
 		return false
 	case s.WidensOn() || s.mayFit(state):

@@ -34,7 +34,7 @@ func newAdaptive(store *evidence.Store, v values) *adaptive {
 		widen:       math.Pow(1+v["alpha"], min(v["theta"], 1)),
 		narrow:      math.Pow(1+v["alpha"], -min(1/v["theta"], 1)),
 		first:       v["first"], least: v["least"], most: v["most"],
-		shares: make([]float64, len(store.Sensors)),
+		shares: make([]float64, store.NumSensors()),
 	}
 }
 
@@ -48,5 +48,5 @@ func (a *adaptive) Terms(_ clock.Time, sensor int32, pushed bool) wire.Terms {
 	default:
 		*share = max(*share*a.narrow, a.least)
 	}
-	return wire.Terms{Rule: wire.Centred, Width: *share * a.store.Sensors[sensor].Limits.Width()}
+	return wire.Terms{Rule: wire.Centred, Width: *share * a.store.Sensor(sensor).Limits.Width()}
 }

@@ -27,8 +27,8 @@ func start(t *testing.T, spec string) Policy {
 		t.Fatal(err)
 	}
 	store := evidence.NewStore(v, evidence.LayoutOf(v))
-	for i := range store.Sensors {
-		store.Sensors[i].Promise.Number = 2
+	for i := range store.NumSensors() {
+		store.Sensor(int32(i)).Promise.Number = 2
 	}
 	return maker(store)
 }
@@ -108,7 +108,7 @@ func TestFiltersMoveWidthToTheSensorThatPushes(t *testing.T) {
 func TestStarSplitsASumByTheCubeRootOfVariance(t *testing.T) {
 	p := start(t, "star:budget=1,asks=1")
 	for i, wander := range []float32{1, 8} {
-		state := &p.(*star).store.Sensors[i]
+		state := p.(*star).store.Sensor(int32(i))
 		state.Profile, state.Promise.Hi = wire.Profile{Wander: wander, Moves: 1}, 10
 	}
 	p.Asked(0, &query.Question{Aggregate: query.Sum}, &query.Set{Key: "both", Members: []int32{0, 1}}, 10, time.Second)

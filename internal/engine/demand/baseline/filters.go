@@ -53,7 +53,7 @@ func newFilters(store *evidence.Store, v values) Policy {
 		adaptive: newAdaptive(store, v),
 		period:   time.Duration(v["period"] * float64(time.Second)), shrinkRate: v["shrink"] / v["period"],
 		growth: v["growth"], notify: v["notify"], budget: v["budget"],
-		standingSums: newStandingSums(v), members: make([]member, len(store.Sensors)),
+		standingSums: newStandingSums(v), members: make([]member, store.NumSensors()),
 	}
 }
 
@@ -150,7 +150,7 @@ func (f *filters) weigh(standing []*standingSum, covered []int32) {
 	const sweeps = 8
 	for _, i := range covered {
 		m := &f.members[i]
-		floor := f.least * f.store.Sensors[i].Limits.Width()
+		floor := f.least * f.store.Sensor(i).Limits.Width()
 		m.excess = f.store.Inventory.Numbers(i).Cost * float64(m.pushes) / max(m.width, floor, math.SmallestNonzeroFloat32)
 		m.pushes = 0
 	}

@@ -36,7 +36,7 @@ func newDeadband(store *evidence.Store, v values) Policy {
 }
 
 func (d *deadband) Terms(_ clock.Time, sensor int32, _ bool) wire.Terms {
-	return wire.Terms{Rule: wire.Centred, Width: d.share * d.store.Sensors[sensor].Limits.Width()}
+	return wire.Terms{Rule: wire.Centred, Width: d.share * d.store.Sensor(sensor).Limits.Width()}
 }
 
 type ignoresDemand struct{}
@@ -56,8 +56,8 @@ func (c *everySensor) Renewals(now clock.Time) (unpromised []int32) {
 		return nil
 	}
 	c.next = now.Add(time.Second)
-	for i := range c.store.Sensors {
-		if !c.store.Sensors[i].Promise.Live() {
+	for i := range c.store.NumSensors() {
+		if !c.store.Sensor(int32(i)).Promise.Live() {
 			unpromised = append(unpromised, int32(i))
 		}
 	}

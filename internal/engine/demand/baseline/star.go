@@ -34,7 +34,7 @@ func newStar(store *evidence.Store, v values) Policy {
 	return &star{
 		adaptive: newAdaptive(store, v), standingSums: newStandingSums(v),
 		period: time.Duration(v["period"] * float64(time.Second)), budget: v["budget"], notify: v["notify"],
-		widths: make([]float64, len(store.Sensors)),
+		widths: make([]float64, store.NumSensors()),
 	}
 }
 
@@ -57,7 +57,7 @@ func (s *star) Renewals(now clock.Time) []int32 {
 	s.next = now.Add(s.period)
 	s.allot(s.standing(now, s.budget))
 	for i, width := range s.widths {
-		if promise := s.store.Expected(&s.store.Sensors[i]); width > 0 && promise.Live() && promise.Hi-promise.Lo > s.notify*width {
+		if promise := s.store.Expected(s.store.Sensor(int32(i))); width > 0 && promise.Live() && promise.Hi-promise.Lo > s.notify*width {
 			renewals = append(renewals, int32(i))
 		}
 	}
@@ -96,10 +96,10 @@ func (s *star) allot(sums []*standingSum) {
 
 // weight leaves jumps out of the variance, since no likely band would hold them.
 func (s *star) weight(sensor int32) float64 {
-	state := &s.store.Sensors[sensor]
+	state := s.store.Sensor(sensor)
 	step := s.first * state.Limits.Width() / 10
 	if p := &state.Profile; p.Known() {
 		step = math.Hypot(float64(p.Noise), float64(p.Wander))
 	}
-	return math.Cbrt(state.Cost*step*step/s.store.SampleGroups[state.SampleGroup].Period.Seconds()) + math.SmallestNonzeroFloat32
+	return math.Cbrt(state.Cost*step*step/s.store.SampleGroup(state.SampleGroup).Period.Seconds()) + math.SmallestNonzeroFloat32
 }

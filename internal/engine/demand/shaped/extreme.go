@@ -79,7 +79,7 @@ func (d *demand) guess(sensor int32, state *evidence.Sensor) float64 {
 func (p *Policy) surveyCut(from, to int) (visits int) {
 	s := &p.pass
 	for _, sensor := range s.members[from:to] {
-		state := &p.store.Sensors[sensor]
+		state := p.store.Sensor(sensor)
 		if blocks(state) {
 			continue
 		}
@@ -98,7 +98,7 @@ func (p *Policy) surveyCut(from, to int) (visits int) {
 func (p *Policy) settleCut(now clock.Time) (moved bool) {
 	s, c := &p.pass, &p.pass.low
 	if lowest := c.guesses.sensor; lowest >= 0 {
-		c.volatility = shape.Volatility(&p.store.Sensors[lowest].Profile) * math.Abs(s.weights.Of(lowest))
+		c.volatility = shape.Volatility(&p.store.Sensor(lowest).Profile) * math.Abs(s.weights.Of(lowest))
 		if s.undercut && s.lowest < c.guesses.first {
 			c.guesses.add(elsewhere, s.lowest)
 			c.ceilings.add(elsewhere, s.lowest+(1-cutShare)*s.width)

@@ -16,7 +16,7 @@ func TestSumDoesNotTakeItsOwnProbesForNarrowPromises(t *testing.T) {
 	before := s.Terms(s.now, 99, false).Price
 	s.pass(20, func() {
 		for _, sensor := range all.Members[:40] {
-			state := &s.store.Sensors[sensor]
+			state := s.store.Sensor(sensor)
 			sample := s.store.View(state.SampleGroup, evidence.Instant{At: s.now}).Last
 			state.Latest, state.LatestSample, state.Replied = interval.Point(50), sample, true
 		}

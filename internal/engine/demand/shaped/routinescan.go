@@ -27,30 +27,30 @@ func (a *account) unfit(now clock.Time, state *evidence.Sensor) bool {
 // Every sensor is met once, so that the first question about it finds a profile to solve a price from.
 // And a vouch costs as much as the cheapest sensor that it speaks for, so that one should hold a promise, and seldom push.
 func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
-	for sampleGroups, seen := 0, int32(0); sampleGroups < len(p.store.SampleGroups) && seen < routineScanSensors; sampleGroups++ {
-		sampleGroup := &p.store.SampleGroups[p.nextSampleGroup]
-		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%len(p.store.SampleGroups), seen+sampleGroup.End-sampleGroup.First
+	for sampleGroups, seen := 0, int32(0); sampleGroups < p.store.NumSampleGroups() && seen < routineScanSensors; sampleGroups++ {
+		sampleGroup := p.store.SampleGroup(int32(p.nextSampleGroup))
+		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%p.store.NumSampleGroups(), seen+sampleGroup.End-sampleGroup.First
 		cheapest, promised, asked, secondCost := sampleGroup.First, int32(-1), total(0), math.Inf(1)
 		grown := int64((grownUp + regrowSpread*time.Duration(p.nextSampleGroup%turns)/turns) / sampleGroup.Period)
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
-			state, a := &p.store.Sensors[i], &p.accounts[i]
+			state, a := p.store.Sensor(i), &p.accounts[i]
 			a.regrow = a.regrow && a.unfit(now, state)
 			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {
 				sensors, a.regrow = append(sensors, i), false
 			}
-			if least := p.store.Sensors[cheapest].Cost; state.Cost < least {
+			if least := p.store.Sensor(cheapest).Cost; state.Cost < least {
 				cheapest, secondCost = i, least
 			} else if i != cheapest {
 				secondCost = min(secondCost, state.Cost)
 			}
-			if state.Promise.Live() && (promised < 0 || state.Cost < p.store.Sensors[promised].Cost) {
+			if state.Promise.Live() && (promised < 0 || state.Cost < p.store.Sensor(promised).Cost) {
 				promised = i
 			}
 		}
 		if !math.IsInf(secondCost, 1) {
-			p.accounts[cheapest].surcharge = float32((secondCost - p.store.Sensors[cheapest].Cost) * asked.chance())
+			p.accounts[cheapest].surcharge = float32((secondCost - p.store.Sensor(cheapest).Cost) * asked.chance())
 		}
-		if promised >= 0 && asked.chance() > vouchedShare && p.store.Sensors[cheapest].Cost < p.store.Sensors[promised].Cost {
+		if promised >= 0 && asked.chance() > vouchedShare && p.store.Sensor(cheapest).Cost < p.store.Sensor(promised).Cost {
 			sensors = append(sensors, cheapest)
 		}
 	}

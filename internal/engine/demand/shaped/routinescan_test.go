@@ -15,8 +15,8 @@ func TestGuessesThatBeganTogetherAreRenewedOverManySeconds(t *testing.T) {
 	renewed, most := map[int32]bool{}, 0
 	for second := range int64(30) {
 		s.now = s.now.Add(time.Second)
-		for i := range s.store.Sensors {
-			s.store.Sensors[i].Profile.Young, s.store.Sensors[i].LatestSample = !renewed[int32(i)], second
+		for i := range s.store.NumSensors() {
+			s.store.Sensor(int32(i)).Profile.Young, s.store.Sensor(int32(i)).LatestSample = !renewed[int32(i)], second
 		}
 		s.Asked(s.now, least, all, 1, time.Second)
 		s.Work(s.now, math.MaxInt32)
@@ -35,15 +35,15 @@ func TestGuessesThatBeganTogetherAreRenewedOverManySeconds(t *testing.T) {
 
 func TestPromiseWithNoLeaseIsRenewedOnlyWhereAProbeWouldBeTooLate(t *testing.T) {
 	s, all := newSite(t, 4), set(0, 4)
-	s.store.Sensors[3].Lag = 10 * time.Millisecond
-	s.store.Sensors[1].Lag, s.store.Sensors[2].Lag = 55*time.Millisecond, 55*time.Millisecond
+	s.store.Sensor(3).Lag = 10 * time.Millisecond
+	s.store.Sensor(1).Lag, s.store.Sensor(2).Lag = 55*time.Millisecond, 55*time.Millisecond
 	var renewed []int32
 	for second := range int64(30) {
 		s.now = s.now.Add(time.Second)
-		for i := range s.store.Sensors {
-			s.store.Sensors[i].LatestSample, s.store.Sensors[i].Promise.PushUntil = second, 0
+		for i := range s.store.NumSensors() {
+			s.store.Sensor(int32(i)).LatestSample, s.store.Sensor(int32(i)).Promise.PushUntil = second, 0
 		}
-		s.store.Sensors[2].Promise.PushUntil = wire.Forever
+		s.store.Sensor(2).Promise.PushUntil = wire.Forever
 		s.Asked(s.now, least, all, 1, 200*time.Millisecond)
 		s.Work(s.now, math.MaxInt32)
 		renewed = append(renewed, s.Renewals(s.now)...)
@@ -56,8 +56,8 @@ func TestPromiseWithNoLeaseIsRenewedOnlyWhereAProbeWouldBeTooLate(t *testing.T) 
 
 func TestSensorThatKeepsItsStationsVouchCheapIsSparedPushes(t *testing.T) {
 	s, all := newSite(t, 100), set(0, 100)
-	for i := 1; i < len(s.store.Sensors); i++ {
-		s.store.Sensors[i].Cost = 50
+	for i := 1; i < s.store.NumSensors(); i++ {
+		s.store.Sensor(int32(i)).Cost = 50
 	}
 	s.pass(20, func() {
 		s.Asked(s.now, sum, all, 100, time.Second)

@@ -78,7 +78,7 @@ const tiny = 1e-30
 
 // New returns a policy that has seen no demand.
 func New(store *evidence.Store) *Policy {
-	return &Policy{store: store, demands: map[key]*demand{}, accounts: make([]account, len(store.Sensors)), born: clock.Never}
+	return &Policy{store: store, demands: map[key]*demand{}, accounts: make([]account, store.NumSensors()), born: clock.Never}
 }
 
 // Asked notes a query.
@@ -130,10 +130,10 @@ func (p *Policy) note(now clock.Time, k key, asked *evidence.Asked) *demand {
 // thresholdsOf returns those of a count that has just been asked with a limit. Its first pass will include the other members' limits.
 func (p *Policy) thresholdsOf(now clock.Time, d *demand, own *query.OwnTest, limit float64) *thresholds {
 	if first := d.members[0]; d.thresholds == nil {
-		d.thresholds = &thresholds{own: own, pricedAt: now, novelty: novelty{born: now, limits: p.store.Sensors[first].Limits, period: d.period}}
+		d.thresholds = &thresholds{own: own, pricedAt: now, novelty: novelty{born: now, limits: p.store.Sensor(first).Limits, period: d.period}}
 		if own != nil {
 			d.thresholds.limits = interval.Point(limit)
-			d.thresholds.include(first, p.store.Sensors[first].Limits)
+			d.thresholds.include(first, p.store.Sensor(first).Limits)
 		}
 	}
 	d.thresholds.own = own
@@ -158,8 +158,8 @@ func (p *Policy) Probed(_ clock.Time, asked *evidence.Asked) {
 
 // Terms sums up all that is asked of one sensor.
 func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
-	state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
-	period := p.store.SampleGroups[state.SampleGroup].Period
+	state, a := p.store.Sensor(sensor), &p.accounts[sensor]
+	period := p.store.SampleGroup(state.SampleGroup).Period
 	if pushed && now.Add(-warmSamples*period) < p.born {
 		return wire.Terms{Rule: wire.Unchanged}
 	}
@@ -171,7 +171,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 		terms.Beat, terms.OnBeat = beat, wire.Fine(share*summed/price)
 	}
 	terms.Marks, terms.Price = marks, wire.Fine(price)
-	if deadband := state.Deadband(&p.store.SampleGroups[state.SampleGroup]); deadband > 0 {
+	if deadband := state.Deadband(p.store.SampleGroup(state.SampleGroup)); deadband > 0 {
 		allowForDeadband(&terms, state.Reading, deadband)
 	}
 

@@ -42,8 +42,8 @@ func newSite(t *testing.T, size int) *site {
 		t.Fatal(err)
 	}
 	store := evidence.NewStore(inv, evidence.LayoutOf(inv))
-	for i := range store.Sensors {
-		state := &store.Sensors[i]
+	for i := range store.NumSensors() {
+		state := store.Sensor(int32(i))
 		state.Seq, state.Reading, state.LatestSample, state.Lag = 1, 50, -1, time.Millisecond
 		state.Profile = wire.Profile{Wander: 0.1, Moves: 1}
 	}
@@ -69,8 +69,8 @@ func (s *site) pass(seconds int, ask func()) {
 		s.now = s.now.Add(time.Second)
 		ask()
 		s.Work(s.now, math.MaxInt32)
-		for i := range s.store.Sensors {
-			state, terms := &s.store.Sensors[i], s.Terms(s.now, int32(i), false)
+		for i := range s.store.NumSensors() {
+			state, terms := s.store.Sensor(int32(i)), s.Terms(s.now, int32(i), false)
 			state.Promise, _ = shape.Choose(&terms, &state.Profile, state.Limits, -5, state.Reading)
 			state.Promise.Number = 2
 		}
@@ -79,7 +79,7 @@ func (s *site) pass(seconds int, ask func()) {
 
 func (s *site) width(of *query.Set) (width float64) {
 	for _, sensor := range of.Members {
-		width += s.heldAt(&s.store.Sensors[sensor], 0)
+		width += s.heldAt(s.store.Sensor(sensor), 0)
 	}
 	return width
 }
@@ -130,7 +130,7 @@ func TestEndedDemandLeavesNothingBehind(t *testing.T) {
 
 func TestSlowSensorPushesForARareCountDespiteItsRate(t *testing.T) {
 	s, all := newSite(t, 2), set(0, 2)
-	s.store.Sensors[0].Lag, s.store.Sensors[0].Step = 250*time.Millisecond, 1
+	s.store.Sensor(0).Lag, s.store.Sensor(0).Step = 250*time.Millisecond, 1
 	for range 3 {
 		s.pass(9, func() {})
 		s.pass(1, func() { s.Asked(s.now, count, all, 1, 800*time.Millisecond) })
@@ -142,10 +142,10 @@ func TestSlowSensorPushesForARareCountDespiteItsRate(t *testing.T) {
 
 func TestLapsedSensorIsRenewedIfItIsTooDearForAPlan(t *testing.T) {
 	s, all := newSite(t, 500), set(0, 500)
-	s.store.Sensors[7].Cost = 15
+	s.store.Sensor(7).Cost = 15
 	ask := func() { s.Asked(s.now, sum, all, 600, time.Second) }
 	s.pass(10, ask)
-	s.renewals, s.store.Sensors[7].Promise, s.store.Sensors[8].Promise = nil, wire.Promise{}, wire.Promise{}
+	s.renewals, s.store.Sensor(7).Promise, s.store.Sensor(8).Promise = nil, wire.Promise{}, wire.Promise{}
 	s.pass(1, ask)
 	if !slices.Equal(s.renewals, []int32{7}) {
 		t.Errorf("%v were renewed", s.renewals)
@@ -154,9 +154,9 @@ func TestLapsedSensorIsRenewedIfItIsTooDearForAPlan(t *testing.T) {
 
 func TestLowestSensorBecomesTheWitnessAndSetsTheOthersCut(t *testing.T) {
 	s, all := newSite(t, 10), set(0, 10)
-	s.store.Sensors[3].Reading = 40
+	s.store.Sensor(3).Reading = 40
 	s.pass(6, func() { s.Asked(s.now, least, all, 2, time.Second) })
-	witness, other := s.store.Sensors[3].Promise, s.store.Sensors[4].Promise
+	witness, other := s.store.Sensor(3).Promise, s.store.Sensor(4).Promise
 	if !slices.Contains(s.renewals, 3) && witness.Hi-witness.Lo > 2+1e-12 || other.Lo < witness.Hi-2 {
 		t.Errorf("the witness promises %+v, and another %+v", witness, other)
 	}
@@ -167,7 +167,7 @@ func TestLowestSensorBecomesTheWitnessAndSetsTheOthersCut(t *testing.T) {
 
 func TestMinThatAnotherPartitionHoldsSetsTheCut(t *testing.T) {
 	s, q := newSite(t, 10), *least
-	q.Sets, s.store.Sensors[3].Reading = []*query.Set{set(0, 10)}, 40
+	q.Sets, s.store.Sensor(3).Reading = []*query.Set{set(0, 10)}, 40
 	s.pass(6, func() {
 		s.Policy.Asked(s.now, &evidence.Asked{Question: &q, Width: 2, Deadline: time.Second, Undercut: true, Lowest: 20})
 	})
@@ -231,7 +231,7 @@ func TestNewServerLeavesTermsAloneUntilItCouldHaveSeenTheDemand(t *testing.T) {
 
 func TestEverySensorIsMetOnce(t *testing.T) {
 	s := newSite(t, 3)
-	s.store.Sensors[1].Seq = 0
+	s.store.Sensor(1).Seq = 0
 	if got := s.Renewals(0); !slices.Equal(got, []int32{1}) {
 		t.Errorf("%v were renewed", got)
 	}
@@ -250,7 +250,7 @@ func TestSlowRegularQuestionIsLearnedAndGivenUpWhenItStops(t *testing.T) {
 
 func TestSumOverSensorsThatSampleSeldomIsPriced(t *testing.T) {
 	s, all := newSite(t, 10), set(0, 10)
-	s.store.SampleGroups[0].Period = time.Hour
+	s.store.SampleGroup(0).Period = time.Hour
 	s.pass(3, func() { s.Asked(s.now, sum, all, 10, time.Second) })
 	if terms := s.Terms(s.now, 0, false); terms.Price == 0 {
 		t.Errorf("the terms are %+v", terms)
@@ -277,7 +277,7 @@ func TestBeatBearsItsOwnChargesAndThoseOfItsMultiples(t *testing.T) {
 func TestQuickSensorPushesForLongIfItsVouchWaitsForASlowOne(t *testing.T) {
 	for slowest, long := range map[time.Duration]bool{5 * time.Millisecond: false, 60 * time.Millisecond: true} {
 		s, all := newSite(t, 2), set(0, 2)
-		s.store.SampleGroups[0].SlowestLag = slowest
+		s.store.SampleGroup(0).SlowestLag = slowest
 		s.pass(5, func() { s.Asked(s.now, count, all, 1, 200*time.Millisecond) })
 		if lease := s.Terms(s.now, 0, false).PushFor; lease >= slowLease != long {
 			t.Errorf("beside a lag of %v it pushes for %d samples", slowest, lease)
@@ -289,7 +289,7 @@ func TestSumAllowsForWideBandsWhoseProfilesWereLost(t *testing.T) {
 	priceBeside := func(width float64) float64 {
 		s, all := newSite(t, 100), set(0, 100)
 		for _, sensor := range all.Members[50:] {
-			s.store.Sensors[sensor].Profile, s.store.Sensors[sensor].Promise = wire.Profile{}, wire.Promise{Number: 2, Lo: 50, Hi: 50 + width}
+			s.store.Sensor(sensor).Profile, s.store.Sensor(sensor).Promise = wire.Profile{}, wire.Promise{Number: 2, Lo: 50, Hi: 50 + width}
 		}
 		s.pass(1, func() { s.Asked(s.now, sum, all, 100, time.Second) })
 		return s.demands[keyOf(sum, all, 100)].price.worth

@@ -97,7 +97,7 @@ func (p *Policy) enterSampleGroup(sampleGroup int32) {
 	if sampleGroup == v.sampleGroup {
 		return
 	}
-	period, view := p.store.SampleGroups[sampleGroup].Period, p.store.View(sampleGroup, evidence.Instant{At: s.began})
+	period, view := p.store.SampleGroup(sampleGroup).Period, p.store.View(sampleGroup, evidence.Instant{At: s.began})
 	v.sampleGroup, v.beat, v.chance = sampleGroup, wire.Beat{}, min(s.expected*period.Seconds(), 1)
 	v.asked, v.next = view.Last, view.Last+int64(max(1, math.Round(s.gap/period.Seconds())))
 	every := int64((s.lastGap + period/2) / period)
@@ -171,7 +171,7 @@ func (p *Policy) heldAt(state *evidence.Sensor, sample int64) float64 {
 func (p *Policy) surveySum(from, to int) (visits int) {
 	s, v := &p.pass, &p.pass.sum
 	for i := from; i < to; i += s.stride {
-		state, a := &p.store.Sensors[s.members[i]], &p.accounts[s.members[i]]
+		state, a := p.store.Sensor(s.members[i]), &p.accounts[s.members[i]]
 		span := state.Limits.Width()
 		if blocks(state) || span == 0 {
 			continue
@@ -189,7 +189,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		}
 		m := p.member(i, state, a)
 		// No price and no probe removes a deadband.
-		fixed := min(2*state.Deadband(&p.store.SampleGroups[state.SampleGroup]), span)
+		fixed := min(2*state.Deadband(p.store.SampleGroup(state.SampleGroup)), span)
 		v.fixed += m.scale * fixed
 		for t, worth := range v.worths[:v.tried] {
 			v.shown[t] += m.shown(worth)
@@ -236,7 +236,7 @@ func (p *Policy) solve() bool {
 	case t == 0:
 	case v.tried == 1:
 		// At the optimum a member's width is worth some tenth of a contact.
-		v.restart(0.1*p.store.Sensors[s.members[0]].Cost*float64(len(s.members)/s.stride)/budget, 8)
+		v.restart(0.1*p.store.Sensor(s.members[0]).Cost*float64(len(s.members)/s.stride)/budget, 8)
 		return false
 	case t == v.tried:
 		worth = v.worths[trials]

@@ -87,8 +87,8 @@ func (p *Policy) admit(k key, members []int32) *demand {
 		return nil
 	}
 	if d == nil {
-		first := &p.store.Sensors[members[0]]
-		d = &demand{key: k, period: p.store.SampleGroups[first.SampleGroup].Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
+		first := p.store.Sensor(members[0])
+		d = &demand{key: k, period: p.store.SampleGroup(first.SampleGroup).Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
 		p.demands[k], p.held = d, p.held+demandSize
 		heap.Push(&p.dueQueue, d)
 	}
@@ -169,7 +169,7 @@ func (p *Policy) preload(members []int32, stride int) {
 	var sum int64
 	s := &p.pass
 	for i := 0; i < len(members); i += stride {
-		state, a := &p.store.Sensors[members[i]], &p.accounts[members[i]]
+		state, a := p.store.Sensor(members[i]), &p.accounts[members[i]]
 		sum += int64(state.SampleGroup) + int64(state.Promise.Number) + int64(state.Lag) + state.ReadAt
 		if s.charging || s.kind == query.Sum {
 			sum += int64(a.price) + int64(a.asked)
@@ -239,12 +239,12 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 	wanted := now.Add(leaseGrowth * min(s.last.Sub(s.since), maxLease/leaseGrowth))
 	hurried := now.Add(max(time.Duration((chargeEvery+2)*s.gap*float64(time.Second)), familiarFor))
 	for i, sensor := range s.members[from:to] {
-		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
+		state, a := p.store.Sensor(sensor), &p.accounts[sensor]
 		a.asked += s.hazard - s.charged
-		period := p.store.SampleGroups[state.SampleGroup].Period
+		period := p.store.SampleGroup(state.SampleGroup).Period
 		s.period = min(s.period, period)
 		// A question that has come again is soon owed an answer, however rare it is.
-		if recurs := s.episodes > 1 && s.expected > 0; (recurs || s.expected*s.gap > likely) && s.hurries(state, &p.store.SampleGroups[state.SampleGroup]) {
+		if recurs := s.episodes > 1 && s.expected > 0; (recurs || s.expected*s.gap > likely) && s.hurries(state, p.store.SampleGroup(state.SampleGroup)) {
 			a.hurriedUntil = max(a.hurriedUntil, hurried)
 			a.regrow = a.regrow || recurs && a.unfit(now, state)
 		}

@@ -51,14 +51,14 @@ func (all *Offers) Reset() {
 
 // Consider takes an idle sensor for which WidensOn holds.
 func (all *Offers) Consider(s *prospect.Setting, a tally.Arithmetic, sensor int32, term interval.Interval) {
-	state, width := &s.Store.Sensors[sensor], s.WidthAfterRead(sensor, s.Now)
+	state, width := s.Store.Sensor(sensor), s.WidthAfterRead(sensor, s.Now)
 	have, _, _ := s.At(sensor)
 	if have.Width() <= width {
 		return
 	}
 	first := s.Store.Layout.ProbedAs(sensor)
 	if all.slots[first] == 0 {
-		last := &s.Store.Probes[first]
+		last := s.Store.Probe(first)
 		o := Offer{
 			Candidate: cover.Candidate{Sensor: first, Cost: s.Store.CostOf(sensor)}, Lowest: term, request: s.Store.Layout.RequestOf(sensor),
 			Trip: s.RoundTrip(state), recent: last.Sent && s.Now.Sub(last.SentAt) < s.SampleGroup.Period-evidence.Slack,

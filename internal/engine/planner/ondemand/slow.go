@@ -11,13 +11,13 @@ import (
 
 // MayBeSlow reports whether a sample group may have to be read ahead, for questions with this deadline.
 func MayBeSlow(store *evidence.Store, index int32, deadline time.Duration) bool {
-	sampleGroup := &store.SampleGroups[index]
+	sampleGroup := store.SampleGroup(index)
 	return sampleGroup.Kind == wire.Live || sampleGroup.Kind == wire.Stepped && !prospect.ReadsFit(allowFor(store, sampleGroup.Station, 2*sampleGroup.SlowestLag), deadline)
 }
 
 // allowFor is how long to allow from a probe until its reply, if the station is busy with it for that long.
 func allowFor(store *evidence.Store, station int32, busy time.Duration) time.Duration {
-	if process := store.Stations[station].Process; process != nil {
+	if process := store.Station(station).Process; process != nil {
 		busy += process.RoundTrip
 	}
 	return prospect.BatchTime(busy)
@@ -36,8 +36,8 @@ type slowSet struct {
 func (a *Ahead) slowMembers(set *query.Set, deadline time.Duration) (slow slowSet) {
 	var barely, late []int32
 	for _, sensor := range set.Members {
-		state := &a.store.Sensors[sensor]
-		sampleGroup, trip, sharers := &a.store.SampleGroups[state.SampleGroup], 2*state.Lag, 1
+		state := a.store.Sensor(sensor)
+		sampleGroup, trip, sharers := a.store.SampleGroup(state.SampleGroup), 2*state.Lag, 1
 		if request := a.store.Layout.RequestOf(sensor); request != nil {
 			sharers = len(request.Line.Requests)
 		}

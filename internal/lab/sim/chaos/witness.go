@@ -69,7 +69,7 @@ type basis struct {
 func (b *basis) Tallied(view evidence.View, sensors []int32) {
 	for _, sensor := range sensors {
 		have, restsOn, seq := view.At(sensor)
-		t, station := term{}, &b.store.Stations[b.store.StationOf(sensor)]
+		t, station := term{}, b.store.Station(b.store.StationOf(sensor))
 		if limits := b.store.Inventory.List()[sensor].Limits; have.Lo > limits.Lo || have.Hi < limits.Hi {
 			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.Of(sensor).First, view.Of(sensor).Last, 0, 0}
 			// A lower bound means nothing beyond the station's last word, since the clock may have stood still from then on.

@@ -239,7 +239,7 @@ var bugs = []bug{
 	},
 	{
 		"a count is recalled after a bad reading",
-		[]edit{{"engine/planner/index.go", " || p.revision != rd.store.Revisions[p.station]", ""}},
+		[]edit{{"engine/planner/index.go", " || p.revision != rd.store.Revision(p.station)", ""}},
 		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
