@@ -1,13 +1,3 @@
-// Package cluster keeps the registry's replicated log among 1 to 9 servers. No query waits for it.
-//
-// A starting server cannot tell that its disk is old, and Raft loses committed entries if such a
-// server votes. So a Raft identity, here called a seat, lives in memory and ends with its process.
-// A server that finds a leader takes a new seat as a learner, and is promoted once it has caught up.
-// Servers that find none found a new Raft group on the best of their disks. Its ballot is a number above every earlier group's.
-// docs/replication.md gives the argument and its limits.
-//
-// Member holds all the decisions, with no I/O, clock or goroutine. Server runs one on a real disk
-// and network.
 package cluster
 
 import (

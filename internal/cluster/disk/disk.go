@@ -1,5 +1,3 @@
-// Package disk is one server's copy of the registry's log: what it holds, how that is laid out in a file, and how it
-// outlasts crashes, damage and a lack of room. File is the real one, and Memory stands in for it in simulations.
 package disk
 
 // Disk stores writes in order, in the background.

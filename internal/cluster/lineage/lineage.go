@@ -1,8 +1,3 @@
-// Package lineage says how the servers' logs are related, and so which of them may lead. It has no I/O, and knows nothing of Raft.
-//
-// Old disks can found a group that lacks what an earlier one went on to do, so the logs of one cluster
-// form a tree. Numbers cannot say which branch matters. A log's history can: it names the changes that the
-// log holds, and the last that every server was known to have.
 package lineage
 
 //go:generate go tool msgp -file lineage.go -o codec_gen.go -io=false -tests=false

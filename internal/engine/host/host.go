@@ -1,8 +1,3 @@
-// Package host holds one server's nodes, one for each partition that it has a replica of, and passes each its messages.
-//
-// It has no I/O, goroutine or clock of its own. Each node has a Loop, which queues its inputs and decides when its Runner
-// takes a turn. A real server's loop is a goroutine, and the simulation steps its loops in an order that a seed decides.
-// Nodes share nothing that changes, so their turns may overlap, and one that stalls holds up no other.
 package host
 
 import (

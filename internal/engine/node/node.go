@@ -1,7 +1,3 @@
-// Package node is one server's part in one partition, with no I/O and no clock: a replica of the evidence, a gateway for its share of the
-// field, and a planner for the queries that reach it. No server has a role that the others lack.
-//
-// The invariant: the store holds exactly what this replica has applied or copied, so a new replica gets an empty one.
 package node
 
 import (

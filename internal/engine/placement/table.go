@@ -1,8 +1,3 @@
-// Package placement says which servers hold each partition, and in which generation.
-//
-// The table is one value in the registry's log. Its leader proposes the next, which counts only if it follows the present one.
-// The invariant: within an era, any majority of a partition's servers shares a server with any majority of those before.
-// So a new generation cannot begin to work until the last has stopped. The package does no I/O.
 package placement
 
 import "slices"

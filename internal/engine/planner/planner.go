@@ -1,7 +1,3 @@
-// Package planner answers the queries that reach one server, and asks for the probes and vouches that they need.
-//
-// The invariant: a reply speaks of one instant, which is after its query was sent and no later than a barrier that has
-// passed since it arrived, and all its evidence is read after that barrier. The planner does no I/O, and is told the time.
 package planner
 
 import (

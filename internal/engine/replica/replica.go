@@ -1,8 +1,3 @@
-// Package replica gives every server the same facts about the field, with no leader.
-//
-// Each start of a server writes one stream of batches, and all servers hold all streams. The invariant: a batch is applied
-// only once a majority holds it, and once a barrier has passed, this server has applied every batch that any server
-// had applied when the barrier began. No minority can hold up either. The package does no I/O, and is told the time.
 package replica
 
 import (

@@ -1,9 +1,3 @@
-// Package span answers queries through the partitions of a site.
-// A Relay passes on those whose sensors lie in one partition. A Coordinator takes the others, and any that the relay has failed with.
-//
-// The invariant: a reply joins one total from each partition, and all are of one round, so of one instant and one inventory.
-// A partition that has not reported stands at its limits. No reply leaves until a barrier of the site has shown that
-// inventory to be in force after the query came, and after the instant. The package does no I/O, and is told the time.
 package span
 
 import (

@@ -1,5 +1,3 @@
-// Package station is the field side of the protocol. A station relays its sensors' reports,
-// hears their signals, and vouches for their promises. It does no I/O and reads no clock.
 package station
 
 import (

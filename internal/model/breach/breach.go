@@ -1,9 +1,3 @@
-// Package breach describes the ways in which sensors have broken what the inventory declares: a reading outside the
-// limits, or a change faster than the max_rate. They are the only evidence that is kept in the replicated log, since
-// a station that is out of reach cannot tell of them again, and a server that forgot one would give wrong answers.
-//
-// Any server may propose an amendment, and it may commit late or twice. So amendments state facts about places in a
-// station's frames, which stay true, and never "set this entry".
 package breach
 
 import (

@@ -1,7 +1,3 @@
-// Package fieldlink carries wire.Up and wire.Down between field processes and servers, over TCP or mutual TLS.
-//
-// Each side sends a preamble, and then messages in the form of wire.Codec, with now and then a notice such as a Witness.
-// Messages may be lost before they are encoded, but never afterwards, and never reordered.
 package fieldlink
 
 import (

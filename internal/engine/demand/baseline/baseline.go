@@ -1,4 +1,3 @@
-// Package baseline holds the published and the customary policies, which the default is measured against.
 package baseline
 
 import (

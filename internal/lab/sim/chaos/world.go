@@ -1,5 +1,3 @@
-// Package chaos is a deterministic simulation of a whole site. The production server, cluster, station and
-// sensor logic run in virtual time, on simulated disks, clocks and networks that fail as a seed decides.
 package chaos
 
 import (

@@ -1,4 +1,11 @@
 // Package feeding simulates feeders, a process of two stations and a server from a seed. The feeders do all that package feed allows them.
+//
+// They write late, twice, out of order and among rubbish, through pipes that fill up. Meanwhile either end restarts, the process pauses,
+// its machine's clock stands still, and the inventory is edited. Every sample and every reply is checked against what was measured,
+// and when. Once all has healed, questions that are only just within reach must be answered.
+//
+// Some tests have a broker, plain publishers and two Sparkplug nodes in place of the feeders. The broker pauses, restarts and loses
+// messages. The nodes die, queue and repeat messages, lose their devices, and take other aliases at each birth.
 package feeding
 
 import (

@@ -1,0 +1,28 @@
+// Package placement says which servers hold each partition, and in which generation.
+//
+// The table is one value in the registry's log. Its leader proposes the next, which counts only if it follows the present one.
+// The invariant: within an era, any majority of a partition's servers shares a server with any majority of those before.
+// So a new generation cannot begin to work until the last has stopped. The package does no I/O.
+//
+// # Renewals
+//
+// If two of a partition's servers restart together, the partition has lost its evidence. Once two are running again, it asks the
+// registry's leader for a new generation, and only its own stations send snapshots. That takes an election, but does not change version.
+//
+// A new generation of the whole site is called an era. It renews every partition, and no node answers a round of another era.
+//
+// # Moving replicas
+//
+// Replicas are dealt to the servers in turn. If there are three or more centres, each partition gets servers in three different ones.
+// When a server is added or removed, partitions move to their new places one at a time, except that those which were on a removed server
+// do not wait. A move has three steps, and no station sends a snapshot for it.
+//
+//  1. The leader gives the partition a fourth server, which copies a peer's evidence.
+//  2. Once that server counts towards the majority, the leader takes the old server off the list.
+//  3. The old server hands over its links, and drops its node 3 s later.
+//
+// If an operator removes two dead servers of one partition, no move can finish. The site then begins a new era, and places every
+// partition afresh.
+//
+// A server that has restarted is not ready until its replicas have caught up. It waits only 3 s for a partition that has no majority.
+package placement
