@@ -1,28 +1,3 @@
-// Package feed turns values that are pushed to a station into its sensors' samples. It does no I/O, and is told the time.
-//
-// A Sampler knows no protocol. It is given dated values by address, and is the station's driver for fed sensors.
-// Programs is the protocol of JSON lines in front of it. Package mqtt is another.
-//
-// # What a feeder may do
-//
-// Replies stay true if a feeder does any of these, at any time:
-//
-//   - It connects, leaves, dies in the middle of a line, stays silent, or is one of several that write the same key.
-//   - It writes at any pace and in pieces of any size, also while the station is paused.
-//   - It writes a value late, again or out of order, if age_ms says how old it is by then.
-//   - It answers a read late, twice, out of order, after a restart of either end, or never.
-//   - It writes anything else at all, or never reads what the station writes. That harms no sensor.
-//
-// These are taken on trust, since nothing can check them:
-//
-//   - A value is within its deadband of the truth, and was measured age_ms before it was written, or up to margin_ms less. So a feeder that is
-//     paused between the two, or keeps its own queue for over a second after a stall, makes a value seem newer than it is.
-//   - Two values of a key that were measured within Prompt of each other may count in either order, unless they come
-//     over one connection and the second is no older by its age_ms.
-//   - Values in a row whose margins agree to within Prompt are padded alike, so their ages order them. A missing margin is the whole age.
-//   - A value that is repeated in answer to resend is its feeder's newest.
-//   - If a source states in_order, so are the lines of each connection.
-//   - While two processes host one station, both are given every value.
 package feed
 
 import "time"
