@@ -10,8 +10,8 @@ that has their code. Deleting them was the other option, but many give a reason 
 
 | pages | words before | words after |
 | --- | --- | --- |
-| The seven on internals | 17583 | 8928 |
-| The six on protocols | 11967 | 10802 |
+| The seven on internals | 17,583 | 8,986 |
+| The six on protocols | 11,967 | 10,802 |
 
 The architecture's table of which engine package may import which was dropped, since `internal/testkit/layers` states and enforces it.
 
