@@ -121,13 +121,12 @@ func (s *Store) doubtRate(index int32, doubted, excused bool) {
 		s.dropAnchor(index)
 	}
 	if sensor.rateDoubted, sensor.jumpExcused = doubted, excused; !doubted && s.hasRate(index) {
-		sensor.Step = sensor.declaredStep
+		s.write(index, func(sensor draft) { sensor.Step = sensor.declaredStep })
 	} else {
 		s.distrustRate(index)
 	}
 	s.judgeJump(index)
 	s.revise(s.StationOf(index))
-	s.redraw(index)
 }
 
 // distrustRate also takes back what the rate has proved, since it has narrowed the bands of the samples that were vouched for.
@@ -142,12 +141,13 @@ func (s *Store) distrustRate(index int32) {
 			c.Interval = sensor.Limits
 		}
 	}
-	if sensor.Step = math.Inf(1); !sensor.latestRead {
-		sensor.Latest = sensor.Limits
-	}
+	s.write(index, func(sensor draft) {
+		if sensor.Step = math.Inf(1); !sensor.latestRead {
+			sensor.Latest = sensor.Limits
+		}
+	})
 	s.refute(sampleGroup.Station)
 	s.revise(sampleGroup.Station)
-	s.redraw(index)
 }
 
 // breakDoubtedRates is for a station that has started anew, and so can never explain its jumps.
@@ -179,7 +179,6 @@ func (s *Store) restate(index int32) {
 	// A commit changes nothing that was read, so the sensor need not be probed again.
 	if !wasOpen || !sensor.OutOfRange || was.Hull(sensor.Limits) != was {
 		s.forgetSensor(index)
-		s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
 	}
 	s.closeSamples(index)
 }
@@ -209,9 +208,8 @@ func (s *Store) closeSamples(index int32) {
 			closeEnds(&c.Interval, ends.Hull(s.widestLimits(index))) // It may be of an earlier excursion.
 		}
 	}
-	closeEnds(&sensor.Latest, ends)
+	s.write(index, func(sensor draft) { closeEnds(&sensor.Latest, ends) })
 	b.withheld = nil
-	s.redraw(index)
 }
 
 // judge decides a sensor's limits and the trust in its rate. It reports whether the limits have changed.
@@ -250,7 +248,9 @@ func (s *Store) judge(index int32) (changed bool) {
 		s.changed(s.StationOf(index))
 	}
 	s.setLimits(index, limits)
-	sensor.OutOfRange, sensor.Unproven, sensor.Unlogged, sensor.Named = limits != declared, limits != declared && !read, unlogged, named
+	s.write(index, func(sensor draft) {
+		sensor.OutOfRange, sensor.Unproven, sensor.Unlogged, sensor.Named = limits != declared, limits != declared && !read, unlogged, named
+	})
 	return changed
 }
 

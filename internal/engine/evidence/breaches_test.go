@@ -43,7 +43,7 @@ func (b *bench) read(k int64, v float64) {
 func TestReadingIsNeitherShownNorDeniedUntilItIsLogged(t *testing.T) {
 	b := newBench(t)
 	b.read(1, 150)
-	if b.expect(unrated, midway(1), 0, open); b.Trouble(midway(1)).Sensors[unrated].OutOfRange {
+	if b.expect(unrated, midway(1), 0, open); b.Trouble(midway(1)).Of(unrated).OutOfRange {
 		t.Error("it is named")
 	}
 	b.commit(1, b.Amendment(math.MaxInt, false))

@@ -60,7 +60,7 @@ func (s *Store) takeBack(station int32, r *received) {
 			sensor.Profile, sensor.Reading, sensor.ReadAt = was.profile, was.reading, was.readAt
 			for back, c := range was.cells {
 				if k := was.sample - 1 + int64(back); c.holds(k) {
-					s.record(was.index, k, c.Interval, c.mark)
+					s.write(was.index, func(sensor draft) { s.record(sensor, k, c.Interval, c.mark) })
 				}
 			}
 		}
@@ -72,7 +72,6 @@ func (s *Store) inheritSilence(last *Store, old *Station, since clock.Time) {
 	if old.station >= 0 {
 		s.stations[old.station].OwedSince = since
 	}
-	var sampleGroups []int32
 	for _, sampleGroup := range last.sampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
 		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Troubled; i++ {
 			was, row := &last.sensors[i], last.Inventory.At(i)
@@ -80,14 +79,8 @@ func (s *Store) inheritSilence(last *Store, old *Station, since clock.Time) {
 				continue
 			}
 			if index, found := s.Inventory.Find(row.ID); found && s.Inventory.At(index).Source == row.Source {
-				sensor := &s.sensors[index]
-				sensor.SilentSince, sensor.silenceInherited = was.SilentSince, true
-				sampleGroups = append(sampleGroups, sensor.SampleGroup)
+				s.write(index, func(sensor draft) { sensor.SilentSince, sensor.silenceInherited = was.SilentSince, true })
 			}
 		}
-	}
-	slices.Sort(sampleGroups)
-	for _, b := range slices.Compact(sampleGroups) {
-		s.summarize(&s.sampleGroups[b])
 	}
 }

@@ -188,7 +188,6 @@ func (s *Store) restoreTraces(at Moment, traces []Trace) {
 			s.importAnchor(at.Earliest, index, traces[i].Anchor)
 		}
 	}
-	s.summarizeRestated()
 }
 
 // restore is for a station that stands at its limits.
@@ -203,31 +202,30 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 		state.leads.adopt(x.Leads, x.StoppedBy)
 	}
 	for i := range x.Sensors {
-		from, index := &x.Sensors[i], first+int32(i)
-		sensor := &s.sensors[index]
-		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Heard = from.Seq, from.Promise, from.Profile, from.Heard
-		s.restoreBreaches(index, from)
-		s.doubtRate(index, from.RateDoubted, from.JumpExcused)
-		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
-		sensor.gaveValue = sensor.gaveValue || from.Profile.Known()
-		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
-		sensor.silenceInherited = from.SilenceInherited
-		s.setTiming(index, from.Lateness, s.timingOf(index).unreadUntil)
-		if f := s.fedOf(index); f != nil && from.Measured {
-			f.measured = wire.Measured{Sample: from.MeasuredSample, At: from.MeasuredAt}
-		}
-		switch {
-		case from.Mark == 0:
-		case sensor.OutOfRange && from.Bad: // The other server may have had another revision of the ledger.
-			s.record(index, from.Sample, sensor.Limits, from.Mark)
-		case !sensor.OutOfRange:
-			s.record(index, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)
-		}
-		s.redraw(index)
-	}
-	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
-		s.summarize(&s.sampleGroups[b])
+		s.write(first+int32(i), func(sensor draft) { s.restoreSensor(at, sensor, &x.Sensors[i]) })
 	}
 	s.joinTimings(station)
 	s.changed(station)
+}
+
+func (s *Store) restoreSensor(at Moment, sensor draft, from *SensorExtract) {
+	index := sensor.index
+	sensor.Seq, sensor.Promise, sensor.Profile, sensor.Heard = from.Seq, from.Promise, from.Profile, from.Heard
+	s.restoreBreaches(index, from)
+	s.doubtRate(index, from.RateDoubted, from.JumpExcused)
+	sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
+	sensor.gaveValue = sensor.gaveValue || from.Profile.Known()
+	sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
+	sensor.silenceInherited = from.SilenceInherited
+	s.setTiming(index, from.Lateness, s.timingOf(index).unreadUntil)
+	if f := s.fedOf(index); f != nil && from.Measured {
+		f.measured = wire.Measured{Sample: from.MeasuredSample, At: from.MeasuredAt}
+	}
+	switch {
+	case from.Mark == 0:
+	case sensor.OutOfRange && from.Bad: // The other server may have had another revision of the ledger.
+		s.record(sensor, from.Sample, sensor.Limits, from.Mark)
+	case !sensor.OutOfRange:
+		s.record(sensor, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)
+	}
 }

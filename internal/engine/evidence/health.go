@@ -17,16 +17,34 @@ func (s *Store) Lag(sensor int32) time.Duration {
 	return time.Duration(s.lagsMs[sensor]) * time.Millisecond
 }
 
-// summarize must follow each change of a sensor's health or lag.
-func (s *Store) summarize(sampleGroup *SampleGroup) {
-	sampleGroup.Troubled, sampleGroup.SlowestLag = false, 0
-	for i := sampleGroup.First; i < sampleGroup.End; i++ {
-		sensor := &s.sensors[i]
-		lag := min(sensor.Lag+time.Millisecond-1, Unhealthy)
-		if sensor.Bad || sensor.OutOfRange || sensor.JumpWithheld || sensor.OutOfService || sensor.SilentSince != clock.Never {
-			sampleGroup.Troubled, lag = true, Unhealthy
-		}
-		s.lagsMs[i] = uint16(lag / time.Millisecond)
-		sampleGroup.SlowestLag, sampleGroup.Carries = max(sampleGroup.SlowestLag, sensor.Lag), sampleGroup.Carries || sensor.Carried()
+func (sensor *Sensor) isUnhealthy() bool {
+	return sensor.Bad || sensor.OutOfRange || sensor.JumpWithheld || sensor.OutOfService || sensor.SilentSince != clock.Never
+}
+
+func (sensor *Sensor) lagMs() uint16 {
+	if sensor.isUnhealthy() {
+		return uint16(Unhealthy / time.Millisecond)
 	}
+	return uint16(min(sensor.Lag+time.Millisecond-1, Unhealthy) / time.Millisecond)
+}
+
+// refreshHealth is write's, for a sensor whose health or lag has changed.
+func (s *Store) refreshHealth(index int32, wasLag time.Duration) {
+	sensor := &s.sensors[index]
+	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
+	sampleGroup.unhealthy += int32(bit(sensor.isUnhealthy())) - int32(bit(sensor.countedUnhealthy))
+	sampleGroup.Troubled, sensor.countedUnhealthy, s.lagsMs[index] = sampleGroup.unhealthy > 0, sensor.isUnhealthy(), sensor.lagMs()
+	if sensor.Lag >= sampleGroup.SlowestLag {
+		sampleGroup.SlowestLag = sensor.Lag
+	} else if wasLag == sampleGroup.SlowestLag {
+		sampleGroup.SlowestLag = s.slowestLag(sampleGroup)
+	}
+}
+
+// slowestLag is for a sample group in which no lag has risen. Frames list sensors in order, so an equal one is soonest found from the end.
+func (s *Store) slowestLag(sampleGroup *SampleGroup) (slowest time.Duration) {
+	for i := sampleGroup.End - 1; i >= sampleGroup.First && slowest < sampleGroup.SlowestLag; i-- {
+		slowest = max(slowest, s.sensors[i].Lag)
+	}
+	return slowest
 }

@@ -23,11 +23,9 @@ func (s *Store) judgeJump(index int32) {
 			c.Interval = c.Meet(aside.Interval)
 		}
 	}
-	sensor.Latest = s.latestAside(index)
-	sensor.JumpWithheld, b.aside = withheld, nil
-	s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
+	s.write(index, func(sensor draft) { sensor.Latest, sensor.JumpWithheld = s.latestAside(index), withheld })
+	b.aside = nil
 	s.revise(sampleGroup.Station)
-	s.redraw(index)
 }
 
 // keepAside takes the evidence about sample k of a sensor whose jump is withheld, and returns what stands in for it.

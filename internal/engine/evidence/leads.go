@@ -130,10 +130,9 @@ func (s *Store) voidOutlived(station int32) {
 		latest := s.sensors[index].LatestSample
 		for k := latest - sampleGroup.rowMask; k <= latest; k++ {
 			if c := s.row(sampleGroup, k)[index-sampleGroup.First]; c.holds(k) && s.outlived(index, k) {
-				s.record(index, k, c.Interval, c.mark)
+				s.write(index, func(sensor draft) { s.record(sensor, k, c.Interval, c.mark) })
 			}
 		}
-		s.redraw(index)
 	})
 }
 

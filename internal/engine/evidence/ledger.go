@@ -36,7 +36,6 @@ func (s *Store) TakeLogged(now clock.Time, changed []breach.Breach) (brokenRates
 		s.restate(index)
 	}
 	s.brokenRates = append(s.brokenRates, brokenRates...)
-	s.summarizeRestated()
 	return brokenRates
 }
 
@@ -47,7 +46,6 @@ func (s *Store) Recall(seen []breach.Breach) {
 			s.recall(index, b)
 		}
 	}
-	s.summarizeRestated()
 }
 
 // Unlogged is the breaches that were seen here, and that the ledger lacks.
@@ -135,15 +133,6 @@ func (s *Store) inheritBreaches(last *Store) {
 			s.restate(index)
 		}
 	}
-	s.summarizeRestated()
-}
-
-func (s *Store) summarizeRestated() {
-	slices.Sort(s.unsummarized)
-	for _, sampleGroup := range slices.Compact(s.unsummarized) {
-		s.summarize(&s.sampleGroups[sampleGroup])
-	}
-	s.unsummarized = nil
 }
 
 // reviewedAtOnce keeps a review short in a storm.
@@ -166,7 +155,6 @@ func (s *Store) Review(now clock.Time) (perhapsBack []int32) {
 	})
 	s.breached = slices.Delete(s.breached, s.reviewed+len(left), s.reviewed+len(some))
 	s.reviewed += len(left)
-	s.summarizeRestated()
 	return perhapsBack
 }
 

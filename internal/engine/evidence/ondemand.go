@@ -19,8 +19,8 @@ import (
 // by whatever the upper bound on the station's clock has fallen behind this server's since the device was asked.
 
 // recordLive keeps the read of a live sensor, whose frame left at a reading of the sampling clock, and arrived by a time.
-func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left clock.Time) {
-	sensor, reading := &s.sensors[index], r.Values[len(r.Values)-1]
+func (s *Store) recordLive(arrived clock.Time, sensor draft, r *wire.Report, left clock.Time) {
+	index, reading := sensor.index, r.Values[len(r.Values)-1]
 	if r.Seq <= sensor.Seq {
 		return
 	}
@@ -39,7 +39,7 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	}
 	measured := from + int64(min(r.Margin, uint64(until-from)))
 	s.noteRead(index, liveRead{sample: middle, from: from, measured: measured, left: until, arrived: min(arrived, s.now), seq: r.Seq})
-	s.record(index, middle, value, 2*r.Seq)
+	s.record(sensor, middle, value, 2*r.Seq)
 	sensor.ReadAt = from // Until now it has dated the anchor that a bad read drops.
 
 	// The period by which a device may be late is in true time, and no clock measured it.
@@ -97,8 +97,9 @@ func (s *Store) ageRead(index int32, by time.Duration) {
 		for i := range s.reads[index] {
 			s.reads[index][i].value = widenedWithin(limits, s.reads[index][i].value, reach)
 		}
-		s.record(index, sensor.LatestSample, widenedWithin(limits, s.latestAside(index), reach), 2*sensor.latestSeq) // That withholds it again.
-		s.redraw(index)
+		s.write(index, func(sensor draft) {
+			s.record(sensor, sensor.LatestSample, widenedWithin(limits, s.latestAside(index), reach), 2*sensor.latestSeq) // That withholds it again.
+		})
 	}
 }
 

@@ -76,7 +76,7 @@ func (s *Store) inheritStation(now clock.Time, last *Store, old *Station, sample
 func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGroup, index int32) {
 	to := &s.sampleGroups[index]
 	to.Troubled, to.SlowestLag, to.Carries, to.LastProbe = from.Troubled, from.SlowestLag, from.Carries, from.LastProbe
-	to.timing = from.timing
+	to.unhealthy, to.timing = from.unhealthy, from.timing
 	copy(s.sensors[to.First:to.End], last.sensors[from.First:])
 	copy(s.probes[to.First:to.End], last.probes[from.First:])
 	copy(s.lagsMs[to.First:to.End], last.lagsMs[from.First:])
@@ -114,10 +114,9 @@ func (s *Store) Remark(inv *inventory.Inventory) {
 		if out := inv.IsOutOfService(int32(i)); out != sensor.OutOfService {
 			sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
-			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
+			s.write(int32(i), func(sensor draft) { sensor.OutOfService, sensor.Promise = out, wire.Promise{} })
 			s.probes[i].forget()
 			s.forgetSensor(int32(i))
-			s.summarize(sampleGroup)
 			s.changed(sampleGroup.Station)
 		}
 	}

@@ -96,7 +96,6 @@ func (s *Store) Adopt(at Moment, partition uint64, traces []Trace) {
 			}
 		}
 	}
-	s.summarizeRestated()
 }
 
 // ImportTraces must follow Import, which skips a station whose snapshot has come first. That snapshot tells nothing of a silent sensor's past.
@@ -110,8 +109,7 @@ func (s *Store) ImportTraces(at Moment, x *Extract) {
 
 func (s *Store) adoptSilence(at Moment, index int32, trace *Trace) {
 	if sensor := &s.sensors[index]; trace.SilentFor > 0 && (!sensor.Heard || sensor.SilentSince != clock.Never) {
-		sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, at.Latest.Add(-trace.SilentFor)), true
-		s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
+		s.keepSilent(index, at.Latest.Add(-trace.SilentFor))
 		s.changed(s.StationOf(index))
 	}
 }

@@ -13,11 +13,13 @@ const relistAfter = 100 * time.Millisecond
 
 // Trouble is what is wrong in the field, whether or not it blocks any question.
 type Trouble struct {
-	// Sensors has an entry for each sensor.
-	Sensors  []SensorTrouble
+	sensors  []SensorTrouble
 	stations []stationTrouble
 	changes  uint64
 }
+
+// Of returns what is wrong with one sensor.
+func (t *Trouble) Of(sensor int32) SensorTrouble { return t.sensors[sensor] }
 
 // stationTrouble says whether any of a station's entries is set, and until when they stand.
 type stationTrouble struct {
@@ -82,7 +84,7 @@ func (s *Store) listTrouble(now clock.Time, station int32) {
 			if sensor := &s.sensors[i]; s.Lag(i) == Unhealthy {
 				found = SensorTrouble{lost || sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue, sensor.Named}
 			}
-			t.Sensors[i], own.some = found, own.some || found != SensorTrouble{}
+			t.sensors[i], own.some = found, own.some || found != SensorTrouble{}
 		}
 	}
 }
@@ -116,12 +118,16 @@ func (s *Store) passOnSilence(now clock.Time, station int32) {
 			continue
 		}
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
-			if sensor := &s.sensors[i]; sensor.Heard && !sensor.OutOfService && s.trouble.Sensors[i].Unreachable {
-				sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, since), true
+			if sensor := &s.sensors[i]; sensor.Heard && !sensor.OutOfService && s.trouble.sensors[i].Unreachable {
+				s.keepSilent(i, since)
 			}
 		}
-		s.summarize(sampleGroup)
 	}
+}
+
+// keepSilent takes a silence that the sensor's present station has not reported.
+func (s *Store) keepSilent(index int32, since clock.Time) {
+	s.write(index, func(sensor draft) { sensor.SilentSince, sensor.silenceInherited = min(sensor.SilentSince, since), true })
 }
 
 // InheritsSilence reports whether some sensor counts as silent only on the word of an earlier start of its station.

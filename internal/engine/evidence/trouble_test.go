@@ -16,15 +16,15 @@ import (
 func TestRecoveryAndAReadingOutOfRangeAreListedAtOnce(t *testing.T) {
 	b, now := newBench(t), midway(10)
 	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: 2 * Overdue}}})
-	if !b.Trouble(now).Sensors[rated].Unreachable {
+	if !b.Trouble(now).Of(rated).Unreachable {
 		t.Error("the silent sensor is not listed")
 	}
 	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond}}})
-	if b.Trouble(now).Sensors[rated].Unreachable {
+	if b.Trouble(now).Of(rated).Unreachable {
 		t.Error("it is still listed once it is back")
 	}
 	b.hear(10, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 10, Values: []float64{120}}}})
-	if !b.Trouble(now).Sensors[unrated].OutOfRange {
+	if !b.Trouble(now).Of(unrated).OutOfRange {
 		t.Error("the reading out of range is not listed")
 	}
 }
@@ -52,15 +52,15 @@ func TestSilenceOutlastsARestartOfTheStationUntilTheSensorIsHeard(t *testing.T) 
 	b := newBench(t)
 	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: Overdue}}})
 	b.hear(11, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated}}})
-	if sensors := b.Trouble(midway(11)).Sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable || !b.InheritsSilence(0) {
+	if sensors := b.Trouble(midway(11)).sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable || !b.InheritsSilence(0) {
 		t.Errorf("after the restart: %+v", sensors)
 	}
 	b.hear(12, wire.Frame{Health: []wire.Health{{Sensor: rated, SilentFor: time.Second}}})
-	if !b.Trouble(midway(12)).Sensors[rated].Unreachable || b.InheritsSilence(0) {
+	if !b.Trouble(midway(12)).Of(rated).Unreachable || b.InheritsSilence(0) {
 		t.Error("the new start's shorter silence replaced the longer")
 	}
 	b.hear(13, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond}}})
-	if b.Trouble(midway(13)).Sensors[rated].Unreachable {
+	if b.Trouble(midway(13)).Of(rated).Unreachable {
 		t.Error("it is still listed once it is back")
 	}
 }
@@ -75,7 +75,7 @@ func TestCopyKnowsThatASilenceIsInherited(t *testing.T) {
 		copied, now := NewStore(b.Inventory, b.Layout), midway(11)
 		copied.Open(now)
 		copied.Import(now, now, Moment{now, now}, new(b.Export(Instant{At: now}, b.Cursors[0])), b)
-		if !copied.Trouble(now).Sensors[rated].Unreachable || copied.InheritsSilence(0) != restarted {
+		if !copied.Trouble(now).Of(rated).Unreachable || copied.InheritsSilence(0) != restarted {
 			t.Errorf("with a restart (%v), the copy has %+v", restarted, copied.sensors[rated])
 		}
 	}
@@ -88,8 +88,8 @@ func TestReplyToAProbeEndsAnInheritedSilence(t *testing.T) {
 	b.hear(11, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}}})
 	for seq, reading := range []float64{math.NaN(), 50} {
 		b.hear(12, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: uint32(seq + 1), Sample: 12, Values: []float64{reading}}}})
-		if b.Trouble(midway(12)).Sensors[rated].Unreachable != math.IsNaN(reading) {
-			t.Errorf("after %v: %+v", reading, b.Trouble(midway(12)).Sensors)
+		if b.Trouble(midway(12)).Of(rated).Unreachable != math.IsNaN(reading) {
+			t.Errorf("after %v: %+v", reading, b.Trouble(midway(12)).sensors)
 		}
 	}
 }
@@ -149,7 +149,7 @@ func TestDeviceThatWasLostWithItsStationIsUnreachableUntilItIsHeard(t *testing.T
 		b.hear(1, wire.Frame{Timings: []wire.Timing{{Sensor: rated, Lateness: wire.Lateness{Late: time.Millisecond, Before: time.Millisecond}}}})
 		b.RecordVouchRequest(midway(1), 0, midway(2))
 		b.hear(back, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated, Lag: time.Millisecond}}})
-		if sensors := b.Trouble(midway(back)).Sensors; sensors[rated].Unreachable != lost || sensors[unrated].Unreachable {
+		if sensors := b.Trouble(midway(back)).sensors; sensors[rated].Unreachable != lost || sensors[unrated].Unreachable {
 			t.Errorf("back at %d s: %+v", back, sensors)
 		}
 		b.hear(back, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 1, Sample: back, Values: []float64{50}}}})
@@ -172,7 +172,7 @@ func TestCopyOfAStationThatIsOutOfStepKeepsItsSensorsSilences(t *testing.T) {
 	copied.Import(now, now, Moment{now, now}, new(origin.Export(Instant{At: now}, origin.Cursors[0])), b)
 	b.Store = copied
 	b.hear(20, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated}}})
-	if sensors := b.Trouble(now).Sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable {
+	if sensors := b.Trouble(now).sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable {
 		t.Errorf("got %+v", sensors)
 	}
 }
@@ -183,7 +183,7 @@ func TestFounderThatMissedAMoveIsToldOfASensorsSilence(t *testing.T) {
 	told.Open(now)
 	founder.Open(now)
 	told.Adopt(Moment{now, now}, 0, []Trace{{Key: breach.KeyOf(new(b.Inventory.At(rated))), SilentFor: Overdue}})
-	if founder.Adopt(Moment{now, now}, 0, told.Recollect(now, 0, 0)); !founder.Trouble(now).Sensors[rated].Unreachable {
+	if founder.Adopt(Moment{now, now}, 0, told.Recollect(now, 0, 0)); !founder.Trouble(now).Of(rated).Unreachable {
 		t.Error("it does not count the sensor")
 	}
 }

@@ -357,6 +357,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		touchedAt = -clock.Never
 	}
 	n.planner.SetFramesWaiting(behind)
+	n.store.CheckCaches()
 	n.repriceBeside(func() { behind = n.planner.Tick(now, instant, touchedAt) || behind })
 	n.behind = behind
 	n.shapePromises()

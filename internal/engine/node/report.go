@@ -57,22 +57,23 @@ func (n *Node) Report(now clock.Time) *Report {
 			r.BrokenRateSensors = append(r.BrokenRateSensors, s.Inventory.ID(sensor))
 		}
 	}
-	for i, trouble := range s.Trouble(now).Sensors {
-		if s.Sensor(int32(i)).ReadOutside() { // An operator must hear of one that cannot be stored too.
+	trouble := s.Trouble(now)
+	for i := range int32(s.NumSensors()) {
+		if s.Sensor(i).ReadOutside() { // An operator must hear of one that cannot be stored too.
 			if r.OutOfRange++; len(r.OutOfRangeSensors) < maxListed {
-				r.OutOfRangeSensors = append(r.OutOfRangeSensors, s.Inventory.ID(int32(i)))
+				r.OutOfRangeSensors = append(r.OutOfRangeSensors, s.Inventory.ID(i))
 			}
 		}
-		if trouble.Unreachable {
-			since := s.Sensor(int32(i)).SilentSince
-			if at, stationSince := s.SilentAt(s.StationOf(int32(i))); now >= at {
+		if trouble.Of(i).Unreachable {
+			since := s.Sensor(i).SilentSince
+			if at, stationSince := s.SilentAt(s.StationOf(i)); now >= at {
 				since = min(since, stationSince)
 			}
 			if now.Sub(since) < evidence.Overdue {
 				continue // It is only out of service.
 			}
 			if r.Unreachable++; len(r.Silent) < maxListed {
-				r.Silent = append(r.Silent, SilentSensor{s.Inventory.ID(int32(i)), s.Inventory.At(int32(i)).Station, now.Sub(since).Milliseconds()})
+				r.Silent = append(r.Silent, SilentSensor{s.Inventory.ID(i), s.Inventory.At(i).Station, now.Sub(since).Milliseconds()})
 			}
 		}
 	}

@@ -147,10 +147,10 @@ func (p *replier) troubled() *api.Reply {
 				continue
 			}
 			for _, sensor := range g.members[part.first:part.end] {
-				if t.Sensors[sensor].Unreachable {
+				if t.Of(sensor).Unreachable {
 					listed++
 				}
-				if t.Sensors[sensor].OutOfRange && len(p.trouble.OutOfRange) < api.MaxBlockers {
+				if t.Of(sensor).OutOfRange && len(p.trouble.OutOfRange) < api.MaxBlockers {
 					p.trouble.OutOfRange = append(p.trouble.OutOfRange, p.store.Inventory.ID(sensor))
 				}
 			}

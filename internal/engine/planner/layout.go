@@ -139,7 +139,7 @@ func (rd *reader) unreachableIn(now clock.Time, set *query.Set) (unreachable int
 		part := &l.parts[index]
 		t := rd.store.TroubleAt(rd.tickedAt, part.station)
 		for i := part.first; i < part.end && t != nil; i++ {
-			if t.Sensors[l.members[i]].Unreachable {
+			if t.Of(l.members[i]).Unreachable {
 				unreachable++
 			}
 		}

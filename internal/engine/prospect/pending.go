@@ -1,7 +1,6 @@
 package prospect
 
 import (
-	"cmp"
 	"time"
 
 	"halden.example/bracket/internal/engine/evidence"
@@ -57,10 +56,10 @@ func (p *Pending) NoteVouch(at clock.Time, r evidence.VouchRequest) (isNew bool)
 	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < askAgainAfter && state.Patience <= patience {
 		return false
 	}
-	state.Patience = min(cmp.Or(state.Patience, patience), patience) // A server that has just started has heard of no order.
+	p.store.ShortenPatience(station, patience)
 	due := expect(state.Process, max(at, p.store.View(r.SampleGroup, evidence.Instant{At: at}).Began.Add(state.Patience)))
 	if owes && at.Sub(state.AskedAt) > 2*askAgainAfter {
-		state.HopedUntil = due // A station with nothing to say may have been back for long.
+		p.store.HopeUntil(station, due) // A station with nothing to say may have been back for long.
 	}
 	p.store.RecordVouchRequest(at, station, due)
 	return true

@@ -1,0 +1,8 @@
+//go:build !invariants
+
+package evidence
+
+type lastCheck struct{}
+
+// CheckCaches does nothing without the build tag "invariants".
+func (*Store) CheckCaches() {}
