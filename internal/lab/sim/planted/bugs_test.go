@@ -304,7 +304,7 @@ var bugs = []bug{
 	},
 	{
 		"a snapshot leaves older evidence in place",
-		[]edit{{"engine/evidence/apply.go", "sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq", "false"}},
+		[]edit{{"engine/evidence/apply.go", "sensor.latestSeq < f.Promises[i].Seq", "false"}},
 		test("engine/evidence", "TestSnapshotDropsEvidenceOlderThanAReportThatWasMissed"),
 	},
 	{

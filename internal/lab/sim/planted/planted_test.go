@@ -65,7 +65,7 @@ func (c catcher) run(t *testing.T, overlay string, flags ...string) (line string
 }
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range slices.Concat(bugs, crowdBugs, linkBugs, hostBugs, auditBugs, publishBugs) {
+	for _, b := range slices.Concat(bugs, cacheBugs, crowdBugs, linkBugs, hostBugs, auditBugs, publishBugs) {
 		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
 	}
 }
@@ -75,17 +75,22 @@ func TestEveryBugIsCaught(t *testing.T) {
 		t.Skip("run it with -plant")
 	}
 	for _, b := range slices.Concat(bugs, crowdBugs, linkBugs, hostBugs, auditBugs, publishBugs) {
-		t.Run(b.name, func(t *testing.T) {
-			t.Parallel()
-			overlay := b.overlay(t)
-			line, output := b.caught.run(t, overlay, "-failfast")
-			if line == "" { // Which parallel subtest fails first is chance, and it may have other words.
-				line, output = b.caught.run(t, overlay)
-			}
-			if line == "" {
-				t.Fatalf("%s did not fail with %q:\n%.2000s", b.caught.tests, b.caught.says, output)
-			}
-			t.Logf("%.200s", line)
-		})
+		t.Run(b.name, func(t *testing.T) { b.mustBeCaught(t) })
 	}
+	for _, b := range cacheBugs {
+		t.Run(b.name, func(t *testing.T) { b.mustBeCaught(t, "-tags=invariants") })
+	}
+}
+
+func (b *bug) mustBeCaught(t *testing.T, flags ...string) {
+	t.Parallel()
+	overlay := b.overlay(t)
+	line, output := b.caught.run(t, overlay, append(flags, "-failfast")...)
+	if line == "" { // Which parallel subtest fails first is chance, and it may have other words.
+		line, output = b.caught.run(t, overlay, flags...)
+	}
+	if line == "" {
+		t.Fatalf("%s did not fail with %q:\n%.2000s", b.caught.tests, b.caught.says, output)
+	}
+	t.Logf("%.200s", line)
 }
