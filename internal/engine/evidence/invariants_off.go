@@ -2,7 +2,7 @@
 
 package evidence
 
-type lastCheck struct{}
+type lastCheck struct{} //nolint:unused // Only the other build fills it.
 
 // CheckCaches does nothing without the build tag "invariants".
 func (*Store) CheckCaches() {}
