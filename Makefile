@@ -41,7 +41,7 @@ planted:
 # Runs a few seeds of every kind while the store works out its caches anew at each tick.
 .PHONY: invariants
 invariants:
-	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -tags invariants ./internal/lab/sim/chaos -run '^TestPromisesHold' -seeds 10
+	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -tags invariants ./internal/lab/sim/chaos -run '^TestPromisesHold'
 
 # These take too long under the race detector. The simulations among them have no threads to race, except in crowds.
 NOT_RACED = clients/python|cmd/bracket|packaging|server/(console|standing)|sim/(chaos|feeding|replay)|cluster|iec104|modbus|opcua|estimate
