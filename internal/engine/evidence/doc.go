@@ -4,6 +4,12 @@
 // The invariant: silence proves nothing. A promise becomes evidence only for the samples that a vouch covers, and
 // evidence is about numbered samples, so it never goes stale. It only stops being about the present.
 //
+// # Changing the store
+//
+// Other packages read it through accessors and views, and change it only through its methods. Inside it, a sensor's evidence and health
+// change only in Store.write, which refreshes what repeats them. A change that a reader must come back for also needs a revision.
+// The build tag "invariants" checks both at each tick.
+//
 // # Kinds of sensor
 //
 // A band ends at the first sample outside it. One signal therefore proves the earlier samples too, and a lost signal is made good by the
