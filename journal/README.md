@@ -147,6 +147,7 @@ Three changes outdated many entries, which are marked:
 - [Numbers that belong to a group](operating/numbers-that-belong-to-a-group.md)
 - [Single sign-on, and the company's certificate](operating/single-sign-on.md)
 - [Stating facts about sources, on a site that can still go back](operating/stating-facts.md)
+- [Shortening the manual](operating/shortening-the-manual.md)
 
 ## Checking and measuring
 

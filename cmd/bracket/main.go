@@ -67,7 +67,7 @@ func run(args []string) cli.ExitStatus {
 		return cli.Misused
 	}
 	report := func(err error) { parser.Errorf("%s", err) }
-	if slices.Contains(launchers, parsed.Selected().Path()) {
+	if slices.Contains(launchers, parsed.Selected().Path()) && !signal.Ignored(syscall.SIGHUP) { // It is ignored under nohup.
 		onHangup(stop)
 	} else if slices.Contains(services, parsed.Selected().Path()) {
 		onHangup(func() { slog.Info("ignored SIGHUP: credentials are reread without it, and SIGTERM stops this program") })
@@ -96,9 +96,6 @@ func run(args []string) cli.ExitStatus {
 }
 
 func onHangup(react func()) {
-	if signal.Ignored(syscall.SIGHUP) { // as under nohup
-		return
-	}
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	go func() {

@@ -30,3 +30,7 @@ The machine had a load of over 100 on 32 cores, so the delays are rough.
 | All servers paused | `no_server` after 193 to 199 ms, as curl timed three of them |
 | `BenchmarkProxyWithAServerPaused`, under TLS | Node and Java each lost 0 of 1,000 |
 | `BenchmarkProxyDelay`, the median added | 0.38 ms back to back, and 0.69 ms with pauses |
+
+## On 32 quiet cores
+
+In three runs of `go test ./cmd/bracket -run '^$' -bench Proxy -benchtime 3s`, the proxy added 0.20 to 0.50 ms to the median reply, and 0.14 to 0.52 ms to the p99. With each server paused in turn, Node and Java each lost none of 3,000 queries.

@@ -106,3 +106,33 @@ A sound one would hijack the connection after its first query. It must then repe
 The prototype is the commit "Serve plain queries beneath net/http, and without reflection", which is not on main.
 
 **Polling a quiet peer stream less often** showed no gain, and would leave a vote unread for up to 500 ms when the cores are busy.
+
+## On 32 quiet cores
+
+d92c87f0 and the new code ran alternately, three times each, by `bracket bench` on an AMD EPYC machine that did nothing else. The seeds had not been used before. No reply was wrong. Cells give the runs in order.
+
+`trip`, seed 7101, 50 s and 152,425 queries, against b4b34a61. The host kept the cores waiting for 6.7, 7.1 and 2.2 s in the old pairs of runs, and 19.7, 1.7 and 0.5 s in the new.
+
+| | d92c87f0 | new |
+| --- | --- | --- |
+| Go client: valid | 3 of 3 | 3 of 3 |
+| bad refusals | 53, 38, 25 | 0, 0, 0 |
+| answers | 152,252, 152,212, 152,152 | 152,313, 152,425, 152,418 |
+| p99, ms | 281, 276, 264 | 211, 194, 199 |
+| field cost a second | 46,766, 46,518, 46,811 | 41,133, 41,064, 41,059 |
+| field kB a second | 1,003, 993, 1,002 | 903, 903, 909 |
+| `--plain`: valid | 0 of 3 | 0 of 3 |
+| late replies | 836, 962, 739 | 3,598, 645, 673 |
+| bad refusals | 270, 92, 29 | 30, 7, 0 |
+
+This seed is one on which d92c87f0 is valid too, so it shows room to spare, and not a run that was saved. Plain callers are still late, and were far later in the run that lost most to its host.
+
+`day`, seed 7102, 60 s and 180,008 queries, against bc933e4f. The cores waited under 0.6 s in each run, and all six were valid.
+
+| | d92c87f0 | new |
+| --- | --- | --- |
+| answers | 179,815, 179,790, 179,762 | 179,779, 179,846, 179,850 |
+| field cost a second | 6,938, 6,891, 6,929 | 6,925, 6,908, 6,913 |
+| field kB a second | 82.7, 82.5, 83.0 | 82.6, 82.6, 83.1 |
+| p99, ms | 114.2, 112.9, 112.1 | 115.3, 114.3, 112.5 |
+| a server's memory, MB | 317, 318, 313 | 329, 363, 367 |
