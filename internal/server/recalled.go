@@ -66,7 +66,7 @@ func (s *server) recall(c *Config, replay func(cluster.LogReader)) error {
 	logged, _ := stateOf(replay) // What cannot be read is left for the registry to report.
 	warnUnsaved(r.keep(logged.Breaches.Amended(r.marks.read(logged.Site).Under(logged.Site))))
 	r.atStart = r.held
-	s.engine.Node.Recalled = []*breach.Ledger{r.held, {Breaches: old}}
+	s.engine.Node.SetRecalled(r.held, &breach.Ledger{Breaches: old})
 	return nil
 }
 

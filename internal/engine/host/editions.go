@@ -51,7 +51,7 @@ func has(site *query.Catalog, partition uint64) bool {
 func (r *Runner) takeEditions() {
 	if r.Node == nil {
 		config := r.host.template
-		config.Grid, config.Recalled = r.gridOf(r.edition), nil
+		config.Grid = r.gridOf(r.edition)
 		if err := r.makeNode(config); err != nil {
 			panic("host: the site's node was made from the same settings: " + err.Error())
 		}

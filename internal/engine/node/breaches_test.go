@@ -75,7 +75,7 @@ func BenchmarkStorm(b *testing.B) {
 		g.pass(time.Second)
 		g.full = false
 		var longest, took time.Duration
-		for len(g.servers[2].Node.ledger.Breaches) < sensors {
+		for len(g.servers[2].Node.keeper.Ledger().Breaches) < sensors {
 			began := time.Now()
 			g.pass(rigTick)
 			for _, s := range g.servers {

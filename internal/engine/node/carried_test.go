@@ -34,7 +34,8 @@ func TestBreachThatAnEditOfItsSourceMissedIsLoggedAgain(t *testing.T) {
 		g.editSource(meter)
 		late := ledgerOf(150)
 		late.Breaches[0].Source = meter
-		g.full, g.servers[2].Recalled = !logged, []*breach.Ledger{late}
+		g.full = !logged
+		g.servers[2].SetRecalled(late)
 		g.pass(100 * rigTick)
 		g.full = false
 		g.editSource(meter + "&masters=one")

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -112,7 +111,7 @@ func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) (more bool) {
 		x := n.store.Export(at, n.store.Cursors[next])
 		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
 	}
-	if c.Last, c.Ledger = next >= len(n.store.Cursors), n.stableRevision; c.Last {
+	if c.Last, c.Ledger = next >= len(n.store.Cursors), n.keeper.StableRevision(); c.Last {
 		c.Shortfalls, c.Unlogged = n.Budgets().Shortfalls(n.now), n.Unlogged()
 	}
 	if n.answered == nil {
@@ -157,11 +156,9 @@ func (n *Node) takeCopy(from int, c *Copy) {
 		n.askForTheRest()
 	}
 	if c.Last {
-		n.stableRevision, n.copiedAt = max(n.stableRevision, c.Ledger), n.now
+		n.copiedAt = n.now
 		n.Budgets().Adopt(n.now, c.Shortfalls)
-		if n.store.Recall(c.Unlogged); n.isSite() {
-			n.learn(&breach.Amendment{Breaches: c.Unlogged})
-		}
+		n.keeper.TakeCopied(c.Ledger, c.Unlogged)
 		n.replica.Copied()
 	}
 }

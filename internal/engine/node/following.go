@@ -6,9 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"halden.example/bracket/internal/engine/node/keeper"
 	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/engine/replica"
-	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -21,16 +21,14 @@ const regainFor = 300 * time.Millisecond
 
 // lead is what the site's node tells the others.
 type lead struct {
-	era, version, stableRevision uint64
-	ledger, unlogged             *breach.Ledger
-	departures                   *[]*departure
-	clock                        clock.Testimony
-	neighbour                    clock.Reading
-	remoteWitness, leaving       bool
+	keeper.Lead
+	clock                  clock.Testimony
+	neighbour              clock.Reading
+	remoteWitness, leaving bool
 }
 
 func (n *Node) lead() lead {
-	return lead{n.era, n.Grid.Version, n.stableRevision, n.ledger, n.unlogged.breaches, n.departures, n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving}
+	return lead{n.keeper.Lead(), n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving}
 }
 
 type following struct {
@@ -62,17 +60,16 @@ func (n *Node) Era() uint64 { return n.era }
 
 // Follow takes the status of this server's site node.
 func (n *Node) Follow(now clock.Time, site *Status) {
-	n.site, n.departures = site.lead, site.lead.departures
+	n.site = site.lead
+	n.keeper.Follow(n.site.Lead)
 	n.gateway.Follow(n.site.remoteWitness)
 	if n.replica == nil {
 		return
 	}
-	if n.site.era != n.era {
-		n.site.version, n.site.stableRevision = 0, 0
-	} else {
-		n.know(n.site.ledger)
+	if n.site.Era != n.era {
+		n.site.Version = 0
 	}
-	if n.replica.InForce(n.site.version); n.site.leaving && n.site.era == n.era && !n.leaving {
+	if n.replica.InForce(n.site.Version); n.site.leaving && n.site.Era == n.era && !n.leaving {
 		n.Leave(now)
 	}
 }
@@ -98,18 +95,6 @@ func (n *Node) settleClock() (loss clock.Loss, found bool) {
 		n.witnesses.GiveUp()
 	}
 	return n.witnesses.Follow(n.now, last, n.testimony)
-}
-
-// announceable is the latest ledger that may be put in force.
-func (n *Node) announceable() *breach.Ledger {
-	later := len(n.known)
-	if !n.isSite() {
-		later, _ = n.search(n.site.stableRevision + 1)
-	}
-	if later == 0 {
-		return &breach.Ledger{}
-	}
-	return n.known[later-1]
 }
 
 // Wish is what a partition's node has to tell the registry's leader, if anything. The caller says which state of the table it is about.

@@ -65,7 +65,7 @@ func (g *Grid) takeStore() *evidence.Store {
 func (n *Node) Built(now clock.Time, grid *Grid) {
 	if n.now = now; n.replica != nil {
 		if grid.Ledger != nil {
-			n.know(grid.Ledger)
+			n.keeper.Know(grid.Ledger)
 		}
 		if len(grid.Narrowed) > 0 {
 			n.Learn(now, &Findings{Amendment: breach.Amendment{Breaches: grid.Narrowed}})
@@ -73,7 +73,7 @@ func (n *Node) Built(now clock.Time, grid *Grid) {
 		// What one partition finds must be known to the others, and to its stand-in, by the time that the version is in force.
 		if grid.Site.Site().IsSplit() || !n.isSite() {
 			n.Foresee(now, grid.Site, grid)
-			n.exchangeFindings()
+			n.keeper.ExchangeFindings()
 		}
 		if n.untold == nil {
 			n.tellBy = now.Add(judgingPatience)
@@ -98,7 +98,7 @@ func (n *Node) tellBuilt() {
 
 // awaitsLedgerOf reports whether a grid's breaches can still come into force first. That spares their sensors a moment of open limits.
 func (n *Node) awaitsLedgerOf(g *Grid) bool {
-	return g.Ledger != nil && g.Ledger.Revision > n.ledger.Revision && g.Ledger.Inventory <= n.Grid.Version
+	return g.Ledger != nil && g.Ledger.Revision > n.keeper.Ledger().Revision && g.Ledger.Inventory <= n.Grid.Version
 }
 
 // takeGrid moves to the newest version that is agreed, and reports whether there was one.
@@ -117,11 +117,9 @@ func (n *Node) takeGrid() bool {
 	n.Grid = n.built[agreed-1]
 	n.built = slices.Delete(n.built, 0, agreed)
 	n.Foresee(n.now, n.Grid.Site, n.Grid)
-	if l := n.Grid.Ledger; l != nil && l.Revision > n.ledger.Revision {
-		n.learn(n.ledger.Lacking(l)) // An edit or a restore brings breaches with its inventory, and the servers agree on the two apart.
-	}
+	n.keeper.TakeEdited(n.Grid.Ledger)
 	if n.isSite() && !onlyMarked {
-		n.carryBreaches()
+		n.keeper.CarryBreaches()
 	}
 	store, policy := n.store, n.policy
 	var sampleGroups []int32
@@ -133,10 +131,7 @@ func (n *Node) takeGrid() bool {
 		store = n.Grid.takeStore()
 		store.InventoryVersion = n.Grid.Version
 		sampleGroups = store.Succeed(n.now, n.store)
-		// A server that was away may have skipped this version's frames, and only some replicas may have the traces of a large move.
-		if n.awayAt != clock.Never || !n.isSite() && n.Grid.Site.Site().Size() > mostToldTraces {
-			n.recollectFrom(n.now.Add(recollectAgain))
-		}
+		n.keeper.Moved(n.awayAt != clock.Never)
 	}
 	if !onlyMarked {
 		policy = n.newPolicy(store) // A selector may now name other sensors.
@@ -145,11 +140,4 @@ func (n *Node) takeGrid() bool {
 	n.replica.Using(n.Grid.Version)
 	n.Out.Using(n.Grid)
 	return true
-}
-
-// carryBreaches keeps what this server knows of the sources that the new grid has respelt.
-// At level 1 the log keeps only what its leader saw before the edit, and an older leader's keeps nothing.
-func (n *Node) carryBreaches() {
-	known := slices.Concat(n.ledger.Breaches, n.Unlogged())
-	n.Learn(n.now, &Findings{Amendment: breach.Amendment{Breaches: breach.Carried(known, n.Grid.Site.Site())}})
 }

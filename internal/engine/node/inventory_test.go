@@ -52,7 +52,7 @@ func TestRememberedExcursionIsCheckedAlthoughNobodyAsks(t *testing.T) {
 	g.members.Generation++
 	for server := 1; server <= 3; server++ {
 		g.run(server)
-		g.servers[server-1].Recalled = []*breach.Ledger{{Breaches: []breach.Breach{{Key: breach.Key{ID: "m00007"}, Stretch: &breach.Stretch{Low: 150, High: 150}}}}}
+		g.servers[server-1].SetRecalled(&breach.Ledger{Breaches: []breach.Breach{{Key: breach.Key{ID: "m00007"}, Stretch: &breach.Stretch{Low: 150, High: 150}}}})
 		if g.admit(server, true); g.servers[server-1].Stretched() == nil {
 			t.Fatal("it was not recalled")
 		}

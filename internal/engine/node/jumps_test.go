@@ -32,7 +32,7 @@ func TestJumpOfALiveMeterIsLoggedBeforeItIsShown(t *testing.T) {
 				t.Fatalf("seed %d: the jump was never shown", seed)
 			}
 		}
-		if len(m.node.fromLog.Breaches) == 0 {
+		if len(m.logged.Breaches) == 0 {
 			t.Errorf("seed %d: the jump was shown before it was logged", seed)
 		}
 	}

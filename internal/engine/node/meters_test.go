@@ -32,6 +32,8 @@ const (
 // meters is one server, and a station that reads real meters on demand, in virtual time. Their values move all the
 // time at exactly their declared rate, and each read shows one from any moment that the contract allows.
 type meters struct {
+	// logged is what the log holds.
+	logged  *breach.Ledger
 	t       *testing.T
 	now     clock.Time
 	random  *rand.Rand
@@ -79,7 +81,7 @@ func newMeters(t *testing.T, lines int, trip time.Duration, otherRows ...string)
 	csv += strings.Join(otherRows, "\n")
 	m := &meters{
 		t: t, random: rand.New(rand.NewPCG(1, 1)), catalog: query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(csv)))),
-		replies: map[uint64]*api.Reply{}, trip: trip, dead: map[int]bool{}, busy: map[int]bool{}, freeAt: map[source.Line]clock.Time{},
+		logged: &breach.Ledger{}, replies: map[uint64]*api.Reply{}, trip: trip, dead: map[int]bool{}, busy: map[int]bool{}, freeAt: map[source.Line]clock.Time{},
 	}
 	m.node = testtool.MustGet(New(0, Config{Self: 1, Grid: Prepare(m.catalog, 1, nil), Out: m}))
 	self, list := replica.Identity{Server: 1, Start: 1}, replica.List{Index: 1, Servers: []int{1}}
@@ -229,7 +231,8 @@ func (m *meters) Reply(ticket uint64, r *api.Reply)       { m.replies[ticket] = 
 func (*meters) Redial(int)                                {}
 func (*meters) ToPeer(int, *Message)                      {}
 func (m *meters) Amend(a *breach.Amendment) bool {
-	m.node.SetLedger(m.node.fromLog.Amended(a))
+	m.logged = m.logged.Amended(a)
+	m.node.SetLedger(m.logged)
 	return true
 }
 

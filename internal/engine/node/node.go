@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/engine/demand"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/gateway"
+	"halden.example/bracket/internal/engine/node/keeper"
 	"halden.example/bracket/internal/engine/planner"
 	"halden.example/bracket/internal/engine/replica"
 	"halden.example/bracket/internal/model/breach"
@@ -60,8 +61,6 @@ type Config struct {
 	Policy string
 	Grid   *Grid
 	Out    Outputs
-	// Recalled is ledgers that this server held before, whose breaches the cluster may have lost. They wait for an inventory.
-	Recalled []*breach.Ledger
 	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
 	// Piece and Crowd are as in planner.Config. A tiny Crowd also makes a few pushes or reports a flood.
@@ -114,16 +113,10 @@ type Node struct {
 	// peerRequests waits until the frames that came with it are applied, or a request made since those would seem a repeat.
 	peerRequests []peerEntry
 	unresolved   []unresolved
-	recollecting map[int]recollecting
+	keeper       *keeper.Keeper
 	copying
-	ledgers
-	amending   amending
-	stretching stretching
 	following
-	finding
-	unlogged unlogged
-	remote   remoteBreaches
-	era      uint64
+	era uint64
 	// visits is what the policy may still spend, and visited what it has in this tick.
 	// behind says that the last tick left frames or queries waiting.
 	visits, visited int
@@ -159,7 +152,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
-	n.copiedAt, n.startedAt, n.recollecting = -clock.Never, now, map[int]recollecting{}
+	n.copiedAt, n.startedAt = -clock.Never, now
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	if config.ManyLinks > 0 {
 		n.gateway.SetManyLinks(config.ManyLinks)
@@ -167,8 +160,9 @@ func New(now clock.Time, config Config) (*Node, error) {
 	if config.Crowd > 0 {
 		n.gateway.SetPromptOffers(config.Crowd - 1)
 	}
-	n.ledger, n.fromLog, n.unlogged.breaches = &breach.Ledger{}, &breach.Ledger{}, &breach.Ledger{}
-	n.nextListing, n.nextEnds, n.nextExpiry, n.nextHandover = now, now, now, now
+	n.keeper = keeper.New(now, keeper.Config{
+		Self: config.Self, Partition: config.Partition, ServersOf: config.ServersOf, PartSensors: copySensors, PartGap: partGap, LongestPartGap: longestPartGap,
+	}, kept{n})
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Crowd: config.Crowd, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }
@@ -204,7 +198,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	}
 	store := n.Grid.takeStore()
 	store.Open(now)
-	if n.restartLedgers(); n.store != nil {
+	if n.keeper.RestartLedgers(); n.store != nil {
 		store.Inherit(n.store)
 	}
 	n.use(store, n.newPolicy(store), nil)
@@ -214,11 +208,10 @@ func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []i
 	store.InventoryVersion = n.Grid.Version
 	if store != n.store {
 		n.requests = evidence.Requests{}
-		store.TakeLogged(n.now, n.ledger.Breaches) // It may have sensors that the last lacked.
-		n.listedOwings, n.heardUnlogged, n.adopted, n.nextVersion = 0, nil, nil, 0
+		n.keeper.Fill(store)
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
-	n.exchangeFindings()
+	n.keeper.ExchangeFindings()
 	n.gateway.Use(n.now, n.replica.Generation(), store, policy, sampleGroups)
 	n.gateway.SetSite(n.now, n.Grid.Site.Site())
 	n.gateway.SetAlone(n.replica.Alone())
@@ -280,13 +273,13 @@ func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
 	case m.Answered != nil:
 		n.takeAnswered(m.Answered)
 	case m.Recollect != nil:
-		n.sendRecollection(from, m.Recollect)
+		n.Out.ToPeer(from, &Message{Recollection: (*Recollection)(n.keeper.Recollect(m.Recollect.From)), TracedAt: now})
 	case m.Recollection != nil:
-		n.takeRecollection(from, m)
+		n.keeper.TakeRecollection(from, m.TracedAt, (*keeper.Recollection)(m.Recollection))
 	case m.Era == n.era && m.Amendment != nil:
-		n.hearUnlogged(m.Amendment)
+		n.keeper.HearUnlogged(m.Amendment)
 	case m.Era == n.era:
-		n.keepTraces(n.dateTraces(from, m), m.Departing)
+		n.keeper.HearTraces(from, m.TracedAt, m.Departing)
 	case m.Era == 0 && m.Amendment != nil:
 		n.Out.Amend(m.Amendment)
 	}
@@ -300,7 +293,7 @@ func (n *Node) Ready(now clock.Time) bool {
 // Answering reports whether a query would be begun now.
 // It fails long before Ready does, so that callers try another server in time while this one keeps their queries.
 func (n *Node) Answering(now clock.Time) bool {
-	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField() && !n.awaitsLedger() && n.awayAt == clock.Never &&
+	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField() && !n.keeper.AwaitsLedger() && n.awayAt == clock.Never &&
 		!n.replica.LacksInventory() && !n.replica.Removed()
 }
 
@@ -332,9 +325,9 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if n.takeGrid() {
 		r.Advance(now)
 	}
-	n.agreeOnLedger()
-	n.exchangeFindings()
-	n.amend()
+	n.keeper.AgreeOnLedger()
+	n.keeper.ExchangeFindings()
+	n.keeper.Amend()
 	n.hearBudgets()
 	for _, e := range n.peerRequests {
 		n.actOnPeers(e.Sealed, e.Batch.Requests)
@@ -345,11 +338,11 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	confirmed := clock.Instant{At: r.Confirmed(), Hidden: checked.Hidden}
 	n.gateway.SetAlone(r.Alone())
 	n.copy(checked)
-	n.recollect()
+	n.keeper.AskTraces(n.copiedAt != -clock.Never)
 	n.planner.SetClockChecked(checked)
 	n.planner.SetApart(n.apart())
 	instant, touchedAt := confirmed, n.touchedAt
-	if n.awaitsField() || n.awaitsLedger() {
+	if n.awaitsField() || n.keeper.AwaitsLedger() {
 		instant = evidence.Instant{At: -clock.Never}
 	}
 	// One that is copying afresh keeps its queries, since it will soon answer them.

@@ -60,7 +60,7 @@ func TestServerThatJoinsTellsOfTheExcursionsThatOnlyItHasStored(t *testing.T) {
 		g.members.Starts = slices.Clone(g.members.Starts)
 		g.members.Starts[0].Start++
 		g.run(1)
-		g.servers[0].Recalled = []*breach.Ledger{{Breaches: []breach.Breach{{Key: breach.Key{ID: "m00000"}, Stretch: &breach.Stretch{Low: 150, High: 150}}}}}
+		g.servers[0].SetRecalled(&breach.Ledger{Breaches: []breach.Breach{{Key: breach.Key{ID: "m00000"}, Stretch: &breach.Stretch{Low: 150, High: 150}}}})
 		g.admit(1, false)
 		g.pass(time.Second)
 		for _, s := range g.servers {

@@ -32,7 +32,7 @@ func (n outputs) Confirm() {
 }
 
 func (n outputs) Held(stream replica.Identity, e replica.Entry) {
-	if n.hearOfLedger(e.Batch); e.Batch.Requests != nil {
+	if n.keeper.HearOfLedger(e.Batch); e.Batch.Requests != nil {
 		n.peerRequests = append(n.peerRequests, peerEntry{e, stream.Server})
 	}
 }
@@ -41,7 +41,7 @@ func (n outputs) Apply(stream replica.Identity, e replica.Entry) (work int) {
 	if e.Batch.Ledger != nil {
 		n.store.FinishFrames(n) // The ledger changes limits, which the earlier frames must not meet.
 	}
-	n.takeStable(e.Batch.Ledger)
+	n.keeper.TakeStable(e.Batch.Ledger)
 	n.store.Take(n.now, stream.Server, e.Sealed, e.Batch, n)
 	return n.store.Work(e.Batch)
 }

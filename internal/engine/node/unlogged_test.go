@@ -23,14 +23,16 @@ func (g *rig) expectStretched(servers ...int) {
 
 func TestRecalledBreachIsKnownToAllBeforeItIsLogged(t *testing.T) {
 	g := rigReading(t, 1, math.NaN())
-	g.full, g.servers[2].Recalled = true, []*breach.Ledger{ledgerOf(150)}
+	g.full = true
+	g.servers[2].SetRecalled(ledgerOf(150))
 	g.pass(2 * rigTick)
 	g.expectStretched(1, 2, 3)
 }
 
 func TestValueInsideTheLimitsEndsABreachThatTheLogNeverHad(t *testing.T) {
 	g := newRig(t, 1)
-	g.full, g.servers[2].Recalled = true, []*breach.Ledger{ledgerOf(150)}
+	g.full = true
+	g.servers[2].SetRecalled(ledgerOf(150))
 	g.pass(2 * time.Second)
 	for _, s := range g.servers {
 		if g.mustAnswer(s.Self); len(s.Unlogged()) > 0 {
@@ -41,7 +43,7 @@ func TestValueInsideTheLimitsEndsABreachThatTheLogNeverHad(t *testing.T) {
 
 func TestRecalledReadingIsLoggedAlthoughTodaysLimitsHoldIt(t *testing.T) {
 	g := newRig(t, 1)
-	g.servers[2].Recalled = []*breach.Ledger{ledgerOf(90)}
+	g.servers[2].SetRecalled(ledgerOf(90))
 	if g.pass(100 * rigTick); len(g.ledger.Breaches) != 1 {
 		t.Errorf("the log has %+v", g.ledger)
 	}
@@ -66,7 +68,7 @@ func TestEndOfAnOldExcursionDoesNotEndWhatALaterEditLeftOut(t *testing.T) {
 	s, old, leftOut := g.servers[0], ledgerOf(150), ledgerOf(150)
 	old.Breaches[0].Stretch.At = breach.Place{Station: "s000", Inventory: 1, Incarnation: 7}
 	leftOut.Breaches[0].Stretch.At = breach.Place{Station: "s000", Inventory: 2, Frame: 2}
-	s.Recalled = []*breach.Ledger{old}
+	s.SetRecalled(old)
 	g.pass(100 * rigTick)
 	end := breach.End{Key: old.Breaches[0].Key, At: breach.Place{Station: "s000", Inventory: 1, Incarnation: 8}}
 	g.ledger, g.full = g.ledger.Amended(&breach.Amendment{Ends: []breach.End{end}}), true

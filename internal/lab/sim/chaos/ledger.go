@@ -85,7 +85,7 @@ func (l *life) recall() {
 	logged := newLedgerState(l.level)
 	disk.Replay(l.disk.Stored.Clone(), logged)
 	l.recalled = logged.ledger.Merged(cmp.Or(l.recalled, &breach.Ledger{}))
-	l.Node.Recalled = []*breach.Ledger{l.recalled}
+	l.Node.SetRecalled(l.recalled)
 }
 
 func (l *life) tendRecalled(now clock.Time) {

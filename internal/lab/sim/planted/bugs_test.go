@@ -462,7 +462,7 @@ var bugs = []bug{
 	},
 	{
 		"a log from old disks replaces one that has more breaches",
-		[]edit{{"engine/node/unlogged.go", "{Breaches: lost.Breaches}", "{}"}},
+		[]edit{{"engine/node/keeper/unlogged.go", "{Breaches: lost.Breaches}", "{}"}},
 		breaches("after old disks: |wrong: "),
 	},
 	{

@@ -14,7 +14,7 @@ var hostBugs = []bug{
 	},
 	{
 		"a partition shows a breach before the site",
-		[]edit{{"engine/node/following.go", "n.search(n.site.stableRevision + 1)", "len(n.known), false"}},
+		[]edit{{"engine/node/keeper/ledger.go", "k.search(k.site.stableRevision + 1)", "len(k.known), false"}},
 		scenario("TestPartitionTakesAnEditOrABreachOnlyAfterTheSite"),
 	},
 	{
@@ -29,12 +29,12 @@ var hostBugs = []bug{
 	},
 	{
 		"only a partition's own servers give back its lost breaches",
-		[]edit{{"engine/node/unlogged.go", "recalled := n.fromLog", "if n.Grid.Site.Site().IsSplit() {\nn.Recalled = nil\n}\nrecalled := n.fromLog"}},
+		[]edit{{"engine/node/keeper/unlogged.go", "recalled := k.fromLog", "if k.node.Site().IsSplit() {\nk.recalled = nil\n}\nrecalled := k.fromLog"}},
 		scenario("TestPartitionsForgetNoBreach"),
 	},
 	{
 		"a sensor that moves leaves its unlogged breach behind",
-		[]edit{{"engine/node/findings.go", "if site.Site().IsSplit() || !n.isSite() {", "if false {"}},
+		[]edit{{"engine/node/keeper/findings.go", "if e.Site.IsSplit() || !k.isSite() {", "if false {"}},
 		catcher{"lab/sim/chaos", "NotYetLogged", "after the first split"},
 	},
 	{

@@ -1,4 +1,4 @@
-package node
+package keeper
 
 import (
 	"time"
@@ -30,22 +30,22 @@ type amending struct {
 	owingSince, passedAt clock.Time
 }
 
-// amend proposes what the ledger lacks. The registry's leader has nearly always seen the same frames,
+// Amend proposes what the ledger lacks. The registry's leader has nearly always seen the same frames,
 // so another server passes its own amendment on only once that has had time to act.
-func (n *Node) amend() {
-	a := &n.amending
-	gap, withEnds := amendEvery, n.now >= a.endsAt
-	if a.amended != n.ledger.Revision {
-		a.owingSince = n.now
+func (k *Keeper) Amend() {
+	a := &k.amending
+	gap, withEnds := amendEvery, k.now() >= a.endsAt
+	if a.amended != k.ledger.Revision {
+		a.owingSince = k.now()
 	} else if a.owing {
 		gap = amendAgain
 	}
-	if !n.store.MayOweTheLog && !withEnds || n.now.Sub(a.amendedAt) < gap || !n.Ready(n.now) || n.awaitsLedger() {
+	if !k.store().MayOweTheLog && !withEnds || k.now().Sub(a.amendedAt) < gap || !k.node.Ready(k.now()) || k.AwaitsLedger() {
 		return
 	}
-	amendment := n.store.Amendment(amendmentRoom, withEnds)
+	amendment := k.store().Amendment(amendmentRoom, withEnds)
 	if withEnds && (amendment == nil || amendment.Msgsize() < amendmentRoom) {
-		a.endsAt = n.now.Add(endsEvery)
+		a.endsAt = k.now().Add(endsEvery)
 	}
 	if amendment == nil {
 		if withEnds {
@@ -54,47 +54,24 @@ func (n *Node) amend() {
 		return
 	}
 	if !a.owing {
-		a.owing, a.owingSince, a.passedAt = true, n.now, n.now
+		a.owing, a.owingSince, a.passedAt = true, k.now(), k.now()
 	}
-	amendment = n.ledger.Restated(amendment)
-	if a.amendedAt, a.amended = n.now, n.ledger.Revision; !n.Out.Amend(amendment) && n.now.Sub(a.passedAt) >= amendAgain {
-		a.passedAt = n.now
-		n.toOthers(Message{Amendment: amendment})
-	}
-	if n.store.MayOweTheLog && !a.alarmed && n.now.Sub(a.owingSince) > unloggedAlarm {
-		a.alarmed = true
-		n.Out.Alarm("", "a reading outside its limits, or a broken max_rate, cannot be stored: check the disks of the servers")
-	}
-}
-
-func (n *Node) toOthers(m Message) {
-	for _, server := range n.replica.Servers() {
-		if server != n.Self {
-			n.Out.ToPeer(server, new(m))
+	amendment = k.ledger.Restated(amendment)
+	if a.amendedAt, a.amended = k.now(), k.ledger.Revision; !k.node.Amend(amendment) && k.now().Sub(a.passedAt) >= amendAgain {
+		a.passedAt = k.now()
+		for server := range k.others {
+			k.node.PassOn(server, amendment)
 		}
+	}
+	if k.store().MayOweTheLog && !a.alarmed && k.now().Sub(a.owingSince) > unloggedAlarm {
+		a.alarmed = true
+		k.node.Alarm("", "a reading outside its limits, or a broken max_rate, cannot be stored: check the disks of the servers")
 	}
 }
 
 // OwesTheLog reports whether this server may know of a breach, or of the end of one, that the log lacks.
-func (n *Node) OwesTheLog(now clock.Time) bool {
-	return len(n.Recalled) > 0 || !n.unlogged.empty() || !n.Ready(now) || n.store.MayOweTheLog || n.store.OwesAnEnd()
-}
-
-// tendBreaches asks for the values that would end excursions, and for those that a false rate or limit can no longer stand in for.
-func (n *Node) tendBreaches() {
-	perhapsBack := n.store.Review(n.now)
-	if !n.Ready(n.now) {
-		return
-	}
-	// Every server asks, since one may know of an excursion that the others saw end.
-	for _, sensor := range perhapsBack {
-		n.planner.Prober.Renew(n.now, sensor)
-	}
-	for sensor := range n.store.Unbounded {
-		if n.gateway.Holds(n.store.StationOf(sensor)) {
-			n.planner.Prober.ReadEachPeriod(n.now, sensor)
-		}
-	}
+func (k *Keeper) OwesTheLog(now clock.Time) bool {
+	return len(k.recalled) > 0 || !k.unlogged.empty() || !k.node.Ready(now) || k.store().MayOweTheLog || k.store().OwesAnEnd()
 }
 
 // stretching is the store's excursions, as they were when it had made so many changes to limits.
@@ -106,12 +83,12 @@ type stretching struct {
 }
 
 // Stretched is the sensors that are known to be out of range. It returns the same pointer until they change.
-func (n *Node) Stretched() *query.Stretched {
-	if x := n.Excursions(); x != nil {
+func (k *Keeper) Stretched() *query.Stretched {
+	if x := k.Excursions(); x != nil {
 		return x.joined
 	}
-	if s, was := n.store, &n.stretching; s != nil && (was.store != s || was.inventory != s.Inventory || was.changes != s.Stretchings) {
+	if s, was := k.store(), &k.stretching; s != nil && (was.store != s || was.inventory != s.Inventory || was.changes != s.Stretchings) {
 		*was = stretching{s.Stretched(), s, s.Inventory, s.Stretchings}
 	}
-	return n.stretching.stretched
+	return k.stretching.stretched
 }

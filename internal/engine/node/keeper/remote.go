@@ -1,4 +1,4 @@
-package node
+package keeper
 
 import (
 	"cmp"
@@ -60,9 +60,9 @@ func (s *remoteStretch) place(site *inventory.Site, key breach.Key) {
 }
 
 // Excursions is nil unless this is the node of a split site. It returns the same pointer until they change.
-func (n *Node) Excursions() *Excursions {
-	r, site := &n.remote, n.Grid.Site.Site()
-	if !n.isSite() || !site.IsSplit() {
+func (k *Keeper) Excursions() *Excursions {
+	r, site := &k.remote, k.node.Site()
+	if !k.isSite() || !site.IsSplit() {
 		return nil
 	}
 	if r.site == nil {
@@ -74,10 +74,10 @@ func (n *Node) Excursions() *Excursions {
 			s.place(site, key)
 		}
 	}
-	r.take(n.now, &r.ledger, n.ledger, func(s *remoteStretch) **breach.Stretch { return &s.logged })
-	r.take(n.now, &r.unlogged, n.unlogged.breaches, func(s *remoteStretch) **breach.Stretch { return &s.unlogged })
-	if n.now >= r.nextEnd {
-		r.forgetEnded(n.now)
+	r.take(k.now(), &r.ledger, k.ledger, func(s *remoteStretch) **breach.Stretch { return &s.logged })
+	r.take(k.now(), &r.unlogged, k.unlogged.breaches, func(s *remoteStretch) **breach.Stretch { return &s.unlogged })
+	if k.now() >= r.nextEnd {
+		r.forgetEnded(k.now())
 	}
 	if r.shown == nil {
 		r.show()
