@@ -21,7 +21,7 @@ func (s *Store) CheckCaches() {
 	}
 	for i := range int32(len(s.sensors)) {
 		var k sketch
-		s.drawSketch(&k, i)
+		s.drawSketch(&k, &s.sensors[i], i)
 		s.mustBeFresh("sketch", i, k == s.sketches[i])
 		s.mustBeFresh("lag", i, s.sensors[i].lagMs() == s.lagsMs[i])
 		s.checkProbe(i)

@@ -83,8 +83,7 @@ func bit(set bool) uint32 {
 	return 0
 }
 
-func (s *Store) drawSketch(k *sketch, index int32) {
-	sensor := &s.sensors[index]
+func (s *Store) drawSketch(k *sketch, sensor *Sensor, index int32) {
 	k.lo, k.hi, k.step, k.sample = -above(-sensor.Latest.Lo), above(sensor.Latest.Hi), above(sensor.Step), sensor.LatestSample
 	k.promised, k.read, k.vouched, k.carried = sensor.Promise.Live(), sensor.latestRead && !sensor.Carried(), !sensor.latestRead, sensor.Carried()
 	if sensor.latestSeq == 0 || !sensor.TrustsRate() && s.Layout.RequestOf(index) != nil {

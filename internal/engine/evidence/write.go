@@ -15,7 +15,7 @@ func (s *Store) write(index int32, change func(sensor draft)) {
 	sensor := &s.sensors[index]
 	wasLag := sensor.Lag
 	change(draft{sensor, index})
-	s.drawSketch(&s.sketches[index], index)
+	s.drawSketch(&s.sketches[index], sensor, index)
 	if sensor.Lag != wasLag || sensor.isUnhealthy() != sensor.countedUnhealthy {
 		s.refreshHealth(index, wasLag)
 	}

@@ -8,7 +8,7 @@ func stale(cache string) catcher {
 var cacheBugs = []bug{
 	{
 		"a vouch leaves the sketch as it was",
-		[]edit{{"engine/evidence/write.go", "s.drawSketch(&s.sketches[index], index)", "if sensor.latestRead || sensor.latestSeq == 0 {\ns.drawSketch(&s.sketches[index], index)\n}"}},
+		[]edit{{"engine/evidence/write.go", "s.drawSketch(&s.sketches[index], sensor, index)", "if sensor.latestRead || sensor.latestSeq == 0 {\ns.drawSketch(&s.sketches[index], sensor, index)\n}"}},
 		stale("sketch"),
 	},
 	{
