@@ -1,6 +1,8 @@
 // Package node is one server's part in one partition, with no I/O and no clock: a replica of the evidence, a gateway for its share of the
 // field, and a planner for the queries that reach it. No server has a role that the others lack.
 //
+// Its keeper, in the package of that name, has the breaches and the traces of sensors, which must outlast the evidence.
+//
 // The invariant: the store holds exactly what this replica has applied or copied, so a new replica gets an empty one.
 //
 // # Keeping up
