@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"halden.example/bracket/internal/base/durable"
@@ -17,7 +18,7 @@ import (
 
 func (c *Config) holdsPath() string { return filepath.Join(c.Data, "holds") }
 
-// loadHolds lets no damage stop a server, since only monitoring needs the file.
+// loadHolds lets no damage stop a server, since the other servers and the log have nearly all that the file has.
 func (s *server) loadHolds(path string) {
 	var saved []alarms.Saved
 	text, err := os.ReadFile(path)
@@ -31,7 +32,58 @@ func (s *server) loadHolds(path string) {
 	}
 }
 
-// keepHolds saves the transitions of alarms that the log lacks. No result waits for that, so a bad disk blinds no alarm.
+// holdSaves lets a caller wait for keepHolds.
+type holdSaves struct {
+	mu sync.Mutex
+	// tried is what Scheduler.Raised gave before the last save that has ended, well or not. ended is closed when the next does.
+	tried uint64
+	ended chan struct{}
+	// overdue says that a caller has given up on the next.
+	overdue bool
+}
+
+func (h *holdSaves) note(tried uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ended != nil {
+		close(h.ended)
+	}
+	h.tried, h.ended, h.overdue = tried, nil, false
+}
+
+// next gives nil if there is nothing to wait for.
+func (h *holdSaves) next(raised uint64) <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.tried >= raised || h.overdue {
+		return nil
+	}
+	if h.ended == nil {
+		h.ended = make(chan struct{})
+	}
+	return h.ended
+}
+
+func (h *holdSaves) await(raised uint64, patience <-chan time.Time) {
+	for ended := h.next(raised); ended != nil; ended = h.next(raised) {
+		select {
+		case <-ended:
+		case <-patience:
+			h.mu.Lock()
+			h.overdue = h.tried < raised
+			h.mu.Unlock()
+			return
+		}
+	}
+}
+
+// awaitHolds comes between taking a hold from the scheduler and showing it. A disk that fails or hangs blinds no alarm.
+func (s *server) awaitHolds() {
+	const patience = 500 * time.Millisecond
+	s.saves.await(s.standing.Raised(), time.After(patience))
+}
+
+// keepHolds saves the transitions of alarms that the log lacks.
 func (s *server) keepHolds(ctx context.Context, path string) {
 	// The rests bound what alarms that flap can ask of the disk.
 	const leastRest, restPerByte, retryAfter = 50 * time.Millisecond, time.Microsecond, 5 * time.Second
@@ -43,14 +95,17 @@ func (s *server) keepHolds(ctx context.Context, path string) {
 		case <-ctx.Done():
 			last = true
 		}
+		raised := s.standing.Raised()
 		saved := s.standing.Save(time.Now())
 		if _, err := os.Stat(path); saved == nil && err != nil {
+			s.saves.note(raised)
 			continue
 		}
 		text, err := json.Marshal(saved)
 		if err == nil {
 			err = durable.WriteFile(path, text)
 		}
+		s.saves.note(raised)
 		if err != nil && retry == nil {
 			slog.Warn("cannot save which decisions have held", "cause", err)
 		}

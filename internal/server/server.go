@@ -73,6 +73,7 @@ type server struct {
 	recalled *recalled
 	record   *record.Log
 	standing *standing.Scheduler
+	saves    holdSaves
 	cluster  *cluster.Server
 	mesh     *peer.Mesh
 	peers    *peers
@@ -236,7 +237,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	auditDays := cmp.Or(c.AuditDays, new(int))
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, FirstLevel: s.firstLevel, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), AuditDays: *auditDays, Memory: memory.Limit()},
-		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP,
+		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, AwaitHolds: s.awaitHolds, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, Provider: guards.provider, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {

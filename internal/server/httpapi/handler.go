@@ -53,6 +53,8 @@ type Config struct {
 	Record   *record.Log
 	Resolver *resolver.Resolver
 	Standing *standing.Scheduler
+	// AwaitHolds, if set, returns once the holds that Standing has given would outlast a crash, or the disk has had its chance.
+	AwaitHolds func()
 	// IsSiteAdmin knows the token that came with the site's credentials.
 	// If it is nil, the server is on loopback and asks for no token.
 	IsSiteAdmin func(secret string) bool

@@ -13,7 +13,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 )
@@ -80,7 +79,7 @@ func (h *Handler) scrape(w http.ResponseWriter, _ *http.Request, _ *registry.Tok
 		_, _ = expfmt.MetricFamilyToText(page, family) // A failed write fails all that follow.
 	}
 	// The alerts take a question that a ready server lacks for removed, and end its alarm.
-	if (saidReady || !h.doubtsTokens()) && writeQuestionMetrics(page, h.questionStatuses(), h.Standing.Alarms(clock.Now())) != nil || page.Flush() != nil {
+	if (saidReady || !h.doubtsTokens()) && writeQuestionMetrics(page, h.questionStatuses(), h.alarmReport()) != nil || page.Flush() != nil {
 		panic(http.ErrAbortHandler) // A cut-off page must not look whole.
 	}
 	return nil

@@ -30,16 +30,29 @@ func (h *Handler) scheduler() *standing.Scheduler {
 
 func (h *Handler) questionStatus(name string) (api.StandingStatus, bool) {
 	status, found := h.scheduler().Status(clock.Now(), name)
+	h.awaitHolds()
 	h.Registry.State().ShowAcknowledgements(&status)
 	return status, found
 }
 
 func (h *Handler) questionStatuses() []api.StandingStatus {
 	statuses, state := h.scheduler().Statuses(clock.Now()), h.Registry.State()
+	h.awaitHolds()
 	for i := range statuses {
 		state.ShowAcknowledgements(&statuses[i])
 	}
 	return statuses
+}
+
+func (h *Handler) alarmReport() standing.AlarmReport {
+	defer h.awaitHolds()
+	return h.Standing.Alarms(clock.Now())
+}
+
+func (h *Handler) awaitHolds() {
+	if h.AwaitHolds != nil {
+		h.AwaitHolds()
+	}
 }
 
 // keepUp fails unless this server has every question as a majority has it, or the request allows a stale one.

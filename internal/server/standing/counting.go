@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -64,6 +65,20 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 	}
 }
 
+func (b *Scheduler) noteUncounted(e *entry, r *result) {
+	before := e.uncounted
+	e.uncounted = nil
+	for _, group := range r.Uncleared {
+		if b.book.Find(e.question.Name, group).IsOn() {
+			continue
+		}
+		if e.uncounted == nil {
+			e.uncounted = map[string]clock.Time{}
+		}
+		e.uncounted[group] = cmp.Or(before[group], b.tickedAt)
+	}
+}
+
 // tendAlarms is a tick's part in them.
 func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
 	b.book.Use(now, c.Alarms)
@@ -123,6 +138,13 @@ func (b *Scheduler) Alarms(now clock.Time) AlarmReport {
 
 // Unsaved signals that Save has something new.
 func (b *Scheduler) Unsaved() <-chan struct{} { return b.book.Unsaved() }
+
+// Raised counts the holds that have needed saving. Save has all those that were counted before it.
+func (b *Scheduler) Raised() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.book.Raised()
+}
 
 // Save gives the alarms that the log lacks.
 func (b *Scheduler) Save(wall time.Time) []alarms.Saved {

@@ -39,6 +39,9 @@ type entry struct {
 	counted   *result
 	// inherited is the alarms that were on before an edit which kept the query.
 	inherited []string
+	// uncounted has the groups that the shown result has as uncleared, though the book does not, and since when.
+	// Either their count is on its way, or the round in which they held was never shown.
+	uncounted map[string]clock.Time
 	// noesShown has, for each other server, the Asked of its last noes that were shown here, and may yet be unrecorded.
 	noesShown  map[int][]int64
 	unrecorded []unrecorded

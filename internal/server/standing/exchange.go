@@ -233,6 +233,9 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.T
 		p.gaps++
 		b.postSoon()
 	}
+	if slices.Contains(post.Hears, b.self) && (p.isSilent(now) || !slices.Contains(p.last.Hears, b.self)) {
+		b.book.Retell()
+	}
 	p.behind = p.behind || p.last.Edition != post.Edition || b.mayHaveMissed(p.last.Hears, post.Hears)
 	p.last, p.heardAt, p.dated = *post, now, dated
 	p.last.Results = nil

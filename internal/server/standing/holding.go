@@ -58,6 +58,7 @@ func (b *Scheduler) show(e *entry, r *result) {
 	}
 	e.countHolds(r)
 	b.countTransitions(e, r)
+	b.noteUncounted(e, r)
 	e.passedOver = slices.DeleteFunc(e.passedOver, func(other *result) bool { return !other.isAfter(r) })
 	e.shown, e.newestAt = r, max(e.newestAt, r.asked)
 }

@@ -28,8 +28,17 @@ type shift struct {
 	// coolAt is when each was last seen cool by any query.
 	coolAt map[string]time.Duration
 	ledger alarms.Ledger
+	// leaderless says that the log takes nothing.
+	leaderless bool
 	// greatest has the highest count that any server has given.
 	greatest map[[2]string]uint64
+	// held is the latest hold that any server has shown.
+	held map[[2]string]shownHold
+}
+
+type shownHold struct {
+	number         uint64
+	began, shownAt time.Duration
 }
 
 func newShift(w *world) *shift {
@@ -41,7 +50,7 @@ func newShift(w *world) *shift {
 		q := &w.questions[i]
 		q.DeadlineMs, q.EveryMs, q.ForMs, q.ClearMargin = 200, pick(w, 200, 500, 1000), pick(w, 0, 0, 1000), 2
 	}
-	return &shift{w: w, values: map[string]float64{}, coolAt: map[string]time.Duration{}, greatest: map[[2]string]uint64{}}
+	return &shift{w: w, values: map[string]float64{}, coolAt: map[string]time.Duration{}, greatest: map[[2]string]uint64{}, held: map[[2]string]shownHold{}}
 }
 
 // reply is no narrower than it must be, so that only a side query can clear a margin.
@@ -90,11 +99,11 @@ func (s *shift) ask(round *Round) *api.Reply {
 func (s *shift) tell(from *machine, told *alarms.Amendment) {
 	w := s.w
 	for _, to := range from.others {
-		if m := w.machines[to-1]; w.now >= max(m.stoppedUntil, w.links[from.id][to].cutUntil) {
+		if m := w.machines[to-1]; w.now >= max(m.stoppedUntil, w.links[from.id][to].cutUntil) && m.peers[from.id] != nil {
 			m.HearAlarms(w.clock(m), told)
 		}
 	}
-	if w.IntN(4) > 0 {
+	if w.IntN(4) > 0 && !s.leaderless {
 		s.ledger = s.ledger.Amended(told)
 	}
 }
@@ -116,6 +125,33 @@ func (s *shift) step() {
 			}
 		}
 	}
+}
+
+// look fails a no to an alarm that has been shown, and has not been cool since. It reports whether a hold is shown for the first time.
+// The sensor then falls back inside the margin, where only the servers' memory keeps its alarm on.
+func (s *shift) look(m *machine) (newHold bool) {
+	w := s.w
+	for _, status := range m.Statuses(w.clock(m)) {
+		for _, id := range plant {
+			part, key := status.Parts[len(status.Parts)-1], [2]string{status.Name, id}
+			if i := slices.IndexFunc(status.Parts, func(p api.Part) bool { return p.Name() == id }); i >= 0 {
+				part = status.Parts[i]
+			} else if !status.Each || part.Name() != "" {
+				continue
+			}
+			held := s.held[key]
+			if part.Name() == id && part.Hold > held.number {
+				s.held[key], newHold = shownHold{part.Hold, milliseconds(int(part.RaisedAtMs)), w.now}, true
+				if w.now < faultsEnd {
+					s.values[id] = warm
+				}
+			}
+			if part.State == api.StateNo && held.number != 0 && milliseconds(int(status.Reply.InstantMs)) > held.shownAt && s.coolAt[id] < held.began-200*time.Millisecond {
+				w.fail("at %v server %d says no to %v, which was shown to hold at %v and has not been cool since", w.now, m.id, key, held.shownAt)
+			}
+		}
+	}
+	return newHold
 }
 
 // checkEnd also holds every server to one name for each hold, which is all that an acknowledgement rests on.
@@ -156,6 +192,42 @@ func TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults(t *testing.T) {
 			w.shift.step()
 		}
 		if w.shift.checkEnd(); w.mistake != nil {
+			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
+		}
+	}
+}
+
+// restartAll leaves each server what it has counted. One of them makes its links late.
+func (w *world) restartAll() {
+	for _, m := range w.machines {
+		w.restart(m)
+	}
+	last, until := pick(w, w.machines...), w.now+w.upTo(1200*time.Millisecond)
+	for _, other := range last.others {
+		w.links[last.id][other], w.links[other][last.id] = link{cutUntil: until, loses: true}, link{cutUntil: until, loses: true}
+	}
+	w.nextFaultAt = w.now + 5*time.Second
+}
+
+func TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := newWorld(seed, troubles{})
+		w.shift = newShift(w)
+		for w.shift.leaderless = seed%4 > 0; w.now < faultsEnd && w.mistake == nil; w.step() {
+			w.shift.step()
+			for _, m := range w.machines {
+				if w.now < m.stoppedUntil || w.now%TickEvery != m.phase || !w.shift.look(m) {
+					continue
+				}
+				if w.now < w.nextFaultAt || w.IntN(3) > 0 {
+					w.strike(pick(w, w.machines...))
+					continue
+				}
+				w.restartAll()
+			}
+		}
+		if w.mistake != nil {
 			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
 		}
 	}

@@ -43,6 +43,9 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 			if e.latches() && part.Hold != 0 && part.State != api.StateUnknown && !e.ends(r, group) {
 				part.State = api.StateHolds
 			}
+			if part.State == api.StateNo && b.mayLackHold(now, e, r, group) {
+				part.State = api.StateUnknown
+			}
 		}
 		if e.question.Each && len(r.Findings) > 0 && group.Value == "" {
 			part.Others = new(group.Sensors)
@@ -58,6 +61,17 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 		}
 	}
 	return s
+}
+
+// mayLackHold reports whether a no may lie inside the margin of an alarm that this server has yet to be told of.
+func (b *Scheduler) mayLackHold(now clock.Time, e *entry, r *result, group api.Group) bool {
+	// The part of a question with each that has no name also speaks for the sensors that its asker did not know to be on.
+	speaksForOthers := e.question.Each && group.Value == ""
+	if e.question.ClearMargin == 0 || e.ends(r, group) && !speaksForOthers {
+		return false
+	}
+	since, uncounted := e.uncounted[group.Value]
+	return uncounted && now.Sub(since) < catchUpFor || len(b.servers) > 1 && now.Sub(b.backAt) < catchUpFor
 }
 
 // withRaising goes by the part's own state where the book is a round behind it.

@@ -164,6 +164,11 @@ var bugs = []bug{
 		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),
 	},
 	{
+		"a server that has missed a hold says no inside its margin",
+		[]edit{{"server/standing/status.go", "b.mayLackHold(now, e, r, group)", "false"}},
+		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn"),
+	},
+	{
 		"a refusal that lists no sensor clears their alarms",
 		[]edit{{"server/standing/each.go", ">= count.High {", ">= 0 {"}},
 		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),

@@ -22,6 +22,7 @@ type Book struct {
 	// served is how long this server has been ready. An outage must not use up the time that monitoring has to learn of an end.
 	served  time.Duration
 	unsaved chan struct{}
+	raised  uint64
 }
 
 type page struct {
@@ -73,7 +74,9 @@ func (b *Book) drop(p *page) {
 
 func (b *Book) write(p *page, transitions, query uint64) {
 	if transitions != p.Transitions {
-		p.changedAt = b.served
+		if p.changedAt = b.served; transitions%2 == 1 && transitions != p.logged.Transitions {
+			b.raised++
+		}
 	} else if query == p.Query {
 		return
 	}

@@ -18,6 +18,9 @@ type Saved struct {
 // Unsaved signals that Save may have something new.
 func (b *Book) Unsaved() <-chan struct{} { return b.unsaved }
 
+// Raised counts the holds that the log lacked when this book took them.
+func (b *Book) Raised() uint64 { return b.raised }
+
 // Save gives the alarms that the log lacks.
 func (b *Book) Save(wall time.Time) (saved []Saved) {
 	for p := range b.unlogged {
