@@ -54,6 +54,7 @@ Three changes outdated many entries, which are marked:
 - [Alarms for a shift](servers/alarms-for-a-shift.md)
 - [Counting an alarm's transitions](servers/counting-an-alarms-transitions.md)
 - [Idle partitions and certificates](servers/idle-partitions-and-certificates.md)
+- [Closing the store](servers/closing-the-store.md)
 
 ## Field cost and planning
 
@@ -188,6 +189,7 @@ Three changes outdated many entries, which are marked:
 - [Moving the tree, and dropping older peers](checking/moving-the-tree.md)
 - [A second reading of the tests that were replaced](checking/second-reading-of-replaced-tests.md)
 - [Testing the closed kinds on real processes](checking/testing-the-closed-kinds.md)
+- [Testing crowds, alarms and outlets on real processes](checking/testing-crowds-alarms-and-outlets.md)
 
 ## Bugs
 
@@ -575,3 +577,4 @@ These were found at d92c87f0, or since.
 - [Revocations that returned too soon, or named nobody](bugs/revocations-that-came-too-soon-or-named-nobody.md)
 - [Two releases made different ledgers of one log](bugs/two-releases-part-their-ledgers.md)
 - [Replies rested on limits that nobody had checked](bugs/unchecked-limits.md)
+- [A no inside a margin, after a crash](bugs/no-inside-a-margin-after-a-crash.md)
