@@ -33,13 +33,15 @@ type Coordinator struct {
 	cleanup  clock.Time
 	// warm has the partitions whose latest report on a wide question was not Cold.
 	warm map[uint64]bool
+	// selections lasts until the next cleanup.
+	selections *selections
 }
 
 // New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
 func New(id uint64, self int, server Server, pacer *Pacer) *Coordinator {
 	return &Coordinator{
 		server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
-		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never, warm: map[uint64]bool{},
+		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never, warm: map[uint64]bool{}, selections: newSelections(),
 	}
 }
 
@@ -111,7 +113,7 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 	}
 	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return len(r.waiters) == 0 })
 	if now >= c.cleanup {
-		c.cleanup = now.Add(time.Second)
+		c.cleanup, c.selections = now.Add(time.Second), newSelections()
 		maps.DeleteFunc(c.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	}
 }

@@ -54,29 +54,21 @@ func blocking(a tally.Arithmetic, terms interval.Interval, magnitude float64, se
 }
 
 // blockers is nil if limits settle the whole group. Otherwise it has even the sensors that they do settle, since a reachable part lacks them all.
-func (l *limits) blockers(group int) []tally.Blocker {
+func (l *limits) blockers(group int, known *selections) []tally.Blocker {
 	if l.groups[group].Total.Blocked.Width() == 0 && !l.Ranked {
 		return nil
 	}
-	return l.named(group)
+	return l.named(group, known)
 }
 
 // named is as many of a group's sensors and stations as a reply could name.
-func (l *limits) named(group int) []tally.Blocker {
+func (l *limits) named(group int, known *selections) []tally.Blocker {
 	g := &l.groups[group]
-	if g.Blockers != nil {
-		return g.Blockers
-	}
-	var blame tally.Blame
-	for m := range l.Question.MembersAtLimits(group, l.stretched) {
-		if !blame.HasRoom() && m.Station == g.Blockers[len(g.Blockers)-1].Station {
-			continue
-		}
-		if term := l.Term(m.Sensor, m.Limits); blame.HasRoom() || !blame.Lists(m.Station) {
-			g.Blockers = append(g.Blockers, tally.Blocker{Sensor: m.ID, Station: m.Station, Lowest: term.Lo})
-			if blame.Add(&g.Blockers[len(g.Blockers)-1]); blame.Full() {
-				break
-			}
+	if g.Blockers == nil {
+		members := known.nameable(l.Question, group, l.stretched)
+		g.Blockers = make([]tally.Blocker, len(members))
+		for i, m := range members {
+			g.Blockers[i] = tally.Blocker{Sensor: m.ID, Station: m.Station, Lowest: l.Term(m.Sensor, m.Limits).Lo}
 		}
 	}
 	return g.Blockers

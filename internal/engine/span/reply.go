@@ -125,7 +125,7 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 	deal.Finish(reply, &q.Request, r.Arithmetic, outOfRange, func(set int) (details deal.Details) {
 		for _, p := range r.lane.places[set] {
 			s := &r.shares[p.part]
-			if details.Unreachable += s.unreachableIn(p.group); q.detailed() {
+			if details.Unreachable += s.unreachableIn(p.group, c.selections); q.detailed() {
 				details.Shares = append(details.Shares, s.group(p.group))
 			}
 		}
@@ -137,20 +137,20 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 	}
 }
 
-func (s *share) unreachableIn(own int) int {
+func (s *share) unreachableIn(own int, known *selections) int {
 	switch {
 	case s.lost:
 		return s.Question.Sets[own].Size()
 	case s.report != nil:
 		return s.report.Groups[own].Unreachable
 	}
-	return len(s.outOfServiceIn(own))
+	return len(s.outOfServiceIn(own, known))
 }
 
 // outOfServiceIn is for a partition that has not reported. The inventory alone shows that those sensors are unreachable.
-func (p *lanePart) outOfServiceIn(own int) map[string]bool {
+func (p *lanePart) outOfServiceIn(own int, known *selections) map[string]bool {
 	if p.outOfService == nil {
-		p.outOfService = p.Question.OutOfService()
+		p.outOfService = known.outOfService(p.Question)
 	}
 	return p.outOfService[own]
 }
@@ -201,7 +201,7 @@ func (c *Coordinator) nameUnheard(r *round, group int) []tally.Blocker {
 	named := slices.Clip(r.groups[group].unheard.Named)
 	for _, p := range r.lane.places[group] {
 		if s := &r.shares[p.part]; s.report == nil && s.unheardIn(r, p.group).Sensors > 0 {
-			named = append(named, s.limitsOf(c.server).named(p.group)...)
+			named = append(named, s.limitsOf(c.server).named(p.group, c.selections)...)
 		}
 	}
 	return named
@@ -213,7 +213,7 @@ func (c *Coordinator) hasNamedAll(r *round, p place) bool {
 	own, t := s.group(p.group), &r.groups[s.Groups[p.group]].total
 	switch heldUp := int(own.Total.Blockers + own.Total.AwaitedSensors); {
 	case !s.live():
-		return len(s.limitsOf(c.server).blockers(p.group)) == own.Total.Sensors
+		return len(s.limitsOf(c.server).blockers(p.group, c.selections)) == own.Total.Sensors
 	case r.Extreme:
 		return !t.Matters(r.Arithmetic, max(own.NamedBelow, min(own.Total.Blocked.Lo, own.Total.Awaited.Lo)))
 	default:
@@ -251,15 +251,18 @@ func (r *round) blameSpent(group int, blame *tally.Blame) {
 // blameShare names all the sensors of an absent partition, whatever it said before.
 func (c *Coordinator) blameShare(now clock.Time, r *round, p place, unprobed bool, blame *tally.Blame) {
 	s := &r.shares[p.part]
+	if blame.Full() && !s.live() && !s.lost && len(s.outOfServiceIn(p.group, c.selections)) == 0 {
+		return // There is no room for its stations, and none of its sensors would change the reason.
+	}
 	var blockers []tally.Blocker
 	if own := s.group(p.group); s.live() && own.Unprobed == unprobed {
 		blockers = own.Blockers
 	} else if !s.live() && !unprobed {
-		blockers = s.limitsOf(c.server).blockers(p.group)
+		blockers = s.limitsOf(c.server).blockers(p.group, c.selections)
 	}
 	for _, b := range blockers {
 		if !s.live() {
-			b.SilentMs, b.Unreachable = now.Sub(s.silentSince).Milliseconds(), s.lost || s.outOfServiceIn(p.group)[b.Sensor]
+			b.SilentMs, b.Unreachable = now.Sub(s.silentSince).Milliseconds(), s.lost || s.outOfServiceIn(p.group, c.selections)[b.Sensor]
 		}
 		if r.groups[s.Groups[p.group]].total.Matters(r.Arithmetic, b.Lowest) {
 			blame.Add(&b)
