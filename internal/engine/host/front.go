@@ -52,6 +52,7 @@ type Front struct {
 	site         atomic.Pointer[siteState]
 	coordinators []*coordinator
 	pacer        span.Pacer
+	window       span.Window
 	voices       span.Voices
 	replies      atomic.Uint64
 	// barrierAt is when a barrier was last asked for, or Never while the site's node has yet to hear of that.

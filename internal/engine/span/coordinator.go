@@ -16,6 +16,8 @@ type Coordinator struct {
 	// Witness, unless it is nil, is told of the reports that each reply or fallback joins. A partition that stands at its limits has nil.
 	// A reply that only repeats an earlier one is given with that, and no reports.
 	Witness func(reply, repeats *api.Reply, reports []*deal.Report)
+	// Window may be replaced before any use, by that of the whole server.
+	Window *Window
 
 	server Server
 	pacer  *Pacer
@@ -33,6 +35,8 @@ type Coordinator struct {
 	cleanup  clock.Time
 	// warm has the partitions whose latest report on a wide question was not Cold.
 	warm map[uint64]bool
+	// full has the callers for whom the window has had no room in this tick.
+	full map[deal.Caller]bool
 	// selections lasts until the next cleanup.
 	selections *selections
 }
@@ -40,7 +44,7 @@ type Coordinator struct {
 // New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
 func New(id uint64, self int, server Server, pacer *Pacer) *Coordinator {
 	return &Coordinator{
-		server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
+		Window: new(Window), full: map[deal.Caller]bool{}, server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
 		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never, warm: map[uint64]bool{}, selections: newSelections(),
 	}
 }
@@ -92,15 +96,12 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 		c.recent = c.recent[slices.IndexFunc(c.recent, func(v *deal.Vantage) bool { return site.At.Sub(v.At) < datingLife && v.Catalog == site.Catalog }):]
 	}
 	c.arrivals = slices.DeleteFunc(c.arrivals, func(q *Query) bool { return c.admit(now, q) })
-	c.queued = slices.DeleteFunc(c.queued, func(l *lane) bool {
-		if now >= l.nextRound {
-			c.openLane(now, l)
-		}
-		return len(l.waiters) == 0
-	})
+	c.openLanes(now)
+	transit := c.transit()
 	for i, r := range c.rounds {
 		for r != nil {
 			moved := c.advance(now, r)
+			c.Window.follow(now, r, transit)
 			if c.rounds[i] = r; len(r.waiters) == 0 {
 				c.pacer.settle(now, r, c.warm)
 				if c.close(r.narrowest); moved == nil || moved.narrowest != r {
@@ -114,15 +115,46 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return len(r.waiters) == 0 })
 	if now >= c.cleanup {
 		c.cleanup, c.selections = now.Add(time.Second), newSelections()
+		c.Window.forget(now)
 		maps.DeleteFunc(c.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	}
+}
+
+// openLanes takes those that were held back last, and newest first. Otherwise all of a flood's rounds would open with half their time gone.
+func (c *Coordinator) openLanes(now clock.Time) {
+	clear(c.full)
+	for _, l := range c.queued {
+		if !l.held && now >= l.nextRound {
+			c.openLane(now, l)
+		}
+	}
+	for _, l := range slices.Backward(c.queued) {
+		if l.held {
+			c.openLane(now, l)
+		}
+	}
+	c.queued = slices.DeleteFunc(c.queued, func(l *lane) bool { return len(l.waiters) == 0 })
+}
+
+// sponsor is a waiter whose caller has room for a round, or nil. The others ride with it.
+func (c *Coordinator) sponsor(now clock.Time, l *lane) *Query {
+	for _, q := range l.waiters {
+		if c.full[q.Caller] {
+			continue
+		} else if c.Window.admits(now, q.Caller, c.transit()) {
+			return q
+		}
+		c.full[q.Caller] = true
+	}
+	return nil
 }
 
 // openLane starts a round for the waiters whose instant can be chosen.
 func (c *Coordinator) openLane(now clock.Time, l *lane) {
 	var waiters []*Query
 	instant, dating := -clock.Never, c.site
-	admitted := c.pacer.admits(now, l)
+	sponsor := c.sponsor(now, l)
+	admitted := sponsor != nil && c.pacer.admits(now, l)
 	l.waiters = slices.DeleteFunc(l.waiters, func(q *Query) bool {
 		switch confirmed := passed(now, c.site, c.server, q.Arrived); {
 		case q.Catalog != c.site.Catalog:
@@ -139,9 +171,11 @@ func (c *Coordinator) openLane(now clock.Time, l *lane) {
 		}
 		return true
 	})
-	if waiters != nil {
+	if l.held = sponsor == nil && len(l.waiters) > 0; waiters != nil {
 		r := c.open(now, l, waiters, instant, dating)
-		c.pacer.charge(now, r)
+		if c.pacer.charge(now, r); instant <= now {
+			c.Window.enter(r, sponsor.Caller)
+		}
 		c.rounds, l.nextRound = append(c.rounds, r), now.Add(l.spacing)
 	}
 }
@@ -214,6 +248,7 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 			return nil // Only a reading of this clock that has passed can be found on another.
 		}
 		r.begin(now, c.roster, c.server)
+		c.Window.enter(r, r.waiters[0].Caller) // It has moved, or has waited for its instant.
 	}
 	if !r.passed && passed(now, c.site, c.server, r.barrierFrom) {
 		r.passed, r.changed = true, true

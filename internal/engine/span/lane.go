@@ -62,6 +62,8 @@ type lane struct {
 
 	waiters         []*Query
 	nextRound, used clock.Time
+	// held says that the window had no room for its waiters.
+	held bool
 	// probedAt is when a round last needed offers.
 	probedAt clock.Time
 	// strain is that of its last round, once it has been tried.

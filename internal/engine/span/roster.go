@@ -13,6 +13,8 @@ import (
 const (
 	// A replica that has said nothing for repeatAfter is asked again. One that has not answered after silentAfter is passed over.
 	repeatAfter, silentAfter = 12 * time.Millisecond, 40 * time.Millisecond
+	// A round waits at least leastPatience for a partition, which lets it try a second replica.
+	leastPatience = silentAfter + 2*repeatAfter
 	// For shunFor after that, other queries try it last.
 	shunFor = time.Second
 	// One that has spoken within slowFor may only be behind.
@@ -105,6 +107,16 @@ func (ro *roster) trip(server int) time.Duration {
 		return min(p.Trip, silentAfter)
 	}
 	return silentAfter
+}
+
+// transit is what distance may add to a round's first reports: a trip to the farthest server that speaks, and a barrier there.
+func (ro *roster) transit() (longest time.Duration) {
+	for _, p := range ro.site.Peers {
+		if ro.site.At.Sub(p.Arrived) < slowFor {
+			longest = max(longest, 2*min(p.Trip, slowFor))
+		}
+	}
+	return longest
 }
 
 // rank puts a partition's servers in the order in which to try them: this one, then the nearest, and those in doubt last.

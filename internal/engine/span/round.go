@@ -33,6 +33,7 @@ type round struct {
 	disownings int
 	// charged is the strain that the pacer has been charged for it.
 	charged time.Duration
+	slot    slot
 	// narrowest is nil, or else an earlier round of its waiters that is still gathering.
 	narrowest *round
 

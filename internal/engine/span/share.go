@@ -103,6 +103,9 @@ func (s *share) owes() bool {
 	return s.report == nil || s.revised || s.aim != nil && s.report.Aim < s.aim.Number || !s.source.usable()
 }
 
+// unread reports whether a replica has yet to give its first report, or has had no time for that.
+func (s *share) unread() bool { return s.report == nil && (s.shed || !s.hopeless) }
+
 // live reports whether the partition can be dealt a target.
 func (s *share) live() bool { return s.report != nil && !s.absent }
 
@@ -130,7 +133,7 @@ func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (chan
 		return was[0]
 	}
 	s.waitingSince, s.hopeless = min(s.waitingSince, now), !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.usable() })
-	if s.absent = s.hopeless || s.shed || now.Sub(s.waitingSince) >= max(silentAfter+2*repeatAfter, r.open.Deadline/4); s.hopeless {
+	if s.absent = s.hopeless || s.shed || now.Sub(s.waitingSince) >= max(leastPatience, r.open.Deadline/4); s.hopeless {
 		s.silentSince = ro.lostSince(s.waitingSince, s.Partition, s.replicas)
 	}
 	s.disowned = s.hopeless && !s.shed && s.couldSpeakLater(r, ro, server.Servers(s.Partition))
