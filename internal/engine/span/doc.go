@@ -74,8 +74,12 @@
 //
 //   - While any partition is cold, the pacer keeps such rounds to a twenty-fourth of the time. Otherwise it allows them half.
 //   - While work on the server is waiting over 3 ms for a core, the pacer opens at most 50 wide rounds a second.
-//   - A query that has been held for half its deadline is refused as overloaded.
 //   - The pacer never holds a question of up to 20,000 sensors.
+//
+// Rounds of any size can also be too many. So each server has a [Window], which bounds those of a caller that stays behind.
+// The bound follows what the partitions are seen to read, and the newest queries open first.
+//
+// A query that either has held for half its deadline is refused as overloaded.
 //
 // # Adding an aggregate
 //
