@@ -15,7 +15,7 @@ import (
 //
 // It has no price for work. The bound is what the partitions have been seen to read in the time that a round should wait.
 // It applies once an owner's rounds have been overdue for slowFor
-// without a break, which neither a crowd nor a stall brings about, and it ends once nothing has been held back for idleLife.
+// without a break, which neither a crowd nor a stall brings about, and it ends once nothing has been held back for as long.
 //
 // All of a server's coordinators share one. The zero value is ready, and it is safe for concurrent use.
 type Window struct {
@@ -70,7 +70,7 @@ func (w *Window) admits(now clock.Time, caller deal.Caller, transit time.Duratio
 		return true
 	}
 	w.press(now)
-	o.boundUntil = now.Add(idleLife)
+	o.boundUntil = now.Add(slowFor)
 	return false
 }
 
@@ -121,7 +121,7 @@ func (w *Window) follow(now clock.Time, r *round, transit time.Duration) {
 		if s.overdue, o.overdue = true, o.overdue+1; o.overdue == 1 {
 			o.overdueSince = now
 		} else if now.Sub(o.overdueSince) > slowFor {
-			o.boundUntil = now.Add(idleLife)
+			o.boundUntil = now.Add(slowFor)
 		}
 	}
 	if s.left {

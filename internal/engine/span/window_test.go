@@ -89,7 +89,7 @@ func (m *mill) offer(caller deal.Caller, rate float64, deadlineMs int) {
 
 func (m *mill) drain(t *testing.T) {
 	t.Helper()
-	if m.pass(idleLife+2*time.Second, func() {}); m.Busy() || m.Window.unread != 0 || len(m.Window.owners) > 0 {
+	if m.pass(3*time.Second, func() {}); m.Busy() || m.Window.unread != 0 || len(m.Window.owners) > 0 {
 		t.Errorf("the window still has %d sensors and %d owners", m.Window.unread, len(m.Window.owners))
 	}
 }
@@ -144,11 +144,11 @@ func TestCrowdsAfterAFloodAreAllAnswered(t *testing.T) {
 	m.pass(2*time.Second, func() { m.offer(flooder, 3000, 400) })
 	for range 8 {
 		m.pass(900*time.Millisecond, func() {})
-		for range 200 {
+		for range 500 {
 			m.askNew(flooder, 300)
 		}
 	}
-	if m.drain(t); m.answers[flooder] != 1600 {
-		t.Errorf("%d of 1600 were answered", m.answers[flooder])
+	if m.drain(t); m.answers[flooder] != 4000 {
+		t.Errorf("%d of 4000 were answered", m.answers[flooder])
 	}
 }
