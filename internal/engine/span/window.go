@@ -15,7 +15,7 @@ import (
 //
 // It has no price for work. The bound is what the partitions have been seen to read in the time that a round should wait.
 // It applies once an owner's rounds have been overdue for slowFor
-// without a break, which neither a crowd nor a stall brings about, and it ends once nothing has been held back for as long.
+// without a break, which neither a crowd nor a stall brings about.
 //
 // All of a server's coordinators share one. The zero value is ready, and it is safe for concurrent use.
 type Window struct {
@@ -39,6 +39,17 @@ type owner struct {
 	// It has had overdue rounds since overdueSince.
 	overdue                  int
 	overdueSince, boundUntil clock.Time
+	// It has been held back from heldSince until heldAt, with no break of slowFor.
+	heldSince, heldAt clock.Time
+}
+
+// bind keeps the bound for as long again as the owner has been held back, since a flood pauses while the desk sheds it.
+// Crowds are held too briefly to keep it from one to the next.
+func (o *owner) bind(now clock.Time) {
+	if now.Sub(o.heldAt) > slowFor {
+		o.heldSince = now
+	}
+	o.heldAt, o.boundUntil = now, max(o.boundUntil, now.Add(min(slowFor+now.Sub(o.heldSince), idleLife)))
 }
 
 // slot is a round's place in the window. Its owner is nil until the round has entered.
@@ -70,7 +81,7 @@ func (w *Window) admits(now clock.Time, caller deal.Caller, transit time.Duratio
 		return true
 	}
 	w.press(now)
-	o.boundUntil = now.Add(slowFor)
+	o.bind(now)
 	return false
 }
 
@@ -121,7 +132,7 @@ func (w *Window) follow(now clock.Time, r *round, transit time.Duration) {
 		if s.overdue, o.overdue = true, o.overdue+1; o.overdue == 1 {
 			o.overdueSince = now
 		} else if now.Sub(o.overdueSince) > slowFor {
-			o.boundUntil = now.Add(slowFor)
+			o.bind(now)
 		}
 	}
 	if s.left {

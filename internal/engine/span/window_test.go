@@ -89,7 +89,7 @@ func (m *mill) offer(caller deal.Caller, rate float64, deadlineMs int) {
 
 func (m *mill) drain(t *testing.T) {
 	t.Helper()
-	if m.pass(3*time.Second, func() {}); m.Busy() || m.Window.unread != 0 || len(m.Window.owners) > 0 {
+	if m.pass(idleLife+2*time.Second, func() {}); m.Busy() || m.Window.unread != 0 || len(m.Window.owners) > 0 {
 		t.Errorf("the window still has %d sensors and %d owners", m.Window.unread, len(m.Window.owners))
 	}
 }
@@ -138,11 +138,11 @@ func TestSlownessThatNoBoundCouldMendCostsNoAnswers(t *testing.T) {
 	}
 }
 
-func TestCrowdsAfterAFloodAreAllAnswered(t *testing.T) {
+func TestCrowdsDoNotKeepTheBoundThatAFloodBrought(t *testing.T) {
 	m := newMill(1, 250*time.Microsecond, 4*time.Millisecond)
-	m.countFrom = clock.Time(2 * time.Second)
+	m.countFrom = clock.Time(2*time.Second + idleLife)
 	m.pass(2*time.Second, func() { m.offer(flooder, 3000, 400) })
-	for range 8 {
+	for range 13 {
 		m.pass(900*time.Millisecond, func() {})
 		for range 500 {
 			m.askNew(flooder, 300)
