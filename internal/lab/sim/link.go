@@ -41,6 +41,9 @@ func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 	}
 }
 
+// SentBytes is the size of the message that the Uplink is being given.
+func (f *Field) SentBytes() int { return len(f.meter.encoded) }
+
 // uplink meters what the stations send, and loses the frames of those that are cut off.
 type uplink struct{ *Field }
 

@@ -35,6 +35,8 @@ type connection struct {
 	closed bool
 	// The latest message to reach the server's machine left at arrivedFrom, and took so long.
 	arrivedFrom, took time.Duration
+	// queue waits for the uplink.
+	queue []queued
 }
 
 func (m *machine) startProcess() *process {
@@ -138,7 +140,12 @@ func (p *process) Send(server int, up *wire.Up) {
 		return
 	}
 	sent := w.Now()
-	send(w, route{p.machine.number, server + 1}, &upMessage{up}, func(m *upMessage) {
+	w.queueUp(c, p.field.SentBytes(), func() { c.sendUp(up, sent) })
+}
+
+func (c *connection) sendUp(up *wire.Up, sent time.Duration) {
+	w := c.process.world
+	send(w, route{c.process.machine.number, c.life.number}, &upMessage{up}, func(m *upMessage) {
 		up := m.Up
 		c.arrivedFrom, c.took = max(c.arrivedFrom, sent), w.Now()-sent
 		if w.Seams.Up == nil {

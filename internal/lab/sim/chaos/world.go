@@ -79,6 +79,7 @@ type World struct {
 	Site
 	// Weather may be changed at any time.
 	Weather Weather
+	Uplink  Uplink
 	Stops   Stops
 	Records []check.Record
 	Acks    []check.Ack
