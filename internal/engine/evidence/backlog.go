@@ -13,6 +13,8 @@ const (
 	longQueue = 250 * time.Millisecond
 	// One that has brought no frame for emptyAfter has cleared.
 	emptyAfter = 500 * time.Millisecond
+	// A process has a queue of its own once all its frames for standFor have waited over longQueue.
+	standFor = 500 * time.Millisecond
 )
 
 // probeCount is a number of probes that fades.
@@ -42,13 +44,29 @@ type sharedQueue struct {
 
 func (f *Field) noteWait(now, leftAt clock.Time, from *Process) {
 	f.queue.newest, f.queue.appliedAt = max(f.queue.newest, leftAt), now
-	from.waited = now.Sub(leftAt)
+	waited := now.Sub(leftAt)
+	if waited <= longQueue || from.waited <= longQueue {
+		from.lateSince = now
+	}
+	from.waited, from.waitedAt = waited, now
 }
 
-// QueueWait is how late the whole field's frames come, if there have been enough probes to cause that.
+// ownQueue is how late a process's frames come, if they all have for a while. Connections take turns on a full link,
+// so a quiet process may be prompt while a busy one is seconds behind.
+func (p *Process) ownQueue(now clock.Time) time.Duration {
+	if p == nil || p.waitedAt.Sub(p.lateSince) < standFor || now > p.waitedAt.Add(emptyAfter) {
+		return 0
+	}
+	return p.waited
+}
+
+// QueueWait is how late a process's frames come, or the whole field's, if there have been enough requests to cause that.
 // It is zero for a process that is prompt itself, since it may just be quiet while a slow neighbour speaks.
 func (f *Field) QueueWait(now clock.Time, p *Process) time.Duration {
 	q := &f.queue
+	if wait := p.ownQueue(now); wait > 0 && q.asked.at(now) > mostBacklog {
+		return wait
+	}
 	if q.appliedAt <= q.newest.Add(Slack) || now > q.appliedAt.Add(emptyAfter) {
 		return 0
 	}
@@ -75,6 +93,14 @@ func (f *Field) LinkTrip(now clock.Time, p *Process) time.Duration {
 		return max(p.RoundTrip, wait)
 	}
 	return p.RoundTrip
+}
+
+// HoldsBackVouchRequest reports whether a station's answer to the last request may still be in a long queue.
+// The frames that are ahead of it there end the station's debt, and each would otherwise allow another request.
+func (s *Store) HoldsBackVouchRequest(at clock.Time, station int32) bool {
+	state := &s.stations[station]
+	wait := s.QueueWait(at, state.Process)
+	return wait > longQueue && at.Sub(state.AskedAt) < max(wait, 2*longQueue)
 }
 
 // HoldsBackProbe reports whether a sensor gets no probe until its last has been answered.

@@ -53,3 +53,26 @@ func TestProbeIsRepeatedOnlyOnceTheQueueHasPassedIt(t *testing.T) {
 		t.Errorf("the first is sent: %v, one while that may be queued: %v, and one when it was lost: %v", first, queued, lost)
 	}
 }
+
+func TestProcessHasItsOwnQueueBesideAPromptNeighbour(t *testing.T) {
+	b := congested(t)
+	if b.noteWait(midway(3), midway(3), b.process(2)); b.Congested(midway(3), rated) {
+		t.Error("one late frame counts as a queue")
+	}
+	b.hearLate(4)
+	if b.noteWait(midway(4), midway(4), b.process(2)); !b.Congested(midway(4), rated) {
+		t.Error("the neighbour hides the queue")
+	}
+}
+
+func TestLateFrameAllowsNoOtherRequestForAVouch(t *testing.T) {
+	b := congested(t)
+	b.hearLate(4)
+	b.RecordVouchRequest(midway(4), 0, midway(5))
+	if b.hearLate(5); !b.HoldsBackVouchRequest(midway(5), 0) {
+		t.Error("it is asked again while its answer is in the queue")
+	}
+	if b.hearLate(7); b.HoldsBackVouchRequest(midway(7), 0) {
+		t.Error("it is not asked again once the queue has passed")
+	}
+}

@@ -74,8 +74,9 @@ type Process struct {
 	Stations int
 	// backlog is about how many probes it has yet to answer.
 	backlog probeCount
-	// waited is how much longer its last frame took than its link needs.
-	waited time.Duration
+	// waited is how much longer its last frame took than its link needs. That was applied at waitedAt, and none since lateSince has been prompt.
+	waited              time.Duration
+	waitedAt, lateSince clock.Time
 }
 
 // OverdueAt is when the process counts as silent, unless it is heard again.

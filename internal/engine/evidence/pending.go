@@ -139,6 +139,9 @@ func (s *Store) RecordVouchRequest(at clock.Time, station int32, due clock.Time)
 	s.revise(station)
 	s.spendAtStation(station, 1)
 	state := &s.stations[station]
+	if state.Process.ownQueue(at) > 0 {
+		s.queue.asked.add(at, 1) // These alone can keep a queue going.
+	}
 	if state.OwedSince == clock.Never {
 		state.OwedSince = at
 	}

@@ -56,6 +56,9 @@ func (p *Pending) NoteVouch(at clock.Time, r evidence.VouchRequest) (isNew bool)
 	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < askAgainAfter && state.Patience <= patience {
 		return false
 	}
+	if p.store.HoldsBackVouchRequest(at, station) {
+		return false
+	}
 	p.store.ShortenPatience(station, patience)
 	due := expect(state.Process, max(at, p.store.View(r.SampleGroup, evidence.Instant{At: at}).Began.Add(state.Patience)))
 	if owes && at.Sub(state.AskedAt) > 2*askAgainAfter {

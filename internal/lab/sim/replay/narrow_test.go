@@ -144,3 +144,10 @@ func TestSearchOfBurstsOnNarrowUplinks(t *testing.T) {
 		})
 	}
 }
+
+func TestSiteRecoversFromABurstOnANarrowUplink(t *testing.T) {
+	t.Parallel()
+	if a := randomBurst(1).play(t); a.before < 0.95 || a.lasted > recoverIn || a.stationCost > 3 {
+		t.Error(a)
+	}
+}
