@@ -151,3 +151,11 @@ func TestSiteRecoversFromABurstOnANarrowUplink(t *testing.T) {
 		t.Error(a)
 	}
 }
+
+// This shows an open bug, and is expected to fail. Callers have no shares of the uplink, so one can take it all while it asks.
+func TestKnownBugBurstTakesANarrowUplinkFromOtherCallers(t *testing.T) {
+	t.Parallel()
+	if a := randomBurst(1).play(t); a.before < 0.95 || a.during > 0.8 {
+		t.Errorf("it no longer shows the bug: %v", a)
+	}
+}
