@@ -86,6 +86,7 @@ Three changes outdated many entries, which are marked:
 - [A calm day after partitions, the index and the model of arrival](planning/a-calm-day-after-partitions.md)
 - [Partitions on real processes](planning/partitions-on-real-processes.md)
 - [Why a million sensors were refused or late](planning/what-a-million-sensors-refused.md)
+- [Bounding a caller's rounds](planning/bounding-a-callers-rounds.md)
 
 ## The field
 
@@ -110,6 +111,7 @@ Three changes outdated many entries, which are marked:
 - [One sample from one reply](field/one-sample-from-one-reply.md)
 - [Polled sources prove or state](field/polled-sources-prove-or-state.md)
 - [What a pushed source must prove or state](field/what-a-pushed-source-must-state.md)
+- [A full field link](field/a-full-field-link.md)
 
 ## Callers
 
@@ -190,6 +192,7 @@ Three changes outdated many entries, which are marked:
 - [A second reading of the tests that were replaced](checking/second-reading-of-replaced-tests.md)
 - [Testing the closed kinds on real processes](checking/testing-the-closed-kinds.md)
 - [Testing crowds, alarms and outlets on real processes](checking/testing-crowds-alarms-and-outlets.md)
+- [Where the round on pressure stands](checking/where-the-round-on-pressure-stands.md)
 
 ## Bugs
 
