@@ -22,9 +22,21 @@ The simulation missed both. It judged the counts throughout but the states only 
 | Show `pending` until the hold is saved. | Argued. It would contradict `yes_ms`, and hide a brief hold. |
 | A server gives a round its vote only once it has saved its holds. | Not built. It alone would put a shown hold on a majority of the disks, but every decision would then depend on them. |
 
+## The hold that only one disk had
+
+That left a shown hold certain to be only on the disk of the server that showed it. If all crashed and that one stayed away, the others said `no` inside the margin.
+
+- A hold with a margin is now `pending` until the log has it. Its count is kept from monitoring for as long. The objections in the table still apply: `yes_ms` can pass `for_ms` meanwhile, and a hold that clears before it is logged shows only as a cleared alarm. A wrong `no` is worse than either.
+- If the log has not taken it after two seconds of service, it is shown anyway. The others have been told by then, and have had time to save it.
+- A server that returns says no inside a margin only once it has caught up with the log, or after ten seconds. With no such bound, a restart on full disks would make most noes of these questions `unknown` until there was room.
+
+Nothing was deleted. Alarms with no margin still need the wait for the disk, and a site with no leader needs the retelling.
+
 ## What remains
 
-A shown hold is certain to be only on the disk of the server that showed it. If the others crash before they save it, and that server stays away or returns later than they do, they say `no` inside the margin until it is back.
+Both waits are bounded, so the promise rests on the log. A hold can still be lost if the log takes nothing for two seconds, no other server saves it in that time, and all then crash.
+A server can also say `no` if it serves for ten seconds after its return without catching up, and nobody tells it of the hold.
+A server that has lost its majority gives monitoring its counts at once, since they may never settle.
 
 ## Tests
 
@@ -32,3 +44,6 @@ A shown hold is certain to be only on the disk of the server that showed it. If 
 Its first version passed on the old code, because the simulated log hid the gap. Three seeds in four now have no leader.
 It then failed 11 of 50 seeds, with a model of the links that lost a little more than today's. The fix passed 600. Without the retelling, 3 of 200 fail, and without the two seconds after a return, 4.
 The wait for the disk is not simulated. `holds_test.go` has its tests.
+
+`TestAShownHoldOutlastsTheServerThatShowedIt` crashes every server as a hold is first shown, and keeps away the one that showed it. Disks lag by up to 400 ms, and the log returns up to six seconds later.
+It failed 29 of 50 seeds before the wait for the log. That crash has been tried only in the simulation.

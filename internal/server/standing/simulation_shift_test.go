@@ -30,6 +30,8 @@ type shift struct {
 	ledger alarms.Ledger
 	// leaderless says that the log takes nothing.
 	leaderless bool
+	// Until replayedAt the log takes nothing either, and no server has applied it.
+	replayedAt time.Duration
 	// greatest has the highest count that any server has given.
 	greatest map[[2]string]uint64
 	// held is the latest hold that any server has shown.
@@ -103,7 +105,7 @@ func (s *shift) tell(from *machine, told *alarms.Amendment) {
 			m.HearAlarms(w.clock(m), told)
 		}
 	}
-	if w.IntN(4) > 0 && !s.leaderless {
+	if w.IntN(4) > 0 && !s.leaderless && w.now >= s.replayedAt {
 		s.ledger = s.ledger.Amended(told)
 	}
 }
@@ -225,6 +227,45 @@ func TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn(t *testing.T) {
 					continue
 				}
 				w.restartAll()
+			}
+		}
+		if w.mistake != nil {
+			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
+		}
+	}
+}
+
+// crashAll keeps one server away for good. The others come back with what they had saved, and need an election to learn what the log has.
+func (w *world) crashAll(away *machine, disks map[int][]alarms.Saved) {
+	for _, m := range w.machines {
+		m.Scheduler = NewScheduler(m.id, 0)
+		w.restart(m)
+		m.Load(w.clock(m), time.UnixMilli(w.now.Milliseconds()), disks[m.id])
+	}
+	w.links = [maxServer + 1][maxServer + 1]link{}
+	away.stoppedUntil, w.shift.replayedAt = time.Hour, w.now+w.upTo(6*time.Second)
+}
+
+func TestAShownHoldOutlastsTheServerThatShowedIt(t *testing.T) {
+	t.Parallel()
+	const saveEvery = 400 * time.Millisecond
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w, disks, crashed := newWorld(seed, troubles{}), map[int][]alarms.Saved{}, false
+		w.shift, w.nextFaultAt = newShift(w), time.Hour
+		w.shift.leaderless = w.unsure
+		for end := faultsEnd; w.now < end && w.mistake == nil; w.step() {
+			w.shift.step()
+			for _, m := range w.machines {
+				if w.now%saveEvery == m.phase {
+					disks[m.id] = m.Save(time.UnixMilli(w.now.Milliseconds()))
+				}
+				if w.now < m.stoppedUntil || w.now%TickEvery != m.phase {
+					continue
+				}
+				if w.shift.look(m) && !crashed && w.now > 4*time.Second {
+					w.crashAll(m, disks)
+					crashed, end = true, w.now+13*time.Second
+				}
 			}
 		}
 		if w.mistake != nil {

@@ -256,7 +256,11 @@ func (w *world) tick(m *machine) {
 	listed := slices.Contains(w.lists[m.list], m.id)
 	c := Condition{Ready: listed && w.now >= m.readyFrom, Sure: listed && !w.unsure, Others: m.others, Newcomer: m.newcomer, TimesAlone: m.timesAlone}
 	if w.shift != nil {
-		c.Alarms, c.LogsAlarms = w.shift.ledger, true
+		if c.LogsAlarms = true; w.now >= w.shift.replayedAt {
+			c.Alarms = w.shift.ledger
+		} else {
+			c.Sure = false
+		}
 	}
 	work := m.Tick(w.clock(m), c)
 	if work.Alarms != nil && w.shift != nil {

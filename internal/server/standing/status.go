@@ -40,8 +40,11 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 		part := b.unknownPart(e, group.Value)
 		if delete(gone, group.Value); current {
 			part.State, part.YesMs = state(group, e.holds(r, group.Value)), max(0, r.Runs[group.Value].Milliseconds())
-			if e.latches() && part.Hold != 0 && part.State != api.StateUnknown && !e.ends(r, group) {
+			if e.latches() && b.book.Find(e.question.Name, group.Value).IsOn() && part.State != api.StateUnknown && !e.ends(r, group) {
 				part.State = api.StateHolds
+			}
+			if part.State == api.StateHolds && part.Hold == 0 && b.awaitsLog(e) {
+				part.State = api.StatePending
 			}
 			if part.State == api.StateNo && b.mayLackHold(now, e, r, group) {
 				part.State = api.StateUnknown
@@ -71,12 +74,12 @@ func (b *Scheduler) mayLackHold(now clock.Time, e *entry, r *result, group api.G
 		return false
 	}
 	since, uncounted := e.uncounted[group.Value]
-	return uncounted && now.Sub(since) < catchUpFor || len(b.servers) > 1 && now.Sub(b.backAt) < catchUpFor
+	return uncounted && now.Sub(since) < catchUpFor || b.isCatchingUp(now)
 }
 
 // withRaising goes by the part's own state where the book is a round behind it.
 func (b *Scheduler) withRaising(e *entry, part api.Part) api.Part {
-	alarm := b.book.Find(e.question.Name, part.Name())
+	alarm := b.shownAlarm(e.question.Name, part.Name())
 	if alarm.Transitions > 0 && e.isDecision() && (alarm.IsOn() || part.State != api.StateHolds) {
 		part.RaisedAtMs, part.Cleared = alarm.RaisedAtMs(), !alarm.IsOn() || part.State == api.StateNo
 	}
@@ -85,7 +88,7 @@ func (b *Scheduler) withRaising(e *entry, part api.Part) api.Part {
 
 func (b *Scheduler) unknownPart(e *entry, name string) api.Part {
 	part := api.Part{Group: name, State: api.StateUnknown, TimesHeld: e.timesHeld[name]}
-	if alarm := b.book.Find(e.question.Name, name); alarm.IsOn() {
+	if alarm := b.shownAlarm(e.question.Name, name); alarm.IsOn() {
 		part.Hold = alarm.Transitions
 	}
 	if e.question.Each {

@@ -169,6 +169,16 @@ var bugs = []bug{
 		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn"),
 	},
 	{
+		"a hold with a margin is shown before the log has it",
+		[]edit{{"server/standing/counting.go", "b.book.Settled(", "b.book.Find("}},
+		test("server/standing", "TestAShownHoldOutlastsTheServerThatShowedIt"),
+	},
+	{
+		"a server says no inside a margin before it knows what the log has",
+		[]edit{{"server/standing/counting.go", "b.sureAt < b.backAt", "false"}},
+		test("server/standing", "TestAShownHoldOutlastsTheServerThatShowedIt"),
+	},
+	{
 		"a refusal that lists no sensor clears their alarms",
 		[]edit{{"server/standing/each.go", ">= count.High {", ">= 0 {"}},
 		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),
