@@ -13,6 +13,7 @@ Every row that had a fix to try now has one, with a test. [The known issues](../
 | New seeds of standing decisions and alerts | 2,000 of each. Six alert histories passed only after their judge was changed. [A second reader](second-reading-of-replaced-tests.md) found that fair, made the judge stricter, and ran 300. |
 | Independent tests | [The first](testing-the-closed-kinds.md) found three wrong answers, and [the second](testing-crowds-alarms-and-outlets.md) two in the new margins of alarms. |
 | The earlier rounds' cases, without those of stress, at 4a0678b1 | 379 of 391 hold. Of the others, four are known issues, and eight fail their controls at d92c87f0 too. |
+| The 19 cases of stress | 18 hold. `small-questions-pass-a-budget` was already outdated, and its successor holds. |
 
 Those cases needed two upgrade steps: the column `assume` where they have credentials, and `--new-value` in six. One, `sample-in-hand-is-too-slow`, failed its control on a busy machine and held when run again.
 Running them all was worth it. `cut-last-cell-moves-a-meter` showed that [a check had been deleted](../operating/stating-facts.md) which no test in the project missed, since its tests had gone with it.

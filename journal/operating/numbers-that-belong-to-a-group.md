@@ -42,3 +42,5 @@ On three real servers with 100,000 sensors in four partitions, the whole command
 
 **A wrong first test.** The simulation took a version to be in force once any ready server showed it, and 3 of 6 seeds failed. In the one that was traced, a restarted server showed its log's newest version 44 ms before the others agreed on it.
 Confirmation waits for every server, so that breaks no promise. The test now counts only versions that a running server has moved to, and 60 seeds pass.
+That exemption was still too short. After an unrelated change of timing, seed 7 had a version committed while a restarted server was up but not yet ready, and the server took it from its log. The exemption now lasts until the server is first ready.
+In return the test also checks what callers see, from any server: no verdict uses an older version than one that had already been given.

@@ -136,3 +136,15 @@ This seed is one on which d92c87f0 is valid too, so it shows room to spare, and 
 | field kB a second | 82.7, 82.5, 83.0 | 82.6, 82.6, 83.1 |
 | p99, ms | 114.2, 112.9, 112.1 | 115.3, 114.3, 112.5 |
 | a server's memory, MB | 317, 318, 313 | 329, 363, 367 |
+
+After the store was closed, and the changes for floods and full links, e795f38d ran the same way. All twelve runs were valid, with no late reply, and the cores waited at most 3.8 s in a pair.
+
+| | d92c87f0 | new |
+| --- | --- | --- |
+| `trip`, seed 7103, 48 s, Go client: answers of 146,659 | 146,191, 146,229, 146,207 | 146,644, 146,655, 146,648 |
+| bad refusals | 36, 40, 33 | 0, 0, 0 |
+| p99, ms | 306, 300, 269 | 214, 214, 206 |
+| field cost a second | 38,614, 38,285, 37,701 | 35,149, 35,136, 34,961 |
+| field kB a second | 887, 883, 883 | 832, 837, 841 |
+| `day` in four partitions, seed 7104, 42 s: field cost | 7,108, 7,143, 7,142 | 7,136, 7,118, 7,111 |
+| p99, ms | 107, 106, 105 | 105, 105, 106 |

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -20,7 +19,7 @@ func TestNoReplyIsJudgedByANumberThatWasReplaced(t *testing.T) {
 			s := sceneWith(t, seed, 3+2*int(seed%2), 2, loneMeters(2, time.Second, twenty), changes...)
 			d := dice{s.random}
 			s.Weather = d.weather()
-			verdicts, inForce, startedWith := map[uint64]api.Verdict{}, map[uint64]uint64{}, map[*life]uint64{}
+			verdicts, inForce, starts := map[uint64]api.Verdict{}, map[uint64]uint64{}, map[*life]start{}
 			for round := range 20 {
 				capacity := inventory.GroupNumber{Group: inventory.Group{Label: "feeder", Value: "17"}, Name: "capacity", Cell: []string{"30", "50"}[round%2]}
 				site := s.catalog.Site()
@@ -33,7 +32,7 @@ func TestNoReplyIsJudgedByANumberThatWasReplaced(t *testing.T) {
 				}
 				for range 40 {
 					request := api.Request{Query: "sum(load) by (feeder) > capacity", DeadlineMs: 1500, SampledAfter: oneOf(d, "", "now")}
-					inForce[s.Send(1+d.IntN(s.Servers), request)] = s.newestInUse(startedWith)
+					inForce[s.Send(1+d.IntN(s.Servers), request)] = s.newestInUse(starts)
 					s.wait(0.04)
 				}
 			}
@@ -41,6 +40,7 @@ func TestNoReplyIsJudgedByANumberThatWasReplaced(t *testing.T) {
 			decided := 0
 			for ticket, least := range inForce {
 				if r := s.Record(ticket).Reply; r != nil && len(r.Groups) == 1 && r.Groups[0].Verdict != api.Unknown {
+					least = max(least, s.newestShown(inForce, s.Record(ticket).Sent))
 					if decided++; r.InventoryVersion < least || r.Groups[0].Verdict != verdicts[r.InventoryVersion] {
 						t.Errorf("sent at %v, with version %d in use: %+v", s.Record(ticket).Sent, least, r)
 					}
@@ -58,16 +58,35 @@ func labelAsOneFeeder(site *Site) {
 	site.Inventory = mustCode(inventory.New(site.Inventory.List(), map[string][]string{"feeder": {"17", "17"}}))
 }
 
-// newestInUse is the newest version that some server has agreed to move to. One that starts takes its log's newest, agreed or not.
-func (s scene) newestInUse(startedWith map[*life]uint64) (newest uint64) {
+// start is the newest version that a server may have taken from its log alone, which it does until it is first ready.
+type start struct {
+	version uint64
+	over    bool
+}
+
+// newestInUse is the newest version that some server has agreed to move to.
+func (s scene) newestInUse(starts map[*life]start) (newest uint64) {
 	for _, server := range s.servers {
 		l := server.life
 		if l == nil {
 			continue
 		}
-		startedWith[l] = cmp.Or(startedWith[l], s.version)
-		if version := l.host.Runners()[0].Status().Catalog.Version; version > startedWith[l] {
-			newest = max(newest, version)
+		status := l.host.Runners()[0].Status()
+		if !starts[l].over {
+			starts[l] = start{s.version, status.Ready}
+		}
+		if status.Catalog.Version > starts[l].version {
+			newest = max(newest, status.Catalog.Version)
+		}
+	}
+	return newest
+}
+
+// newestShown is the newest version behind a verdict that some caller had by then, even from a server that had just started.
+func (s scene) newestShown(tickets map[uint64]uint64, by time.Duration) (newest uint64) {
+	for ticket := range tickets {
+		if r := s.Record(ticket); r.Reply != nil && r.Received < by && len(r.Reply.Groups) == 1 && r.Reply.Groups[0].Verdict != api.Unknown {
+			newest = max(newest, r.Reply.InventoryVersion)
 		}
 	}
 	return newest
