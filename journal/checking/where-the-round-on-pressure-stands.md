@@ -20,6 +20,7 @@ Running them all was worth it. `cut-last-cell-moves-a-meter` showed that [a chec
 
 ## What to take up next
 
+- **Two narrow losses remain**, both read from the code: [a breach at level 1](../bugs/two-releases-part-their-ledgers.md), and [a hold that the log cannot take](../bugs/no-inside-a-margin-after-a-crash.md).
 - **Plain callers are still late in `trip`**, by 645 replies or more in [each run](../servers/a-crowd-of-queries.md#on-32-quiet-cores). Nobody has traced that yet. Collecting garbage between crowds has no proven gain.
 - **A full field link** recovers in 30 s, and not 5. Letting promises lapse while it is full [made the case hold](../field/a-full-field-link.md), but broke the test of a restart.
 - **A flood's answers still fall** as it grows. [The bound on a caller's rounds](../planning/bounding-a-callers-rounds.md) is only in the coordinator, and a round is still written twice.

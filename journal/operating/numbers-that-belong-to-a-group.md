@@ -44,3 +44,4 @@ On three real servers with 100,000 sensors in four partitions, the whole command
 Confirmation waits for every server, so that breaks no promise. The test now counts only versions that a running server has moved to, and 60 seeds pass.
 That exemption was still too short. After an unrelated change of timing, seed 7 had a version committed while a restarted server was up but not yet ready, and the server took it from its log. The exemption now lasts until the server is first ready.
 In return the test also checks what callers see, from any server: no verdict uses an older version than one that had already been given.
+A second reader found that as strict. Of three planted bugs, both judges caught the same one by few seeds, and the new one caught servers that answer without agreement. It missed a restarted server that answers from its unagreed version, on five seeds.
