@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/engine/span"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 )
@@ -120,7 +121,7 @@ func (f *Front) Ask(ticket uint64, ask node.Ask) bool {
 	now := f.Now()
 	q := &span.Query{
 		Ticket: ticket, Request: ask.Request, Caller: deal.Caller{Client: ask.Client, Name: ask.Request.Client, Priority: ask.Priority, Budget: ask.Budget},
-		Arrived: now, ReplyBy: now.Add(ask.Left), Overtime: ask.Overtime, Met: site.Vantage, Floor: clock.Never,
+		Arrived: now, Deadline: waiting.In(now, ask.Left, ask.Overtime), Met: site.Vantage, Floor: clock.Never,
 	}
 	if id := ask.Request.SampledAfter; id != "" {
 		q.Floor = min(now, site.MadeAt(id))

@@ -1,12 +1,12 @@
 package planner
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/budget"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/query"
@@ -49,23 +49,22 @@ func (a *Ask) Resolve(catalog *query.Catalog) (*query.Question, error) {
 // waiter is a query in hand.
 type waiter struct {
 	Ask
-	// dealt is nil for a client's query.
+	asker
+	// dealt is its asker, or nil for a client's query.
 	dealt  *dealt
 	ticket uint64
 	purse
 	payer payer
 	// A barrier must pass notBefore, which is never before arrived. The instant may be as early as sent, if those two are equal.
-	sent, arrived, notBefore, replyBy clock.Time
+	sent, arrived, notBefore clock.Time
+	waiting.Deadline
 	// floor is Never, or else nothing that was measured before it may be used.
 	floor clock.Time
 	// followed is its question when it last joined a lane. Its sensors have been as that has them at every instant that it may take.
 	followed *query.Question
 
-	// The round has changed since the last fallback was made if outdated is set. The next is not made before nextFallback.
-	outdated     bool
-	nextFallback clock.Time
-
-	earlier earlier
+	fallbacks waiting.Fallbacks
+	earlier   waiting.Kept
 
 	// readFirst is the reads on demand that were sent for it before it had a round.
 	readFirst []int32
@@ -90,7 +89,7 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 		return
 	}
 	w := p.newWaiter(now, ask)
-	w.ticket, w.floor = ticket, sampledAfter
+	w.asker, w.ticket, w.floor = client{w}, ticket, sampledAfter
 	p.pending++
 	p.admit(now, w)
 }
@@ -99,7 +98,7 @@ func (p *Planner) newWaiter(now clock.Time, ask Ask) *waiter {
 	arrived := clock.NoLater(now, -ask.Waited)
 	return &waiter{
 		Ask: ask, purse: purseOf(ask.budgets.Of(now, ask.Client, ask.Budget)), payer: p.shares.of(ask.Client, ask.Request.Client), floor: clock.Never,
-		sent: clock.NoLater(arrived, -time.Duration(ask.Request.AgeMs)*time.Millisecond), arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
+		sent: clock.NoLater(arrived, -time.Duration(ask.Request.AgeMs)*time.Millisecond), arrived: arrived, notBefore: arrived, Deadline: waiting.In(now, ask.Left, ask.Overtime),
 	}
 }
 
@@ -122,69 +121,12 @@ func (w *waiter) bounds(a tally.Arithmetic, g *group) interval.Interval {
 	return w.goal().Bounds(a, g.index, &g.total, g.decimals)
 }
 
-func (w *waiter) needsDecimals(proven interval.Interval, g *group) bool {
-	if w.dealt != nil {
-		return w.dealt.target(g).Decimals
-	}
-	return w.goal().NeedsDecimals(g.index, &g.total, proven)
-}
-
-func (w *waiter) needsReachableDecimals(a tally.Arithmetic, g *group) bool {
-	if w.dealt != nil {
-		return w.dealt.target(g).Decimals
-	}
-	return w.goal().In(g.index).ReachableNeedsDecimals(a, &g.total)
-}
-
 func (w *waiter) goal() tally.Goal {
 	return tally.Goal{Question: w.question, Accuracy: w.Request.Accuracy}
 }
 
-// meets is false for a coordinator, which alone can judge.
-func (w *waiter) meets(set int, v interval.Interval) bool {
-	return w.dealt == nil && w.goal().In(set).MetBy(v)
-}
-
-// target is the width that a group's sensors must be brought to, apart from those that block.
-func (w *waiter) target(a tally.Arithmetic, g *group, batches int) float64 {
-	if w.dealt != nil {
-		return w.dealt.target(g).Width
-	}
-	return w.goal().In(g.index).Target(a, &g.total, batches)
-}
-
-// wanted is the width that a group is likely to need.
-func (w *waiter) wanted(a tally.Arithmetic, g *group) float64 {
-	switch {
-	case w.dealt == nil:
-		return w.goal().In(g.index).Wanted(a, &g.total)
-	case w.dealt.wanted == nil:
-		return w.dealt.target(g).Width
-	}
-	return w.dealt.wanted[g.index]
-}
-
-func (w *waiter) settledByLimits() bool {
-	if w.dealt != nil {
-		return w.dealt.open.SettledByLimits
-	}
-	return w.question.SettledByLimits(w.Request.Accuracy)
-}
-
-func (w *waiter) decides() bool {
-	if w.dealt != nil {
-		return w.dealt.open.Decides || slices.Contains(w.dealt.open.VerdictByLimits, true)
-	}
-	return w.question.Decision != nil
-}
-
-func (w *waiter) met(r *round) bool {
-	for i := range r.groups {
-		if g := &r.groups[i]; !w.meets(i, w.bounds(r.lane.Arithmetic, g)) || w.withholds(r, g) || w.goal().ListIsLoose(&g.total, false) {
-			return false
-		}
-	}
-	return true
+func (w *waiter) result(r *round, g *group) waiting.Result {
+	return waiting.Result{Total: &g.total, Decimals: g.decimals, Withheld: w.withholds(r, g)}
 }
 
 func (w *waiter) detailed() bool { return w.Request.Explain || w.Request.List }

@@ -46,7 +46,7 @@ func (p *Planner) follows(now clock.Time, l *lane) bool {
 		r.sampledFor, r.samplesEnd = r.nextInstant, p.samplesEnd(l, clock.Instant{At: r.nextInstant, Hidden: r.instant.Hidden})
 	}
 	return !slices.ContainsFunc(l.waiters, func(w *waiter) bool {
-		return w.dealt != nil || w.arrived >= r.samplesEnd || w.replyBy.Sub(now) < w.Left/2 ||
+		return w.dealt != nil || w.arrived >= r.samplesEnd || w.ReplyBy.Sub(now) < w.Left/2 ||
 			!slices.ContainsFunc(r.waiters, func(ahead *waiter) bool {
 				return ahead.account == nil && noLooser(ahead.Request.Accuracy, w.Request.Accuracy)
 			})

@@ -48,12 +48,12 @@ func (p *Planner) mayOpen(now clock.Time, l *lane, first *waiter) bool {
 	if !p.crowd.present {
 		return now >= l.nextRound
 	}
-	return (now >= l.nextRound || first.replyBy.Sub(now) < first.Left/2) && !p.givesWay(now, l, first) && !p.follows(now, l)
+	return (now >= l.nextRound || first.ReplyBy.Sub(now) < first.Left/2) && !p.givesWay(now, l, first) && !p.follows(now, l)
 }
 
 // givesWay reports whether a lane with time to spare must wait. Its probes would join a queue, in the field and in every server, ahead of more urgent ones.
 func (p *Planner) givesWay(now clock.Time, l *lane, first *waiter) bool {
-	return p.crowd.fieldFull && l.shortest > shortDeadline && !l.thrifty && first.replyBy.Sub(now) > max(shortDeadline, first.Left*2/3)
+	return p.crowd.fieldFull && l.shortest > shortDeadline && !l.thrifty && first.ReplyBy.Sub(now) > max(shortDeadline, first.Left*2/3)
 }
 
 // putShortFirst lets short deadlines pass the whole of a crowd. Thousands of small rounds that have used up their slack
@@ -69,7 +69,7 @@ func (p *Planner) putShortFirst() {
 // tooLateToBegin holds in the last third of a query's time, unless it is in a crowd that can still be worked off.
 // Those that come last in one find most of their evidence there, unless their questions are new, as all are at a cold start.
 func (p *Planner) tooLateToBegin(now clock.Time, l *lane, w *waiter) bool {
-	left := w.replyBy.Sub(now)
+	left := w.ReplyBy.Sub(now)
 	if left >= w.Left/3 {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/engine/budget"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 )
@@ -97,12 +98,12 @@ func (p *Planner) openDealt(now clock.Time, m Letter) {
 	}
 	w := p.newWaiter(now, m.ask(now, request, open.Caller, open.Left, open.Overtime))
 	w.arrived = max(w.arrived, d.instant.Latest)
-	if w.dealt, w.notBefore = d, w.arrived; open.Floored {
+	if w.asker, w.dealt, w.notBefore = (coordinator{d}), d, w.arrived; open.Floored {
 		w.floor = clock.NoLater(d.instant.Latest, -open.Floor)
 	}
 	p.opened[m.Round] = w
 	p.pending++
-	if d.shed = p.pending > maxPending; d.shed || w.outOfTime(now) || d.instant.Latest < d.instant.Earliest {
+	if d.shed = p.pending > maxPending; d.shed || w.Ended(now) || d.instant.Latest < d.instant.Earliest {
 		p.void(w)
 	} else {
 		p.admit(now, w)
@@ -114,7 +115,7 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 	if w.done {
 		return
 	}
-	w.replyBy, w.Overtime, w.dealt.closed = now, 0, true
+	w.Deadline, w.dealt.closed = waiting.In(now, 0, 0), true
 	if r := w.dealt.round; r != nil {
 		p.abandon(r)
 		if r.needsNoted && len(c.Elsewhere) == len(r.groups) {
@@ -138,14 +139,6 @@ func strainOf(step time.Duration) time.Duration {
 		return 0
 	}
 	return step
-}
-
-// outOfTime reports whether a coordinator's round must end. It goes into overtime first, for the coordinator's later queries.
-func (w *waiter) outOfTime(now clock.Time) bool {
-	if now >= w.replyBy {
-		w.replyBy, w.Overtime = w.replyBy.Add(w.Overtime), 0
-	}
-	return now >= w.replyBy
 }
 
 // void ends a coordinator's round.

@@ -85,11 +85,3 @@ func (w *waiter) demand(r *round, g *group) (width float64, counts bool) {
 	// worst case. Even a demand for the width that a sum has now would ratchet, as each of the client's probes narrows that.
 	return w.wanted(r.lane.Arithmetic, g), w.shapesDemand(r)
 }
-
-// shapesDemand counts each query once. A coordinator sees to that itself, and to its caller's budget.
-func (w *waiter) shapesDemand(r *round) bool {
-	if w.dealt != nil {
-		return w.dealt.wanted != nil
-	}
-	return w.rounds == 0 && w.account.MayShape(r.instant.At, w.question.Key, r.lane.streamingCost)
-}

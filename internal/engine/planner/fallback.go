@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/tally"
@@ -12,19 +13,18 @@ import (
 const listingWork = 5
 
 // leaveFallbacks lets the server refuse from the evidence if this goroutine is held up past a deadline.
-// Each is made when half the time after the last has gone, so a query has few and the last is recent.
 func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
 	replier := replier{Planner: p, now: now, round: r}
 	for _, w := range r.waiters {
-		if w.outdated = w.outdated || changed; !w.outdated || now < w.nextFallback || r.unchecked {
+		if !w.fallbacks.Due(now, changed) || r.unchecked {
 			continue
 		}
-		gap := w.replyBy.Sub(now) / 2
+		var gap time.Duration
 		if w.detailed() {
 			replier.readCopy()
-			gap = max(gap, workWeight*listingWork*r.lane.openingTime)
+			gap = workWeight * listingWork * r.lane.openingTime
 		}
-		w.outdated, w.nextFallback = false, now.Add(gap)
+		w.fallbacks.Made(now, w.ReplyBy, gap)
 		p.fallBack(w, replier.asItStands(w), r.instant.At)
 	}
 }
@@ -62,21 +62,33 @@ func (p *Planner) refuseOverdue(now clock.Time, r *round) {
 		return
 	}
 	replier := replier{Planner: p, now: now, round: r}
-	r.dropWaiters(func(w *waiter) {
-		switch {
-		case now < w.replyBy, w.dealt != nil && !w.outOfTime(now):
-		case w.dealt != nil:
-			p.void(w)
-		case w.detailed():
+	p.dropOverdue(now, r, func(w *waiter) {
+		if w.detailed() {
 			p.leaveToFallback(w) // That has its lists, for which there is no time now.
-		default:
+		} else {
 			p.send(w, replier.asItStands(w), r.instant.At)
 		}
 	})
 }
 
-// leaveToFallback lets go of a waiter that has had a round. The server's own timer replies with its fallback.
+// dropOverdue offers a refusal to each client whose time has come. A coordinator's round goes into overtime first, for its later queries.
+func (p *Planner) dropOverdue(now clock.Time, r *round, refuse func(*waiter)) {
+	r.dropWaiters(func(w *waiter) {
+		if w.dealt == nil && now >= w.ReplyBy {
+			refuse(w)
+		} else if w.dealt != nil && w.Ended(now) {
+			p.void(w)
+		}
+	})
+}
+
+// leaveToFallback lets go of a waiter that has had a round, and for which there is no more time. The server's own timer replies with its fallback.
 func (p *Planner) leaveToFallback(w *waiter) {
+	if w.dealt != nil {
+		w.dealt.shed = true
+		p.void(w)
+		return
+	}
 	w.done = true
 	p.pending--
 }

@@ -46,9 +46,9 @@ func (p *Planner) takeFound(now clock.Time) {
 	p.unfound = slices.DeleteFunc(p.unfound, func(w *waiter) bool {
 		if w.question = p.catalog.Remembered(w.Request.Query, w.Request.SkipOutOfService); w.question != nil {
 			p.enqueue(now, w)
-		} else if now >= w.replyBy {
+		} else if now >= w.ReplyBy {
 			p.forget(w)
 		}
-		return w.question != nil || now >= w.replyBy
+		return w.question != nil || now >= w.ReplyBy
 	})
 }

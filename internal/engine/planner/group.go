@@ -257,6 +257,6 @@ func (r *round) outdatesDecimals(g *group) bool {
 	proven, exact := g.total.Bounds(a), g.decimals.Result(a.Question.Aggregate, nil)
 	return (exact.Lo < proven.Lo || exact.Hi > proven.Hi) && slices.ContainsFunc(r.waiters, func(w *waiter) bool {
 		bounds := w.bounds(a, g)
-		return !w.meets(g.index, w.question.Trim(bounds, w.Request.Accuracy))
+		return w.dealt != nil || !w.accepts(g.index, w.question.Trim(bounds, w.Request.Accuracy))
 	})
 }

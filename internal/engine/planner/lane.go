@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 )
@@ -99,7 +100,7 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 	}
 	p.followEdit(w)
 	q := w.question
-	w.earlier = earlier{} // It may be of another inventory or generation.
+	w.earlier = waiting.Kept{} // It may be of another inventory or generation.
 	key := laneKey{question: q.Key, class: prospect.DeadlineClass(w.deadline()), floored: w.floor != clock.Never}
 	if key.floored {
 		w.startAt(max(w.arrived, clock.NoLater(w.floor, q.TimeToSample())))
@@ -141,12 +142,12 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 	kept := slices.DeleteFunc(l.waiters[from:], func(w *waiter) bool {
 		unconfirmed := w.arrived > p.confirmed.At
 		// A first round that began in the last third would be wasted, and thousands of refusals must not all leave at the last moment.
-		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.rounds == 0 && p.tooLateToBegin(now, l, w); {
+		switch expired := now >= w.ReplyBy || w.notBefore == w.arrived && w.rounds == 0 && p.tooLateToBegin(now, l, w); {
 		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/3)):
 			p.send(w, w.question.AtLimits(api.NoQuorum, p.Stretched()), clock.Never)
 		case expired && w.rounds > 0:
 			p.leaveToFallback(w) // It has lost its round, and that is better than the limits.
-		case !unconfirmed && w.notBefore >= w.replyBy:
+		case !unconfirmed && w.notBefore >= w.ReplyBy:
 			p.refuseUnsampled(now, w)
 		case expired && !unconfirmed && w.notBefore > w.arrived:
 			p.refuseUnsampled(now, w)
@@ -157,7 +158,7 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 				s.first = w
 			}
 			if unbroken {
-				s.count, s.until, s.notBefore = s.count+1, min(s.until, w.replyBy, now.Add(w.Left/screenShare)), max(s.notBefore, w.notBefore)
+				s.count, s.until, s.notBefore = s.count+1, min(s.until, w.ReplyBy, now.Add(w.Left/screenShare)), max(s.notBefore, w.notBefore)
 			} else {
 				s.until = now
 			}
@@ -237,7 +238,7 @@ func (p *Planner) forgetIdle(now clock.Time) {
 		}
 		return idle
 	})
-	maps.DeleteFunc(p.opened, func(_ deal.Round, w *waiter) bool { return now.Sub(w.replyBy) > w.Overtime+endedLife })
+	maps.DeleteFunc(p.opened, func(_ deal.Round, w *waiter) bool { return now.Sub(w.LastBy) > endedLife })
 	maps.DeleteFunc(p.wholes, func(_ deal.Round, until clock.Time) bool { return now > until })
 	p.reader.forgetIdle(now)
 	p.Ahead.ForgetIdle(now)

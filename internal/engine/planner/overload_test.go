@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -112,7 +113,7 @@ func TestLooksAtShortRoundsDoNotKeepALongOneFromItsProbes(t *testing.T) {
 
 func TestLargeQueryGoesBeforeRoundsThatHaveJustBeenLookedAt(t *testing.T) {
 	const weight = 20 * ms
-	w := &waiter{Ask: Ask{Left: 165 * ms}, payer: payer{new(share), new(share)}, replyBy: clock.Time(165 * ms)}
+	w := &waiter{Ask: Ask{Left: 165 * ms}, payer: payer{new(share), new(share)}, Deadline: waiting.In(0, 165*ms, 0)}
 	now := w.arrived.Add(weight)
 	for left := 10 * ms; left < time.Second; left += 10 * ms {
 		if r := (&round{nextLook: now, replyBy: now.Add(left)}); r.turn(now) <= w.turn(now, weight) {

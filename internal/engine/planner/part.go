@@ -146,10 +146,7 @@ func (r *round) tolerates(g *group, term interval.Interval) bool {
 		return false
 	}
 	result := a.Result(term, max(term.Hi, -term.Lo), 1)
-	if r.dealt != nil {
-		return r.dealt.open.MetBy(result)
-	}
-	return len(r.waiters) > 0 && !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.meets(g.index, result) })
+	return len(r.waiters) > 0 && !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.accepts(g.index, result) })
 }
 
 func (t *partTally) include(a tally.Arithmetic, now clock.Time, sensor int32, term interval.Interval, o *prospect.Status) (heldUp bool) {

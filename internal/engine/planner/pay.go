@@ -22,7 +22,7 @@ func purseOf(account *budget.Account) purse {
 
 // pay leaves half of the time for the probes.
 func (w *waiter) pay(now clock.Time, cost float64) budget.Outcome {
-	return w.claim.Pay(now, cost, now.Add(w.replyBy.Sub(now)/2))
+	return w.claim.Pay(now, cost, now.Add(w.ReplyBy.Sub(now)/2))
 }
 
 // payForPlan reports whether a group's plan may be sent now.

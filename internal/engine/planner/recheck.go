@@ -83,11 +83,11 @@ func (pr *Prober) readEnough(now clock.Time, l *lane, w *waiter) bool {
 	// A query with a floor has used some of its deadline in waiting for new samples. If limits settle it, its round needs no probes.
 	forRound := w.deadline() / 2
 	if l.floored && w.settledByLimits() {
-		forRound = w.replyBy.Sub(s.first) / 4
+		forRound = w.ReplyBy.Sub(s.first) / 4
 	} else if l.floored {
-		forRound = w.replyBy.Sub(s.first) / 2
+		forRound = w.ReplyBy.Sub(s.first) / 2
 	}
-	if !s.unread || w.replyBy.Sub(now) < forRound {
+	if !s.unread || w.ReplyBy.Sub(now) < forRound {
 		return true
 	}
 	w.notBefore = now

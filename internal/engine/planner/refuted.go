@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -19,7 +20,8 @@ func (rd *reader) dropRefuted(now clock.Time, r *round) (changed bool) {
 		}
 	}
 	for i := 0; i < len(r.waiters) && changed; i++ {
-		r.waiters[i].earlier, r.waiters[i].nextFallback = earlier{}, now
+		r.waiters[i].earlier = waiting.Kept{}
+		r.waiters[i].fallbacks.Hurry()
 	}
 	return changed
 }

@@ -4,6 +4,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -99,13 +100,6 @@ func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 
 // bounds is w's reply as far as the tallies give it.
 func (p *replier) bounds(w *waiter, over bool) *api.Reply {
-	reply := w.goal().NewReply()
-	for i := range p.round.groups {
-		g := &p.round.groups[i]
-		bounds := w.bounds(p.round.lane.Arithmetic, g)
-		w.goal().AddGroup(reply, i, bounds, over, w.withholds(p.round, g) || w.goal().ListIsLoose(&g.total, over))
-		w.goal().AddList(reply, &g.total)
-		reply.SampleAgeMs = max(reply.SampleAgeMs, max(p.now, p.tickedAt).Sub(g.total.SampledAt).Milliseconds())
-	}
-	return reply
+	r := p.round
+	return waiting.Reply(max(p.now, p.tickedAt), w.goal(), r.lane.Arithmetic, over, func(set int) waiting.Result { return w.result(r, &r.groups[set]) })
 }

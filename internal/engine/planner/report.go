@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"math/bits"
+	"time"
 
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/prospect"
@@ -21,13 +22,18 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 		return
 	}
 	d, w, replier := r.dealt, r.waiters[0], replier{Planner: p, now: now, round: r}
-	if w.outdated = w.outdated || changed || d.last == nil || d.last.Idle != d.idle; !w.outdated || now < w.nextFallback && !d.idle {
+	if d.idle {
+		w.fallbacks.Hurry()
+	}
+	if !w.fallbacks.Due(now, changed || d.last == nil || d.last.Idle != d.idle) {
 		return
 	}
-	if w.outdated = false; w.detailed() {
+	var gap time.Duration
+	if w.detailed() {
 		replier.readCopy()
-		w.nextFallback = now.Add(min(workWeight*listingWork*r.lane.openingTime, w.replyBy.Sub(now)/2, w.deadline()/8))
+		gap = min(workWeight*listingWork*r.lane.openingTime, w.ReplyBy.Sub(now)/2, w.deadline()/8)
 	}
+	w.fallbacks.MadeFor(now, gap)
 	// A report with blockers may go into a refusal. That must be the tightest, and the sensors that it names must be those that it counts.
 	for i := 0; i < len(r.groups) && !w.detailed(); i++ {
 		d.reread = d.target(&r.groups[i]).Blockers && p.reader.readLoose(now, r, &r.groups[i]) || d.reread

@@ -34,7 +34,7 @@ func (rd *reader) worthRereading(now clock.Time, r *round) bool {
 	}
 	return gains && slices.ContainsFunc(r.waiters, func(w *waiter) bool {
 		for set, v := range hoped {
-			if !w.meets(set, v) {
+			if !w.accepts(set, v) {
 				return false
 			}
 		}

@@ -110,7 +110,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Tim
 	if l.rounds++; p.Witness != nil {
 		r.witness = p.Witness(p.store)
 	}
-	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
+	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.ReplyBy, b.ReplyBy) }).ReplyBy
 	r.resent = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.Request.SpentMs > 0 })
 	r.short = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.deadline() <= shortDeadline })
 	r.decides = slices.ContainsFunc(waiters, (*waiter).decides)
@@ -119,7 +119,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Tim
 	r.apart, r.lastWaitBy = p.apart, r.lastReplyBy
 	for _, w := range waiters {
 		r.probed = append(r.probed, w.readFirst...)
-		r.payers, r.lastWaitBy = append(r.payers, w.payer), max(r.lastWaitBy, w.replyBy.Add(min(w.Overtime, w.deadline()/overtimeShare)))
+		r.payers, r.lastWaitBy = append(r.payers, w.payer), max(r.lastWaitBy, min(w.LastBy, w.ReplyBy.Add(w.deadline()/overtimeShare)))
 	}
 	if p.start(now, r, (*Planner).firstLook); len(r.waiters) > 0 || r.step != nil {
 		p.rounds, l.latest = append(p.rounds, r), r
@@ -171,7 +171,7 @@ func (p *Planner) instantFor(waiters []*waiter) clock.Time {
 			oldest := p.confirmed.At.Add(-oldestInstant)
 			if w.Request.AgeMs > 0 {
 				// So does a second try, as far as evidence is kept. Slow sensors have had time to tell of that instant, and no other.
-				oldest = min(oldest, w.replyBy.Add(w.Overtime-evidence.Memory))
+				oldest = min(oldest, w.LastBy.Add(-evidence.Memory))
 			}
 			at = max(at, oldest)
 		}
@@ -321,15 +321,16 @@ func (p *Planner) settle(now clock.Time, r *round, final bool) {
 	r.dropWaiters(func(w *waiter) {
 		if w.dealt != nil {
 			// With nothing more to come it stays open, for another target.
-			if w.dealt.idle = final; w.outOfTime(now) || !p.inTouch {
+			if w.dealt.idle = final; w.Ended(now) || !p.inTouch {
 				p.void(w)
 			}
-		} else if over := final || w.overdrawn || now >= w.replyBy; over || w.met(r) {
+		} else if over := final || w.overdrawn || now >= w.ReplyBy; over || w.met(r) {
 			switch reply := replier.reply(w, over); {
 			case reply == nil:
 			case reply.Status == api.Refusal && !final && r.worthOvertime(now, w):
 				p.fallBack(w, reply, r.instant.At)
-				w.replyBy, w.Overtime, w.nextFallback = w.replyBy.Add(w.Overtime), 0, clock.Never
+				w.BeginOvertime()
+				w.fallbacks.End()
 			default:
 				p.send(w, reply, r.instant.At)
 			}
@@ -339,7 +340,7 @@ func (p *Planner) settle(now clock.Time, r *round, final bool) {
 
 // worthOvertime reports whether evidence that is on its way could still turn a waiter's refusal into an answer.
 func (r *round) worthOvertime(now clock.Time, w *waiter) bool {
-	return !w.overdrawn && now < w.replyBy.Add(w.Overtime) && slices.ContainsFunc(r.groups, func(g group) bool { return g.total.Coming > 0 })
+	return !w.overdrawn && now < w.LastBy && slices.ContainsFunc(r.groups, func(g group) bool { return g.total.Coming > 0 })
 }
 
 // dropWaiters offers each waiter a reply, and keeps those that get none.
@@ -348,7 +349,7 @@ func (r *round) dropWaiters(offer func(*waiter)) {
 	// An offer may pause, so the list must stay whole until all have been made.
 	for _, w := range r.waiters {
 		if offer(w); !w.done {
-			r.replyBy = min(r.replyBy, w.replyBy)
+			r.replyBy = min(r.replyBy, w.ReplyBy)
 		}
 	}
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool { return w.done })

@@ -31,7 +31,7 @@ func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), tally.ArithmeticOf(q)
 	if w.floor != clock.Never {
 		var blame tally.Blame
-		blame.AddUnsampled(q, w.replyBy.Sub(w.floor))
+		blame.AddUnsampled(q, w.ReplyBy.Sub(w.floor))
 		w.goal().Refuse(reply, &blame)
 	}
 	deal.Finish(reply, &w.Request, a, reply.OutOfRange, func(set int) deal.Details {

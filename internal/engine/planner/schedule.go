@@ -80,8 +80,8 @@ func (w *waiter) turn(now clock.Time, weight time.Duration) time.Duration {
 	}
 	// It is given up with a third of its time left, so a long deadline runs short that much sooner than a short one.
 	sooner := max(0, w.Left-promptTime) / 3
-	due := w.arrived.Add(slack(w.arrived, w.replyBy) + weight)
-	return max(0, due.Sub(now)) - haste(now, w.replyBy.Add(-sooner)) + w.payer.name.used + w.clientUsed()
+	due := w.arrived.Add(slack(w.arrived, w.ReplyBy) + weight)
+	return max(0, due.Sub(now)) - haste(now, w.ReplyBy.Add(-sooner)) + w.payer.name.used + w.clientUsed()
 }
 
 // turn is that of its next look, which moves ahead by waiting, as far as haste could move other work.

@@ -129,18 +129,11 @@ func (p *Planner) resume(now clock.Time, r *round) {
 	case r.clockLosses != p.store.ClockLosses || now.Sub(r.instant.At) > evidence.Memory:
 		p.abandon(r)
 		p.look(now, r)
-	case slices.ContainsFunc(r.waiters, func(w *waiter) bool { return now < w.replyBy.Add(w.Overtime+evidence.Slack) }):
+	case slices.ContainsFunc(r.waiters, func(w *waiter) bool { return now < w.LastBy.Add(evidence.Slack) }):
 		p.run(r)
 	default:
 		p.abandon(r)
-		r.dropWaiters(func(w *waiter) {
-			if w.dealt == nil {
-				p.leaveToFallback(w)
-			} else {
-				w.dealt.shed = true
-				p.void(w)
-			}
-		})
+		r.dropWaiters(p.leaveToFallback)
 	}
 }
 

@@ -98,7 +98,7 @@ func TestRefusalNamesASensorThatWasHeardSinceItsTally(t *testing.T) {
 	p.Prober.probe(p.now, p.now, 20)
 	r, g := p.someRound("sum(temperature) + sum(load)")
 	p.run(150 * ms)
-	named := (&replier{Planner: p.Planner, now: p.now, round: r}).blockers(new(waiter), nil).Sensors
+	named := (&replier{Planner: p.Planner, now: p.now, round: r}).blockers(&waiter{asker: client{}}, nil).Sensors
 	if heldUp := int(g.total.Blockers + g.total.AwaitedSensors); heldUp == 0 || len(named) != heldUp {
 		t.Errorf("the reachable part leaves out %d sensors, but %v are named", heldUp, named)
 	}

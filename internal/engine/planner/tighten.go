@@ -124,7 +124,7 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 		case payer.account != nil:
 			tg.prober.probeAfter(now, r.instant, c.Sensor, 0, 0) // Its budget has paid for one.
 		default:
-			copies := tg.prober.copiesFor(c.Sensor, payer.replyBy.Sub(now), chosen.tolerated)
+			copies := tg.prober.copiesFor(c.Sensor, payer.ReplyBy.Sub(now), chosen.tolerated)
 			tg.prober.probeAfter(now, r.instant, c.Sensor, 0, copies)
 			payer.cost += float64(copies) * tg.store.CostOf(c.Sensor)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -85,7 +86,7 @@ func TestLongDeadlineIsNotKeptWaitingForSecondsByAFlood(t *testing.T) {
 
 func TestQueryThatHasLostItsRoundGoesBeforeNewOnes(t *testing.T) {
 	b := newBench(t, within(1))
-	w := waiter{arrived: b.now, replyBy: b.now.Add(time.Second), payer: b.shares.of("", "")}
+	w := waiter{arrived: b.now, Deadline: waiting.In(b.now, time.Second, 0), payer: b.shares.of("", "")}
 	begun := w
 	if begun.rounds = 1; begun.turn(b.now, 0) >= w.turn(b.now, 0) {
 		t.Error("it waits its turn again")

@@ -111,16 +111,13 @@ func (p *Planner) takeCheck(now clock.Time, r *round) bool {
 
 // refuseUnchecked gives the limits to the waiters that are out of time.
 func (p *Planner) refuseUnchecked(now clock.Time, r *round) {
-	r.dropWaiters(func(w *waiter) {
-		switch {
-		case now < w.replyBy, w.dealt != nil && !w.outOfTime(now):
-		case w.dealt != nil:
-			p.void(w)
-		case now < w.replyBy.Add(w.Overtime):
-			p.fallBack(w, p.atLimits(now, w), now)
-			w.replyBy, w.Overtime, w.nextFallback = w.replyBy.Add(w.Overtime), 0, now
-		default:
+	p.dropOverdue(now, r, func(w *waiter) {
+		if now >= w.LastBy {
 			p.refuseUnsampled(now, w)
+			return
 		}
+		p.fallBack(w, p.atLimits(now, w), now)
+		w.BeginOvertime()
+		w.fallbacks.Hurry()
 	})
 }

@@ -29,7 +29,7 @@ func (pr *Prober) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 	if !w.settledByLimits() {
 		return true
 	}
-	if pr.tryUnheard(now, l, clock.Never); !l.hearing.awaited || w.replyBy.Sub(now) < w.deadline()/2 {
+	if pr.tryUnheard(now, l, clock.Never); !l.hearing.awaited || w.ReplyBy.Sub(now) < w.deadline()/2 {
 		return true
 	}
 	w.notBefore = now
@@ -67,11 +67,6 @@ func (r *round) awaitsUnheard() bool {
 		}
 	}
 	return false
-}
-
-func (w *waiter) withholds(r *round, g *group) bool {
-	a, unheard := r.lane.Arithmetic, r.unheardIn(g)
-	return unheard.Sensors > 0 && w.dealt == nil && w.goal().RestsOn(a, g.index, &g.total, w.bounds(a, g), unheard)
 }
 
 // tryUnheard renews a lane's hearing, and probes the periodic sensors that nobody has tried.

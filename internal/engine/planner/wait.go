@@ -18,11 +18,6 @@ const (
 	checkShare, checkAbove, longestCheckWait = 10, 200 * time.Millisecond, 100 * time.Millisecond
 )
 
-// mayWait is false for a second try, and for a coordinator's, whose later targets need the time.
-func (w *waiter) mayWait() bool {
-	return !w.Request.Hurry && w.Request.SpentMs == 0 && w.dealt == nil
-}
-
 // leisureOf is how long after its instant a new round may wait.
 func leisureOf(waiters []*waiter) time.Duration {
 	leisure := firstReread / 2

@@ -73,7 +73,8 @@ func (c *Coordinator) admit(now clock.Time, q *Query) bool {
 	if len(l.waiters) == 0 {
 		c.queued = append(c.queued, l)
 	}
-	l.waiters, l.used, q.nextFallback = append(l.waiters, q), now, now
+	l.waiters, l.used = append(l.waiters, q), now
+	q.fallbacks.Hurry()
 	return true
 }
 
@@ -159,7 +160,7 @@ func (c *Coordinator) openLane(now clock.Time, l *lane) {
 		switch confirmed := passed(now, c.site, c.server, q.Arrived); {
 		case q.Catalog != c.site.Catalog:
 			c.Ask(q)
-		case !c.site.InTouch || now >= q.ReplyBy.Add(q.Overtime) || !admitted && q.ReplyBy.Sub(now) < q.deadline()/2:
+		case !c.site.InTouch || now >= q.LastBy || !admitted && q.ReplyBy.Sub(now) < q.deadline()/2:
 			c.giveUp(now, q)
 		// Only a barrier shows how much of a query's age this clock may have missed.
 		case !admitted || c.site.Confirmed.At == -clock.Never || q.age() > 0 && !confirmed:
@@ -220,10 +221,10 @@ func (c *Coordinator) close(r *round) {
 
 // giveUp is for a query that can have no further round.
 func (c *Coordinator) giveUp(now clock.Time, q *Query) {
-	if q.earlier == nil {
+	if q.earlier.Reply == nil {
 		c.server.Reply(q, nil, clock.Never)
 	} else {
-		q.send(c.site, c.server, c.repeat(now, q), q.earlierAt)
+		q.send(c.site, c.server, c.repeat(now, q), q.earlier.Instant)
 	}
 }
 
@@ -298,7 +299,7 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 // settle replies to every waiter that is met or out of time, and with final to all the others too.
 func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 	r.dropWaiters(func(q *Query) bool {
-		over, spare := now >= q.ReplyBy, now < q.ReplyBy.Add(q.Overtime) && c.site.InTouch
+		over, spare := now >= q.ReplyBy, now < q.LastBy && c.site.InTouch
 		switch {
 		case !r.passed && spare:
 		case !r.passed || !r.joined:
@@ -311,28 +312,27 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 				return true
 			}
 			c.server.Fallback(q, reply, instant)
-			q.nextFallback = clock.Never
+			q.fallbacks.End()
 		}
 		if over {
-			q.ReplyBy, q.Overtime = q.ReplyBy.Add(q.Overtime), 0
+			q.BeginOvertime()
 		}
 		return false
 	})
 }
 
 // leaveFallbacks lets the server refuse from the evidence if this loop is held up past a deadline.
-// Each is made when half the time after the last has gone, so a query has few and the last is recent.
 func (c *Coordinator) leaveFallbacks(now clock.Time, r *round, changed bool) {
 	for _, q := range r.waiters {
-		if changed && q.earlier != nil {
-			r.dropRefuted(now, q)
+		if changed && q.earlier.Reply != nil {
+			r.dropRefuted(q)
 		}
-		if q.outdated = q.outdated || changed; !q.outdated || now < q.nextFallback || !r.passed || !r.joined {
+		if !q.fallbacks.Due(now, changed) || !r.passed || !r.joined {
 			continue
 		}
-		q.outdated, q.nextFallback = false, now.Add(max(q.ReplyBy.Sub(now)/2, r.lane.listing))
+		q.fallbacks.Made(now, q.ReplyBy, r.lane.listing)
 		refusal := r.bounds(now, q, false)
-		if tally.CutShort(refusal); !tally.Prefer(q.earlier, refusal) {
+		if tally.CutShort(refusal); !q.earlier.Beats(refusal) {
 			c.finish(r, q, refusal)
 			c.server.Fallback(q, refusal, r.instant)
 		}

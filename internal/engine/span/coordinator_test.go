@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/inventory"
@@ -47,7 +48,7 @@ func (s *script) vantage() *deal.Vantage {
 }
 
 func (s *script) ask(text string, accuracy float64) tally.Arithmetic {
-	q := &Query{Request: api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: 500}, Arrived: s.now, ReplyBy: s.now.Add(480 * time.Millisecond), Met: s.vantage(), Floor: clock.Never}
+	q := &Query{Request: api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: 500}, Arrived: s.now, Deadline: waiting.In(s.now, 480*time.Millisecond, 0), Met: s.vantage(), Floor: clock.Never}
 	q.Follow(q.Met, testtool.MustGet(s.catalog.Resolve(text, false)), nil)
 	s.Ask(q)
 	return tally.ArithmeticOf(q.Question)

@@ -3,6 +3,7 @@ package span
 import (
 	"slices"
 
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -11,7 +12,7 @@ import (
 // until it has gathered, and has named its blockers. It is dealt no further probes.
 
 // keeps reports whether a query's earlier refusal is this round's.
-func (r *round) keeps(q *Query) bool { return q.earlier != nil && q.earlierAt == r.instant }
+func (r *round) keeps(q *Query) bool { return q.earlier.Reply != nil && q.earlier.Instant == r.instant }
 
 // passNarrowest follows the move of a round's waiters to the next.
 func (r *round) passNarrowest(next *round) {
@@ -31,7 +32,7 @@ func (c *Coordinator) gatherNarrowest(now clock.Time, r *round, waiters []*Query
 	if r.join(now, c.roster, c.server) {
 		r.bill()
 		for _, q := range r.waiters {
-			q.earlier = nil
+			q.earlier = waiting.Kept{}
 			c.keepTightest(now, r, q)
 		}
 	}

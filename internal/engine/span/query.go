@@ -6,6 +6,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 )
@@ -39,10 +40,10 @@ type Query struct {
 	Ticket  uint64
 	Request api.Request
 	Caller  deal.Caller
-	// It Arrived when the site stood as Met has it. Its reply must leave at ReplyBy, or Overtime later if the server has a fallback.
-	Arrived, ReplyBy clock.Time
-	Overtime         time.Duration
-	Met              *deal.Vantage
+	// It Arrived when the site stood as Met has it.
+	Arrived clock.Time
+	Met     *deal.Vantage
+	waiting.Deadline
 	// Floor is Never, or else nothing that was measured before it may be used.
 	Floor clock.Time
 
@@ -57,22 +58,17 @@ type Query struct {
 
 // progress is what has been done for a query so far.
 type progress struct {
-	// earlier is the tightest refusal of the instants that it has left, or nil. probed and cost are what those spent.
-	earlier   *api.Reply
-	earlierAt clock.Time
+	earlier waiting.Kept
 	// refuted is what each partition had reported as Refuted when earlier was kept. Those with zero are left out.
 	refuted map[int]uint64
-	probed  int
-	cost    float64
-	// The sample age of earlier is as of keptAt.
-	keptAt clock.Time
+	// probed and cost are what its earlier rounds spent.
+	probed int
+	cost   float64
 	// failedAt is the replica that the relay has given up on, if there is one. A coordinator would otherwise wait for it all over again.
 	failedAt address
 	// noted says that it has counted towards the standing demand.
-	noted bool
-	// Its round has changed since the last fallback was made if outdated is set. The next is not made before nextFallback.
-	outdated     bool
-	nextFallback clock.Time
+	noted     bool
+	fallbacks waiting.Fallbacks
 }
 
 // Follow gives a query its question in the site's catalog. As on a lone server, any change to one of its sensors starts it again.
@@ -81,7 +77,7 @@ func (q *Query) Follow(site *deal.Vantage, question *query.Question, edit *query
 	if q.Question == nil || q.Met.Era != site.Era || !edit.Spares(q.Question, question) {
 		q.editedAt = site.EditedAt
 	}
-	q.Catalog, q.Question, q.earlier = site.Catalog, question, nil
+	q.Catalog, q.Question, q.earlier = site.Catalog, question, waiting.Kept{}
 }
 
 // parts has each of its sensors once. A site that is not split is partition 0.
@@ -110,7 +106,7 @@ func (q *Query) detailed() bool { return q.Request.Explain || q.Request.List }
 
 // keep takes a refusal about an instant that the query is leaving. The site's barrier has passed that.
 func (q *Query) keep(now clock.Time, refusal *api.Reply, instant clock.Time) {
-	q.earlier, q.earlierAt, q.keptAt, q.probed, q.cost = refusal, instant, now, refusal.Probed, refusal.Cost
+	q.earlier, q.probed, q.cost = waiting.Keep(now, refusal, instant), refusal.Probed, refusal.Cost
 }
 
 // passed reports whether the site's barrier has passed a time, and asks for one if not.

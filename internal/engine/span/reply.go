@@ -6,6 +6,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 )
@@ -27,9 +28,13 @@ func (r *round) awaitsUnheard() bool {
 	return false
 }
 
+func (r *round) result(q *Query, group int) waiting.Result {
+	g := &r.groups[group]
+	return waiting.Result{Total: &g.total, Decimals: g.decimals, Withheld: r.withholds(q, group)}
+}
+
 func (r *round) meetsGroup(q *Query, i int) bool {
-	g := &r.groups[i]
-	return q.goal().In(i).MetBy(q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals)) && !r.withholds(q, i) && !q.goal().ListIsLoose(&g.total, false)
+	return r.result(q, i).Meets(q.goal(), r.Arithmetic, i)
 }
 
 // meets reports whether a waiter can be answered. Each partition is heard first, or given up, since it may know of a reading outside the limits.
@@ -50,7 +55,7 @@ func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, 
 	} else if reply.Status == api.Refusal {
 		q.goal().Refuse(reply, c.blame(now, r, q, reply.Groups))
 	}
-	if r.dropRefuted(now, q); !tally.Prefer(q.earlier, reply) {
+	if r.dropRefuted(q); !q.earlier.Beats(reply) {
 		c.finish(r, q, reply)
 		return reply, r.instant
 	}
@@ -59,7 +64,7 @@ func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, 
 		kept.Reason, kept.Blockers, kept.BlockedStations = reply.Reason, reply.Blockers, reply.BlockedStations
 		tally.BlameRange(kept)
 	}
-	return kept, q.earlierAt
+	return kept, q.earlier.Instant
 }
 
 func (c *Coordinator) keepTightest(now clock.Time, r *round, q *Query) {
@@ -69,27 +74,19 @@ func (c *Coordinator) keepTightest(now clock.Time, r *round, q *Query) {
 
 // repeat copies a query's earlier refusal, since the server may have that as a fallback.
 func (c *Coordinator) repeat(now clock.Time, q *Query) *api.Reply {
-	reply := new(*q.earlier)
-	tally.Age(reply, now.Sub(q.keptAt))
+	reply := q.earlier.Copy(now)
 	if c.Witness != nil {
-		c.Witness(reply, q.earlier, nil)
+		c.Witness(reply, q.earlier.Reply, nil)
 	}
 	return reply
 }
 
-// bounds is a reply as far as the totals give it. This is the one place where they are rounded, and trimmed if the query is over.
+// bounds is a reply as far as the totals give it.
 func (r *round) bounds(now clock.Time, q *Query, over bool) *api.Reply {
 	if r.unsampled {
 		return r.atLimits(q)
 	}
-	reply := q.goal().NewReply()
-	for i := range r.groups {
-		g := &r.groups[i]
-		q.goal().AddGroup(reply, i, q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals), over, r.withholds(q, i) || q.goal().ListIsLoose(&g.total, over))
-		q.goal().AddList(reply, &g.total)
-		reply.SampleAgeMs = max(reply.SampleAgeMs, now.Sub(g.total.SampledAt).Milliseconds())
-	}
-	return reply
+	return waiting.Reply(now, q.goal(), r.Arithmetic, over, func(set int) waiting.Result { return r.result(q, set) })
 }
 
 func (r *round) atLimits(q *Query) *api.Reply {

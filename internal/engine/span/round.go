@@ -101,7 +101,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 	}
 	r.replyBy, r.endsAt, r.barrierFrom, r.nextDeal = clock.Never, now, r.instant, clock.Never
 	for _, q := range r.waiters {
-		r.replyBy, r.endsAt, r.barrierFrom = min(r.replyBy, q.ReplyBy), max(r.endsAt, q.ReplyBy.Add(q.Overtime)), max(r.barrierFrom, q.Arrived)
+		r.replyBy, r.endsAt, r.barrierFrom = min(r.replyBy, q.ReplyBy), max(r.endsAt, q.LastBy), max(r.barrierFrom, q.Arrived)
 		r.open.Hurry, r.open.Resent = r.open.Hurry || q.Request.Hurry, r.open.Resent || q.Request.SpentMs > 0
 		r.open.Require(q.Request.Accuracy)
 		r.open.Decides = r.open.Decides || q.Question.Decision != nil && !r.unsampled

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/testkit/testtool"
@@ -52,7 +53,7 @@ func (m *mill) Reply(q *Query, r *api.Reply, _ clock.Time) {
 // askNew asks a question that no open round has.
 func (m *mill) askNew(caller deal.Caller, deadlineMs int) {
 	q := &Query{Request: api.Request{Accuracy: api.Within(0), DeadlineMs: deadlineMs}, Caller: caller, Arrived: m.now, Met: m.vantage(), Floor: clock.Never}
-	q.ReplyBy, m.next = m.now.Add(q.deadline()), m.next+1
+	q.Deadline, m.next = waiting.In(m.now, q.deadline(), 0), m.next+1
 	q.Follow(q.Met, m.questions[m.next%len(m.questions)], nil)
 	if m.Ask(q); m.now >= m.countFrom {
 		m.asked[caller]++

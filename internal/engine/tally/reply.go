@@ -83,11 +83,6 @@ func BlameRange(reply *api.Reply) {
 	}
 }
 
-// Prefer reports whether a reply about an earlier instant, which may be nil, should be sent in place of the latest.
-func Prefer(earlier, latest *api.Reply) bool {
-	return earlier != nil && latest.Status != api.Answer && (earlier.Status == api.Answer || earlier.Looseness() < latest.Looseness())
-}
-
 // Age adds the time for which a reply has been kept to the age of its samples. Whoever keeps one must do so as it passes it on.
 func Age(reply *api.Reply, keptFor time.Duration) {
 	if reply.SampleAgeMs > 0 {
