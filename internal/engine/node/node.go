@@ -63,6 +63,8 @@ type Config struct {
 	Out    Outputs
 	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
+	// OneCore keeps all work on the node's own goroutine, so that a large simulation can be repeated.
+	OneCore bool
 	// Piece and Crowd are as in planner.Config. A tiny Crowd also makes a few pushes or reports a flood.
 	Piece, Crowd int
 	// ManyLinks, unless it is zero, is how many field links it takes to make them terse.
@@ -121,6 +123,7 @@ type Node struct {
 	// behind says that the last tick left frames or queries waiting.
 	visits, visited int
 	behind          bool
+	work            Work
 	// load is as in a deal.Message.
 	load uint8
 

@@ -43,7 +43,9 @@ func (n outputs) Apply(stream replica.Identity, e replica.Entry) (work int) {
 	}
 	n.keeper.TakeStable(e.Batch.Ledger)
 	n.store.Take(n.now, stream.Server, e.Sealed, e.Batch, n)
-	return n.store.Work(e.Batch)
+	work = n.store.Work(e.Batch)
+	n.work.Applied += work
+	return work
 }
 
 func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f *wire.Frame, outcome evidence.Outcome) {

@@ -20,7 +20,7 @@ const (
 func (n *Node) reprice() {
 	if n.earnVisits(); !n.behind || n.planner.Crowded() {
 		spent := n.policy.Work(n.now, min(n.visits, tickVisits-n.visited))
-		n.visits, n.visited = n.visits-spent, n.visited+spent
+		n.visits, n.visited, n.work.Visited = n.visits-spent, n.visited+spent, n.work.Visited+spent
 	}
 }
 
@@ -37,6 +37,11 @@ func (n *Node) earnVisits() {
 func (n *Node) repriceBeside(plan func()) {
 	if n.earnVisits(); !n.behind || n.Stopwatch == nil || n.planner.Crowded() {
 		plan()
+		return
+	}
+	if n.OneCore {
+		plan()
+		n.visits -= n.policy.Work(n.now, min(n.visits, tickVisits))
 		return
 	}
 	var planned atomic.Bool

@@ -45,6 +45,7 @@ type room struct {
 // pieces counts the work of the step that is running, if one is.
 type pieces struct {
 	workLeft, pieceSize int
+	spent               int
 	endPiece            func()
 	running             *step
 	// Steps pause from pauseAt on, on the stopwatch. paused says that one has in this tick.
@@ -56,10 +57,13 @@ type pieces struct {
 
 // spend counts work, and may pause.
 func (p *pieces) spend(work int) {
-	if p.workLeft -= work; p.workLeft < 0 {
+	if p.workLeft, p.spent = p.workLeft-work, p.spent+work; p.workLeft < 0 {
 		p.endPiece()
 	}
 }
+
+// Spent is all the work so far.
+func (p *Planner) Spent() int { return p.spent }
 
 func (p *Planner) piece() int { return cmp.Or(p.Piece, usualPiece) }
 

@@ -85,18 +85,21 @@ type Limiter struct {
 
 // ForThisMachine leaves two fifths of the cores for the field and the other servers.
 // A unit of memory is about what one small query holds.
-func ForThisMachine() *Limiter { return NewLimiter(coresFor(1), 1<<16) }
+func ForThisMachine() *Limiter { return ForCores(runtime.GOMAXPROCS(0)) }
+
+// ForCores is ForThisMachine for one that has so many.
+func ForCores(cores int) *Limiter { return NewLimiter(coresFor(cores, 1), 1<<16) }
 
 // coresFor gives each partition three at most. More would not help, since one goroutine plans for it.
-func coresFor(partitions int) float64 {
-	return min(0.6*float64(runtime.GOMAXPROCS(0)), 3*float64(partitions))
+func coresFor(cores, partitions int) float64 {
+	return min(0.6*float64(cores), 3*float64(partitions))
 }
 
 // SetPartitions is for a limiter from ForThisMachine.
 func (l *Limiter) SetPartitions(count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.cores = coresFor(count)
+	l.cores = coresFor(runtime.GOMAXPROCS(0), count)
 }
 
 // NewLimiter shares out that many cores, and that much memory.

@@ -55,7 +55,7 @@ func (w *World) Ask(request api.Request) uint64 {
 	}
 	r.first, w.races = w.turn, append(w.races, r)
 	// The real clients give each question a home. Taking turns would have every server work out each, and charge that time.
-	if w.CPUTime > 0 {
+	if w.CPUTime > 0 || w.CPU.Cores > 0 {
 		r.first = int(crc32.ChecksumIEEE([]byte(c.request.Query)) % uint32(len(w.servers)))
 	}
 	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, tightest(cmp.Or(r.interim, r.best), r.best)) })

@@ -40,18 +40,24 @@ func (l *life) post(c *call, request api.Request, interim, replied func(*api.Rep
 func (l *life) receive(c *call, q *desk.Query, replied func(*api.Reply)) {
 	q.Sent = l.now().Add(-2 * l.world.Centres.fromCaller(c.client.Name, l.number))
 	arrive := func(now clock.Time) {
-		// A real server would call it a mistake if it did not fit the inventory here. The checker knows no such reply, so it is refused instead.
-		question, _ := l.Status().Catalog.Resolve(c.request.Query, c.request.SkipOutOfService)
-		question = cmp.Or(question, c.question)
-		q.Received, q.Settled = now, func() { replied(l.outcome(c, q, question)) }
-		l.desk.Admit(now, q, desk.LineCost, 1)
-		l.desk.Begin(now, q, question)
+		q.Received = now
+		l.cpu.read(c.client.Name, func() { l.begin(c, q, replied) })
 	}
 	if l.running() {
 		arrive(l.now())
 	} else {
 		l.unread = append(l.unread, arrive)
 	}
+}
+
+func (l *life) begin(c *call, q *desk.Query, replied func(*api.Reply)) {
+	// A real server would call it a mistake if it did not fit the inventory here. The checker knows no such reply, so it is refused instead.
+	question, _ := l.Status().Catalog.Resolve(c.request.Query, c.request.SkipOutOfService)
+	question = cmp.Or(question, c.question)
+	q.Settled = func() { l.cpu.write(c.client.Name, func() { replied(l.outcome(c, q, question)) }) }
+	l.desk.Admit(l.now(), q, desk.LineCost, 1)
+	l.cpu.resolve(q, question)
+	l.desk.Begin(l.now(), q, question)
 }
 
 func (l *life) outcome(c *call, q *desk.Query, question *query.Question) *api.Reply {
@@ -76,8 +82,10 @@ func (l *life) outcome(c *call, q *desk.Query, question *query.Question) *api.Re
 	return reply
 }
 
-// newDesk shares out what a server of five cores or more does.
-func (l *life) newDesk() *desk.Desk { return desk.New(deskHost{l}, share.NewLimiter(3, 1<<16)) }
+// newDesk takes a server with no limit to have eight cores.
+func (l *life) newDesk() *desk.Desk {
+	return desk.New(deskHost{l}, share.ForCores(cmp.Or(l.world.CPU.Cores, 8)))
+}
 
 func (l *life) look(now clock.Time) {
 	for more := now >= l.wakeAt; more; more = l.desk.Look(now) {
@@ -85,12 +93,11 @@ func (l *life) look(now clock.Time) {
 	}
 }
 
-// deskHost is a server with cores to spare.
 type deskHost struct{ *life }
 
 func (l deskHost) WantBarrier()         { l.take(func(n *node.Node, _ clock.Time) { n.WantBarrier() }) }
 func (l deskHost) WakeAt(at clock.Time) { l.wakeAt = at }
-func (deskHost) Lag() time.Duration     { return 0 }
+func (l deskHost) Lag() time.Duration   { return l.cpu.lag() }
 
 // Withdrawn is false, so that the node's own guards are tried: it must be safe before the registry has told the desk anything.
 func (deskHost) Withdrawn() bool { return false }

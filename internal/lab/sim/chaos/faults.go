@@ -140,6 +140,9 @@ func (w *World) strike(f workload.Fault, s *server) (mend func()) {
 		w.reload(s, f.For)
 	case Regroup:
 		w.regroup()
+	case Steal:
+		s.thefts++
+		return func() { s.thefts-- }
 	case Stall:
 		return s.stall()
 	case WallStep:

@@ -13,6 +13,7 @@ func (l *life) openFront() {
 	w.starts++
 	config := host.FrontConfig{
 		Start: w.starts, Send: l.sendDeal, Reply: nodeOutputs{l}.Reply, Fallback: nodeOutputs{l}.Fallback, Coordinators: 1, Wake: func(int) {},
+		Lag: deskHost{l}.Lag,
 		Resolve: func(catalog *query.Catalog, text string, skipOutOfService bool) {
 			_, _ = catalog.Resolve(text, skipOutOfService)
 		},
@@ -26,6 +27,7 @@ func (l *life) openFront() {
 // sendDeal lets what a report or a reply rests on go with it.
 func (l *life) sendDeal(to int, m *deal.Message) {
 	w := l.world
+	l.cpu.spend(perMessage)
 	send(w, route{l.number, to}, m, func(got *deal.Message) {
 		if b, found := w.reportBases[m.Report]; found {
 			w.reportBases[got.Report] = b

@@ -44,6 +44,8 @@ type life struct {
 	coordinatorStalled int
 	// loops is those of the other partitions.
 	loops []*nodeLoop
+	// cpu is nil unless the site limits that.
+	cpu *processor
 	// wasLed says that the registry had a leader at the last turn.
 	wasLed bool
 }
@@ -65,6 +67,9 @@ func newLife(s *server) (*life, error) {
 	}
 	if w.CPUTime > 0 {
 		config.Stopwatch = w.cpuTime
+	} else if w.CPU.Cores > 0 {
+		l.cpu = newProcessor(l)
+		config.Stopwatch, config.OneCore = l.cpu.stopwatch, true
 	}
 	l.host = host.New(host.Config{
 		Now: s.now, UnixMs: s.unixMs,
@@ -116,6 +121,11 @@ func (l *life) tick(now clock.Time) {
 
 func (l *life) tickNode(now clock.Time) {
 	drain(&l.unread, now)
+	if l.cpu != nil {
+		l.cpu.run()
+		l.tendRecalled(now)
+		return
+	}
 	l.look(now)
 	l.siteLoop.turn(l.Runner)
 	if l.tickPartitions(now); l.coordinatorStalled == 0 {
@@ -148,8 +158,9 @@ type nodeLoop struct {
 	runner  *host.Runner
 	stalled int
 	// These are of its latest turn, if work takes CPU time.
-	began clock.Time
-	lasts time.Duration
+	began  clock.Time
+	lasts  time.Duration
+	thread thread
 }
 
 func (l *nodeLoop) Feed(input host.Input)        { l.inbox = append(l.inbox, input) }
@@ -159,6 +170,7 @@ func (l *nodeLoop) Take(n *node.Node) {
 	inputs, now := l.inbox, l.now()
 	l.inbox = nil
 	for _, input := range inputs {
+		l.cpu.spend(perInput)
 		input(n, now)
 	}
 }
@@ -167,16 +179,19 @@ func (l *nodeLoop) Take(n *node.Node) {
 type nodeOutputs struct{ *life }
 
 func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) {
+	l.cpu.spend(perOutcome)
 	delete(l.unanswered, ticket)
 	l.desk.Reply(ticket, r)
 }
 
 func (l nodeOutputs) Fallback(ticket uint64, r *api.Reply) {
+	l.cpu.spend(perOutcome)
 	l.fallbacks[ticket] = r
 	l.desk.Fallback(l.now(), ticket, r)
 }
 
 func (l nodeOutputs) ToPeer(to int, m *node.Message) {
+	l.cpu.spend(perMessage)
 	send(l.world, route{l.number, to}, m, func(m *node.Message) {
 		if peer := l.world.servers[to-1].life; peer != nil {
 			peer.host.FromPeer(whenRead, l.number, m)
@@ -186,6 +201,7 @@ func (l nodeOutputs) ToPeer(to int, m *node.Message) {
 
 func (l nodeOutputs) ToField(link uint64, d *wire.Down) {
 	if c := l.connections[link]; c != nil {
+		l.cpu.spend(perMessage)
 		c.sendDown(d)
 	}
 }

@@ -38,6 +38,8 @@ type server struct {
 	networkFreeAt time.Duration
 	// recalled is its file of breaches beside the log, or nil.
 	recalled *breach.Ledger
+	// thefts counts the faults that take its CPU time.
+	thefts int
 	// stoodStill says that its clock has, at some time.
 	stoodStill bool
 }

@@ -57,6 +57,8 @@ type Site struct {
 	Piece, Crowd, ManyLinks int
 	// CPUTime, unless it is zero, makes each turn of a node last so many times the CPU time that it takes. Runs then differ.
 	CPUTime float64
+	// CPU, unless it is zero, has each server's work take time, by its count. A run still depends only on its seed.
+	CPU CPU
 	// Unacknowledged leaves Acks empty, which saves memory if no reply is to be explained.
 	Unacknowledged bool
 	// Trace, if set, is told of every fault, change of leader and reply.
@@ -160,9 +162,7 @@ func (w *World) RunUntil(until time.Duration) {
 
 // Step lets the least time pass. The queries that send sends, unless it is nil, reach their servers within the step.
 func (w *World) Step(send func()) {
-	if w.now = w.now.Add(step); w.Quick {
-		w.now = w.now.Add(-step / 2)
-	}
+	w.now = w.now.Add(w.stepLength())
 	w.dueQueue.Run(w.now, func(_ clock.Time, do *func()) { (*do)() })
 	if w.checkHealth(); send != nil {
 		send()
@@ -174,6 +174,13 @@ func (w *World) Step(send func()) {
 		p.tick()
 	}
 	w.checkOwed()
+}
+
+func (w *World) stepLength() time.Duration {
+	if w.Quick {
+		return step / 2
+	}
+	return step
 }
 
 // Totals is what the whole field has cost so far.

@@ -1,0 +1,216 @@
+package chaos
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/engine/host"
+	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/server/desk"
+)
+
+// CPU is what each server has to work with.
+type CPU struct {
+	Cores int
+	// Slowness is how many times the usual price all work takes. A small site on slow cores behaves like a large one, and plays much faster.
+	Slowness float64
+}
+
+// Steal takes half of a server's CPU time, as the host of a virtual machine may. Two together leave a quarter. It needs a site with a CPU.
+const Steal workload.Kind = "steal"
+
+// The usual prices of work, from profiles of a flooded server. No decision may read them, since a real one would not know them.
+const (
+	// These are for the units of node.Work.
+	perRead, perApplied, perVisited = 80 * time.Nanosecond, 1500 * time.Nanosecond, 225 * time.Nanosecond
+	// A turn of a node or a coordinator also looks at each query in hand.
+	perTurn, perPending = 3 * time.Microsecond, 50 * time.Nanosecond
+	// A node takes inputs, and sends messages. An outcome is a reply or a fallback, with the rest of its round.
+	perInput, perMessage, perOutcome = 3 * time.Microsecond, 3 * time.Microsecond, 15 * time.Microsecond
+	// Each request is decoded, and each response encoded. A text that is new is parsed, and a selection that is new has its own Work.
+	perRequest, perResponse, perText = 3 * time.Microsecond, 5 * time.Microsecond, 20 * time.Microsecond
+)
+
+// As in a real server, a goroutine is taken from its core after timeSlice, and the lag is sampled each lagEvery.
+const timeSlice, lagEvery = 10 * time.Millisecond, 5 * time.Millisecond
+
+// processor runs one server's goroutines on its cores, first come first served, as Go does.
+// Work has its effects as it begins, and keeps its core and its goroutine until it has been paid for.
+// A nil one does all work at once.
+type processor struct {
+	*life
+	// freeAt is when each core is. Times are true ones.
+	freeAt []time.Duration
+	// used is the time of all work so far. The node that has its turn has been charged up to counted.
+	used    time.Duration
+	inTurn  *host.Runner
+	counted node.Work
+
+	timer, coordinator, sampler thread
+	meanLag                     time.Duration
+	// Each caller has a stream, with a goroutine for each direction.
+	readers, writers map[string]*thread
+	// known has the texts and selections that have been resolved here. The servers share one catalog, which cannot tell.
+	known map[any]bool
+}
+
+// thread is a goroutine.
+type thread struct {
+	// It may next have a core at readyAt, and must then first finish what it owes.
+	readyAt, owes time.Duration
+	jobs          []func()
+}
+
+// runnable is a thread with its work, which returns how soon after its beginning there may be more.
+type runnable struct {
+	*thread
+	work func() (rest time.Duration)
+}
+
+func newProcessor(l *life) *processor {
+	return &processor{
+		life: l, freeAt: make([]time.Duration, l.world.CPU.Cores), readers: map[string]*thread{}, writers: map[string]*thread{}, known: map[any]bool{},
+	}
+}
+
+func (p *processor) spend(price time.Duration) {
+	if p != nil {
+		p.used += time.Duration(math.Ldexp(float64(price)*p.world.CPU.Slowness, p.thefts))
+	}
+}
+
+func (p *processor) stopwatch() clock.Time {
+	if p.inTurn != nil && p.inTurn.Node != nil {
+		was, is := p.counted, p.inTurn.Node.Work()
+		p.counted = is
+		p.spend(time.Duration(is.Read-was.Read)*perRead + time.Duration(is.Applied-was.Applied)*perApplied + time.Duration(is.Visited-was.Visited)*perVisited)
+	}
+	return clock.Time(p.used)
+}
+
+func (p *processor) lag() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return p.meanLag
+}
+
+// read and write queue work for a caller's stream.
+func (p *processor) read(caller string, job func()) {
+	if p == nil {
+		job()
+	} else {
+		p.queue(p.readers, caller, perRequest, job)
+	}
+}
+
+func (p *processor) write(caller string, job func()) {
+	if p == nil {
+		job()
+	} else {
+		p.queue(p.writers, caller, perResponse, job)
+	}
+}
+
+func (p *processor) queue(threads map[string]*thread, caller string, price time.Duration, job func()) {
+	if threads[caller] == nil {
+		threads[caller] = &thread{readyAt: p.world.Now()}
+	}
+	threads[caller].jobs = append(threads[caller].jobs, func() {
+		p.spend(price)
+		job()
+	})
+}
+
+// resolve charges for finding a query's question. Only one that was admitted has its sensors looked for.
+func (p *processor) resolve(q *desk.Query, question *query.Question) {
+	if p == nil || p.known[q.Request.Query] {
+		return
+	}
+	if p.spend(perText); q.Admitted() && !p.known[question.Sets[0]] {
+		p.spend(question.Size.Work)
+	}
+	p.known[q.Request.Query], p.known[question.Sets[0]] = true, true
+}
+
+// run fills the cores until the next step.
+func (p *processor) run() {
+	now := p.world.Now()
+	end := now + p.world.stepLength()
+	for waiting := p.runnables(); len(waiting) > 0; waiting = waiting[1:] {
+		slices.SortStableFunc(waiting, func(a, b runnable) int { return cmp.Compare(a.readyAt, b.readyAt) })
+		r, core := waiting[0], slices.Index(p.freeAt, slices.Min(p.freeAt))
+		began, rest := max(now, p.freeAt[core], r.readyAt), time.Duration(0)
+		if began >= end {
+			return
+		}
+		if before := p.used; r.owes == 0 {
+			if r.thread == &p.sampler {
+				p.meanLag += (min(began-r.readyAt, 10*lagEvery) - p.meanLag) / 4
+			}
+			rest = r.work()
+			r.owes = p.used - before
+		}
+		paid := min(r.owes, timeSlice)
+		r.owes, r.readyAt, p.freeAt[core] = r.owes-paid, began+max(paid, rest), began+paid
+	}
+}
+
+func (p *processor) runnables() []runnable {
+	all := []runnable{
+		{&p.sampler, func() time.Duration { return lagEvery }},
+		{&p.timer, func() time.Duration { p.look(p.now()); return 0 }},
+	}
+	p.loops = slices.DeleteFunc(p.loops, func(loop *nodeLoop) bool { return loop.runner.Dropped() })
+	for _, loop := range slices.Concat([]*nodeLoop{p.siteLoop}, p.loops) {
+		if loop.stalled == 0 {
+			all = append(all, runnable{&loop.thread, func() time.Duration { return p.turn(cmp.Or(loop.runner, p.Runner)) }})
+		}
+	}
+	if p.coordinatorStalled == 0 {
+		all = append(all, runnable{&p.coordinator, func() time.Duration {
+			if p.front.Turn(0) {
+				p.spend(perTurn + time.Duration(p.desk.Unsettled())*perPending)
+			}
+			return 0
+		}})
+	}
+	for _, threads := range []map[string]*thread{p.readers, p.writers} {
+		maps.DeleteFunc(threads, func(_ string, t *thread) bool { return len(t.jobs) == 0 && t.owes == 0 && t.readyAt <= p.world.Now() })
+		for _, caller := range slices.Sorted(maps.Keys(threads)) {
+			all = append(all, runnable{threads[caller], func() time.Duration { p.doJobs(threads[caller]); return 0 }})
+		}
+	}
+	for _, r := range all {
+		if r.readyAt == 0 {
+			r.readyAt = p.world.Now()
+		}
+	}
+	return all
+}
+
+func (p *processor) doJobs(t *thread) {
+	for until := p.used + p.world.stepLength(); len(t.jobs) > 0 && p.used < until; t.jobs = t.jobs[1:] {
+		t.jobs[0]()
+	}
+}
+
+func (p *processor) turn(r *host.Runner) (rest time.Duration) {
+	if p.inTurn, p.counted = r, (node.Work{}); r.Node != nil {
+		p.counted = r.Node.Work()
+	}
+	if !r.Turn() {
+		rest = restAfter
+	}
+	p.stopwatch()
+	p.inTurn = nil
+	p.spend(perTurn + time.Duration(r.Node.Pending())*perPending)
+	p.checkClocks(p.now(), r.Node)
+	return rest
+}

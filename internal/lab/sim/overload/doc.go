@@ -1,0 +1,13 @@
+// Package overload searches for overloads that a site does not ride out. It has only tests.
+//
+// A seed chooses a site, divided or not, whose servers have one or two slow cores, and one overload of a few seconds: a caller that floods it
+// with new counts, new sums or one repeated question, stalls of its servers, stolen CPU time, or a restart of the whole field. The rule is:
+//
+//   - No reply is wrong, and none is late from a server that was running.
+//   - The other callers keep their answers throughout a flood.
+//   - The site answers as before within 5 s of the end, plus the time to read each sensor once if its evidence was lost.
+//
+// A flood is also played at several rates, since its answers must level off as it grows, and never fall.
+//
+//	go test ./internal/lab/sim/overload -run Search -first 1000 -seeds 200 -v
+package overload
