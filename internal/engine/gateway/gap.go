@@ -22,15 +22,15 @@ const (
 // crowd is the load on the links. It counts commands and reports as well as messages, since a gap makes only the messages
 // fewer. A count of those alone would lift the gap while it was still needed, and would come too late to stop a queue.
 type crowd struct {
-	// clearAt is when all that was counted will have had its time.
-	clearAt clock.Time
+	load clock.Pace
 	// links have been busy since the given time, and linksBefore were in the crowdMemory before that.
 	links, linksBefore int
 	since              clock.Time
 }
 
 func (c *crowd) count(now clock.Time, l *link, entries int) {
-	c.clearAt = min(max(c.clearAt, now.Add(-messageBurst)).Add(messageTime+time.Duration(entries)*entryTime), now.Add(crowdMemory))
+	c.load.Spend(now, messageTime+time.Duration(entries)*entryTime, messageBurst)
+	c.load = min(c.load, clock.Pace(now.Add(crowdMemory)))
 	if now >= c.since.Add(crowdMemory) {
 		c.links, c.linksBefore, c.since = 0, c.links, now
 	}
@@ -43,5 +43,5 @@ func (c *crowd) count(now clock.Time, l *link, entries int) {
 // and at most what gives every busy link its turn each way.
 func (g *Gateway) Gap(now clock.Time) time.Duration {
 	turns := 2 * time.Duration(max(g.crowd.links, g.crowd.linksBefore)) * messageTime
-	return max(0, min(g.crowd.clearAt.Sub(now), turns, longestGap)).Truncate(gapStep)
+	return min(g.crowd.load.Wait(now), turns, longestGap).Truncate(gapStep)
 }

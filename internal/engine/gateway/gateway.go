@@ -64,9 +64,9 @@ type Gateway struct {
 	nextCall, cleanups, askedAt clock.Time
 	// missedAt is when some station was last found to have a silent process.
 	missedAt clock.Time
-	// The first of the untold links has its turn at tellAt.
-	untold []*link
-	tellAt clock.Time
+	// The untold links have their turns at the pace of telling.
+	untold  []*link
+	telling clock.Pace
 	// From manyLinks on, links are terse. releases is when their held acknowledgements are due.
 	manyLinks int
 	releases  clock.Queue[*link]
@@ -82,7 +82,7 @@ func New(self int, machine uint64, requests *evidence.Requests, witnesses *clock
 	return &Gateway{
 		self: self, machine: machine, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{}, local: map[uint64]bool{},
 		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, cleanups: -clock.Never, askedAt: -clock.Never,
-		missedAt: -clock.Never, crowd: crowd{clearAt: -clock.Never, since: -clock.Never}, tellAt: -clock.Never,
+		missedAt: -clock.Never, crowd: crowd{load: clock.Rested, since: -clock.Never}, telling: clock.Rested,
 		time: newTimekeepers(witnesses, true), manyLinks: manyLinks, promptOffers: usualPrompt,
 	}
 }

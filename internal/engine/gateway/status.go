@@ -85,10 +85,10 @@ func (g *Gateway) answerPings(now clock.Time) {
 }
 
 func (g *Gateway) tell(now clock.Time) {
-	for ; len(g.untold) > 0 && g.tellAt <= now; g.untold = g.untold[1:] {
+	for ; len(g.untold) > 0 && g.telling.Wait(now) == 0; g.untold = g.untold[1:] {
 		if l := g.untold[0]; !l.closed && (!l.greeted || g.serving && (l.servedIn != g.generation || l.toldDistant != g.distant)) {
 			g.send(now, l, g.status(now))
-			g.tellAt = max(g.tellAt, now.Add(-tellBurst)).Add(tellEvery)
+			g.telling.Spend(now, tellEvery, tellBurst)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func TimeToSend(probes int) time.Duration { return max(0, time.Duration(probes)*
 
 // NextTurn is how long a probe should wait, if so many of its plan have gone before.
 func (p *Pending) NextTurn(now clock.Time, pace Pace, before int) time.Duration {
-	turn := max(0, p.probesClearAt.Sub(now))
+	turn := p.probePace.Wait(now)
 	if pace.Overlong {
 		return turn
 	}
@@ -54,7 +54,7 @@ func (p *Pending) NextTurn(now clock.Time, pace Pace, before int) time.Duration 
 
 // takeTurn counts a probe that leaves out of turn only against the moment after, or many of those could hold all others up for good.
 func (p *Pending) takeTurn(now clock.Time, wait time.Duration) {
-	if p.probesClearAt < now.Add(wait+probeBurst) {
-		p.probesClearAt = max(p.probesClearAt, now.Add(-probeBurst)).Add(probeGap)
+	if p.probePace.Wait(now) < wait+probeBurst {
+		p.probePace.Spend(now, probeGap, probeBurst)
 	}
 }

@@ -12,7 +12,7 @@ func TestPlanGoesFasterOnlyIfThatMakesItsDeadline(t *testing.T) {
 	for within, want := range map[time.Duration]time.Duration{
 		5 * time.Second: probes * probeGap, 300 * time.Millisecond: 300 * time.Millisecond, 100 * time.Millisecond: probes * probeGap,
 	} {
-		s := &Pending{probesClearAt: -clock.Never}
+		s := &Pending{probePace: clock.Rested}
 		pace := PaceOf(probes, within)
 		for i := range probes - 1 {
 			s.takeTurn(0, s.NextTurn(0, pace, i))
@@ -24,7 +24,7 @@ func TestPlanGoesFasterOnlyIfThatMakesItsDeadline(t *testing.T) {
 }
 
 func TestUrgentProbesHoldOthersUpOnlyBriefly(t *testing.T) {
-	s := &Pending{probesClearAt: -clock.Never}
+	s := &Pending{probePace: clock.Rested}
 	for range 100_000 {
 		s.takeTurn(0, 0)
 	}
@@ -35,7 +35,7 @@ func TestUrgentProbesHoldOthersUpOnlyBriefly(t *testing.T) {
 
 func TestPlansThatFitTheirDeadlinesMakeThemHoweverManyComeTogether(t *testing.T) {
 	const probes, within = 2000, 100 * time.Millisecond
-	s := &Pending{probesClearAt: -clock.Never}
+	s := &Pending{probePace: clock.Rested}
 	for plan := range 20 {
 		for i := range probes {
 			wait := s.NextTurn(0, PaceOf(probes, within), i)

@@ -14,8 +14,8 @@ const askAgainAfter = 500 * time.Millisecond
 // Every request passes through it on its way to the store's record.
 type Pending struct {
 	store *evidence.Store
-	// probesClearAt is when the probes that are known will have left.
-	probesClearAt clock.Time
+	// probePace counts the probes that are known.
+	probePace clock.Pace
 	// onLineUntil is when an unanswered request no longer counts as keeping its line busy.
 	onLineUntil map[*evidence.DeviceRequest]clock.Time
 }
@@ -23,7 +23,7 @@ type Pending struct {
 // Use moves to another store, and must come first. The pace goes on if that store has succeeded the last.
 func (p *Pending) Use(store *evidence.Store) {
 	if p.store == nil || p.store.Field != store.Field {
-		p.probesClearAt = -clock.Never
+		p.probePace = clock.Rested
 	}
 	p.store, p.onLineUntil = store, map[*evidence.DeviceRequest]clock.Time{}
 }

@@ -62,8 +62,7 @@ type Hub struct {
 	bySession map[uint32]*device
 	agenda    agenda
 	stops     int
-	// retriesUntil is how far the allowance for retries has been spent.
-	retriesUntil clock.Time
+	retries   clock.Pace
 }
 
 type linkedStation struct {
@@ -77,7 +76,7 @@ type linkedStation struct {
 func New(config Config) *Hub {
 	return &Hub{
 		Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), stations: make([]linkedStation, config.Stations),
-		byName: map[source.DeviceName]*device{}, bySession: map[uint32]*device{}, retriesUntil: -clock.Never,
+		byName: map[source.DeviceName]*device{}, bySession: map[uint32]*device{}, retries: clock.Rested,
 	}
 }
 

@@ -46,11 +46,7 @@ func (h *Hub) attend(now clock.Time, d *device) (wake clock.Time) {
 // mayRetry spends the allowance that all devices share. When the station itself is behind, every answer is late, and retries would only add to its work.
 func (h *Hub) mayRetry(now clock.Time) bool {
 	const each, burst = time.Second / 2000, time.Second / 8
-	if h.retriesUntil > now {
-		return false
-	}
-	h.retriesUntil = max(h.retriesUntil, now.Add(-burst)).Add(each)
-	return true
+	return h.retries.Allow(now, each, burst)
 }
 
 func (h *Hub) expect(now clock.Time, d *device, at clock.Time) {

@@ -211,7 +211,7 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.Time) {
 	p, sent := b.peers[from], -clock.Never
 	if p == nil || p.last.Start != post.Start {
-		p = &peer{heardAt: -clock.Never, reached: clock.Time(post.Sent), reachedAt: now, decisions: listTurn{now}, figures: listTurn{now}, owed: map[*entry]detail{}}
+		p = &peer{heardAt: -clock.Never, reached: clock.Time(post.Sent), reachedAt: now, decisions: listTurn{clock.Pace(now)}, figures: listTurn{clock.Pace(now)}, owed: map[*entry]detail{}}
 		b.peers[from] = p
 	}
 	if p.isSilent(now) {

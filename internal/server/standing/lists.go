@@ -34,7 +34,7 @@ func ListBytes(reply *api.Reply) (bytes int) {
 }
 
 // listTurn is when a peer may next be sent long lists.
-type listTurn struct{ at clock.Time }
+type listTurn struct{ pace clock.Pace }
 
 // takes reports whether some results may be posted now, and if so puts off the next turn.
 func (t *listTurn) takes(now clock.Time, results []Result) bool {
@@ -44,12 +44,5 @@ func (t *listTurn) takes(now clock.Time, results []Result) bool {
 			bytes += ListBytes(r.Reply)
 		}
 	}
-	if bytes <= shortLists {
-		return true
-	}
-	if now < t.at {
-		return false
-	}
-	t.at = max(t.at, now.Add(-postEvery)).Add(time.Duration(bytes) * listPace)
-	return true
+	return bytes <= shortLists || t.pace.Allow(now, time.Duration(bytes)*listPace, postEvery)
 }
