@@ -43,6 +43,9 @@ const (
 	MaxDeadlineMs = 60_000
 )
 
+// MostAgeMs is the greatest Request.MaxAgeMs.
+const MostAgeMs = 60_000
+
 // The times between the replies of a watch.
 const (
 	MinEveryMs = 100
@@ -85,6 +88,8 @@ type Request struct {
 	SkipOutOfService bool `json:"skip_out_of_service,omitempty"`
 	// SampledAfter is "now" or the ID of an earlier reply. Only samples taken since then are used.
 	SampledAfter string `json:"sampled_after,omitempty"`
+	// MaxAgeMs lets an answer speak of an instant up to so long before the query was sent. It cannot go with SampledAfter.
+	MaxAgeMs int `json:"max_age_ms,omitempty"`
 	// Client names the caller. The names under one token, or one address, share its time fairly.
 	Client string `json:"client,omitempty"`
 	// Hurry forbids waiting in order to save field cost.
@@ -124,6 +129,8 @@ type Reply struct {
 	ID   string  `json:"id,omitempty"`
 	// InstantMs is the instant that the reply speaks of, in Unix milliseconds on the server's wall clock.
 	InstantMs int64 `json:"instant_ms,omitempty"`
+	// InstantAgeMs is the most that the instant's age was when the reply left. It is zero unless the request had a MaxAgeMs.
+	InstantAgeMs int64 `json:"instant_age_ms,omitempty"`
 	// SampleAgeMs is the age of the oldest sample behind the reply, or zero if it rests on none. One that was vouched for counts as read.
 	SampleAgeMs int64 `json:"sample_age_ms"`
 

@@ -30,7 +30,7 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	for _, question := range []string{
 		`"query": "count(temperature > 95)", "accuracy": 5, "list": true`,
 		`"query": "max(load) by (feeder)", "accuracy": 5, "list": true, "show": ["station"]`,
-		`"query": "sum(load) by (feeder)", "accuracy": "2%"`,
+		`"query": "sum(load) by (feeder)", "accuracy": "2%", "max_age_ms": 5000`,
 		`"query": "sum(load) by (feeder) > 100", "sampled_after": "now"`,
 		`"query": "min(voltage{line=\"1\"})", "accuracy": 1, "explain": true`,
 	} {

@@ -30,6 +30,9 @@ func (r *Reply) quickJSON() []byte {
 	if r.InstantMs != 0 {
 		b = strconv.AppendInt(append(b, `,"instant_ms":`...), r.InstantMs, 10)
 	}
+	if r.InstantAgeMs != 0 {
+		b = strconv.AppendInt(append(b, `,"instant_age_ms":`...), r.InstantAgeMs, 10)
+	}
 	return append(strconv.AppendInt(append(b, `,"sample_age_ms":`...), r.SampleAgeMs, 10), '}')
 }
 

@@ -66,6 +66,7 @@ class Client:
         show: str | Sequence[str] = (),
         skip_out_of_service: bool = False,
         sampled_after: str | None = None,
+        max_age_ms: int = 0,
         hurry: bool = False,
     ) -> Answer | Refusal:
         """Asks once. Raises RequestError for a mistake, and never for a server's failure.
@@ -73,6 +74,7 @@ class Client:
         `accuracy` is a width or a percentage such as "2%"; a decision needs none.
         `list_sensors` fills `certain`, `possible` and `listed`. `show` names the labels for each of `listed`.
         `sampled_after` is "now" or the id of an earlier reply. `hurry` forbids waiting to save field cost.
+        `max_age_ms` accepts an answer about an instant up to so long ago, which is quicker and cheaper.
         """
         if not MIN_DEADLINE_MS <= deadline_ms <= MAX_DEADLINE_MS:
             limits = f"from {MIN_DEADLINE_MS} to {MAX_DEADLINE_MS}"
@@ -84,6 +86,7 @@ class Client:
             "show": [show] if isinstance(show, str) else list(show) or None,
             "skip_out_of_service": skip_out_of_service,
             "sampled_after": sampled_after,
+            "max_age_ms": max_age_ms or None,
             "client": self._name,
             "hurry": hurry or None,
         }

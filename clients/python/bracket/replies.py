@@ -113,6 +113,7 @@ class _Reply:
     cost: float = 0
     id: str = "now"  # if no server named the reply, so that `sampled_after` still asks for later samples
     instant_ms: int | None = None
+    instant_age_ms: int | None = None  # for a query with `max_age_ms`
     sample_age_ms: int = 0
     certain: list[str] = field(default_factory=list)
     possible: list[str] = field(default_factory=list)

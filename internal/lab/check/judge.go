@@ -98,6 +98,7 @@ func (j *judge) judgeAlone() {
 			questions[t.Request.Query] = t.question
 		}
 		j.judgeUnbounded(t)
+		j.judgeAge(t)
 		switch {
 		case t.Reply.Reason == api.NoServer && !t.excused:
 			j.offences.add(t, late, "no server replied, and no blackout excuses that")

@@ -80,6 +80,8 @@ type report struct {
 	incarnation uint64
 	seq         uint32
 	at          time.Duration
+	// sample is known only of one that was acknowledged.
+	sample int64
 }
 
 func (r report) olderThan(other report) bool {
@@ -104,9 +106,10 @@ func (j *judge) judgeReadings(v view) {
 		func(t *trial) { j.eachReport(t, seen.note) },
 		func(t *trial) {
 			for ; len(acks) > 0 && acks[0].At+j.ClockError < t.Sent; acks = acks[1:] {
-				acknowledged.note(acks[0].Sensor, report{acks[0].Incarnation, acks[0].Seq, acks[0].At})
+				acknowledged.note(acks[0].Sensor, report{acks[0].Incarnation, acks[0].Seq, acks[0].At, acks[0].Sample})
 			}
 			j.compareReports(t, acknowledged, stale, "acknowledged")
+			j.judgeNewest(t, acknowledged)
 			j.compareReports(t, seen, backwards, "received in a reply")
 		})
 }
@@ -129,7 +132,7 @@ func (j *judge) eachReport(t *trial, visit func(sensor int32, r report)) {
 			continue
 		}
 		if limits := j.Inventory.List()[sensor].Limits; e.Low > limits.Lo || e.High < limits.Hi {
-			visit(sensor, report{e.Incarnation, e.Seq, t.Received})
+			visit(sensor, report{incarnation: e.Incarnation, seq: e.Seq, at: t.Received})
 		}
 	}
 }

@@ -60,6 +60,8 @@ type Ack struct {
 	Sensor      int32
 	Incarnation uint64
 	Seq         uint32
+	// Sample is the newest that the report spoke of.
+	Sample int64
 }
 
 func (r *Record) deadline() time.Duration {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -96,6 +97,7 @@ func (j *judge) hear(trialList []*trial) {
 			admitted = append(admitted, in)
 		}
 	}
+	slices.SortStableFunc(admitted, func(a, b *instantSearch) int { return cmp.Compare(a.Opens(), b.Opens()) })
 	h.search(admitted)
 	for _, in := range admitted {
 		if in.best < holdsSilent && j.Skew > 0 {
@@ -115,11 +117,11 @@ func (j *judge) hear(trialList []*trial) {
 	}
 }
 
-// search looks for an instant for each instant search. They come in order of sending.
+// search looks for an instant for each instant search. They come in the order in which their windows open.
 func (h hearing) search(inquiries []*instantSearch) {
 	var open []*instantSearch
 	for _, in := range inquiries {
-		start := max(in.Sent-h.ClockError, h.inForce.from)
+		start := max(in.Opens()-h.ClockError, h.inForce.from)
 		open = h.pursue(open, start)
 		h.moveTo(start)
 		if !h.try(in, start) {

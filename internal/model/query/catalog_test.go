@@ -243,6 +243,10 @@ func TestCheck(t *testing.T) {
 		{func(r *api.Request) { r.DeadlineMs = 19 }, CodeBadDeadline},
 		{func(r *api.Request) { r.DeadlineMs = 60_001 }, CodeBadDeadline},
 		{func(r *api.Request) { r.List = true }, CodeBadList},
+		{func(r *api.Request) { r.MaxAgeMs = 60_000 }, ""},
+		{func(r *api.Request) { r.MaxAgeMs = 60_001 }, CodeBadMaxAge},
+		{func(r *api.Request) { r.MaxAgeMs = -1 }, CodeBadMaxAge},
+		{func(r *api.Request) { r.MaxAgeMs, r.SampledAfter = 1, "now" }, CodeBadMaxAge},
 		{func(r *api.Request) { r.SampledAfter = "yesterday" }, CodeBadSampledAfter},
 	} {
 		r := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 200}

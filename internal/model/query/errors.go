@@ -28,6 +28,7 @@ const (
 	CodeBadClient       = "bad_client"
 	CodeBadDeadline     = "bad_deadline"
 	CodeBadList         = "bad_list"
+	CodeBadMaxAge       = "bad_max_age"
 	CodeBadSampledAfter = "bad_sampled_after"
 )
 
@@ -36,7 +37,7 @@ func RestsOnInventory(err error) bool {
 	mistake, ok := errors.AsType[*api.Error](err)
 	// These are listed, and not the others, so that a new code is doubted until someone adds it here.
 	return ok && !slices.Contains([]string{
-		CodeMalformed, CodeSelectorTooSlow, CodeBadAccuracy, CodeBadClient, CodeBadDeadline, CodeBadList, CodeBadSampledAfter,
+		CodeMalformed, CodeSelectorTooSlow, CodeBadAccuracy, CodeBadClient, CodeBadDeadline, CodeBadList, CodeBadMaxAge, CodeBadSampledAfter,
 	}, mistake.Code)
 }
 

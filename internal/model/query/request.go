@@ -67,6 +67,10 @@ func checkFields(r *api.Request, q *Question) error {
 		return mistake(CodeBadClient, "client must be a name of at most %d bytes, not %d", api.MaxClientBytes, len(r.Client))
 	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):
 		return mistake(CodeBadSampledAfter, `sampled_after must be "now" or the id of an earlier reply, not %.60q`, r.SampledAfter)
+	case r.MaxAgeMs < 0 || r.MaxAgeMs > api.MostAgeMs:
+		return mistake(CodeBadMaxAge, "max_age_ms must be from 0 to %d, not %d", api.MostAgeMs, r.MaxAgeMs)
+	case r.MaxAgeMs > 0 && r.SampledAfter != "":
+		return mistake(CodeBadMaxAge, "max_age_ms allows old samples, and sampled_after forbids them: give only one")
 	}
 	return CheckTimes(r)
 }

@@ -41,6 +41,9 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 		if err := needLevel2(state, "clear_margin, severity, labels and each need"); err != nil && hasAlarmFields(&wanted) {
 			return nil, err
 		}
+		if err := needLevel2(state, "a standing question with max_age_ms needs"); err != nil && wanted.MaxAgeMs != 0 {
+			return nil, err
+		}
 		change := &registry.Change{PutQuestions: []api.Standing{wanted}}
 		if err := state.CheckQuestions(change); err != nil {
 			return nil, rpc.Mistake("bad_question", "%v", err)

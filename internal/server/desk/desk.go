@@ -133,7 +133,7 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 	if q.stage == declined || q.stage == awaitsBarrier {
 		next = d.awaitBarrier(now, q)
 	} else if q.wantsInterim(now, d.host.Lag()) {
-		q.Interim(d.interim(now, q))
+		q.Interim(q.dated(now, d.interim(now, q)))
 		q.Interim = nil
 	}
 	if now >= next {
@@ -229,7 +229,7 @@ func (d *Desk) Outcome(now clock.Time, q *Query) *api.Reply {
 	if q.reply == nil {
 		q.reply = d.refusalSoFar(now, q)
 	}
-	return q.reply
+	return q.dated(now, q.reply)
 }
 
 // refusalSoFar rests on the evidence if the engine has begun on the query.

@@ -37,6 +37,8 @@ func quickRequest(body []byte) (r api.Request, ok bool) {
 			r.SpentMs = in.whole()
 		case "age_ms":
 			r.AgeMs = in.whole()
+		case "max_age_ms":
+			r.MaxAgeMs = in.whole()
 		default:
 			in.ok = false
 		}

@@ -27,7 +27,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	err := rpc.Parameters{
 		"query": &request.Query, "accuracy": &request.Accuracy, "deadline_ms": &request.DeadlineMs, "every_ms": &everyMs,
 		"explain": &request.Explain, "list": &request.List, "skip_out_of_service": &request.SkipOutOfService,
-		"client": &request.Client, "hurry": &request.Hurry, "changes_only": &changesOnly, "show": &request.Show,
+		"client": &request.Client, "hurry": &request.Hurry, "changes_only": &changesOnly, "show": &request.Show, "max_age_ms": &request.MaxAgeMs,
 	}.Read(r.URL.RawQuery)
 	if err != nil {
 		return err

@@ -33,6 +33,7 @@ type Record struct {
 	DeadlineMs       int          `json:"deadline_ms"`
 	SkipOutOfService bool         `json:"skip_out_of_service,omitempty"`
 	SampledAfter     string       `json:"sampled_after,omitempty"`
+	MaxAgeMs         int          `json:"max_age_ms,omitempty"`
 
 	// SharedCost is the reply's part of the pushes and vouches that its question caused. It is set when the record is written.
 	SharedCost float64 `json:"shared_cost"`
@@ -45,7 +46,7 @@ type Record struct {
 // Of begins the record of a reply. It shares the reply's lists, which are never changed.
 func Of(request *api.Request, reply *api.Reply) Record {
 	r := Record{
-		Reply: Reply(*reply), Accuracy: request.Accuracy, DeadlineMs: request.DeadlineMs,
+		Reply: Reply(*reply), Accuracy: request.Accuracy, DeadlineMs: request.DeadlineMs, MaxAgeMs: request.MaxAgeMs,
 		SkipOutOfService: request.SkipOutOfService, SampledAfter: request.SampledAfter, Abridged: len(reply.Explain) > 0,
 	}
 	r.Query, r.Explain = request.Query, nil

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
@@ -39,7 +40,7 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 	for _, group := range e.parts(r) {
 		part := b.unknownPart(e, group.Value)
 		if delete(gone, group.Value); current {
-			part.State, part.YesMs = state(group, e.holds(r, group.Value)), max(0, r.Runs[group.Value].Milliseconds())
+			part.State, part.YesMs = state(group, e.holds(r, group.Value)), e.lasted(r.Runs[group.Value]).Milliseconds()
 			if e.latches() && b.book.Find(e.question.Name, group.Value).IsOn() && part.State != api.StateUnknown && !e.ends(r, group) {
 				part.State = api.StateHolds
 			}
@@ -131,7 +132,12 @@ func (e *entry) holds(r *result, group string) bool {
 		return false
 	}
 	run, yes := r.Runs[group]
-	return yes && max(0, run) >= milliseconds(e.question.ForMs)
+	return yes && e.lasted(run) >= milliseconds(e.question.ForMs)
+}
+
+// lasted is how long a run is sure to have been yes. Its latest reply may speak of an instant as old as the question allows.
+func (e *entry) lasted(run time.Duration) time.Duration {
+	return max(0, run-milliseconds(e.question.MaxAgeMs))
 }
 
 // alarmsOn gives a new, sorted list of the groups that have held, in this round or before, and not said no since.

@@ -20,6 +20,7 @@ type questionFlags struct {
 	Query            string        `arg:"" help:"Such as 'sum(load{feeder=\"17\"})', or a decision such as 'max(temperature) > 110'."`
 	Accuracy         api.Accuracy  `placeholder:"WIDTH" help:"Widest interval that counts as an answer: 400 or 2%. A decision needs none."`
 	Deadline         time.Duration `default:"1s" help:"Time allowed for a reply, from 20ms to 60s."`
+	MaxAge           time.Duration `placeholder:"DURATION" help:"Accept an answer about an instant up to so long ago, which is quicker and cheaper. At most 60s."`
 	List             bool          `help:"Name the sensors that certainly or possibly pass a count's comparison, or hold the min or max, with their values."`
 	Show             []string      `placeholder:"LABEL" help:"List the sensors with these labels or numbers, as in feeder,rating."`
 	SkipOutOfService bool          `help:"Leave out sensors that are out of service."`
@@ -28,7 +29,7 @@ type questionFlags struct {
 }
 
 func (f *questionFlags) Validate() error {
-	return checkTime("--deadline", f.Deadline, api.MinDeadlineMs, api.MaxDeadlineMs)
+	return cmp.Or(checkTime("--deadline", f.Deadline, api.MinDeadlineMs, api.MaxDeadlineMs), checkTime("--max-age", f.MaxAge, 0, api.MostAgeMs))
 }
 
 func (f *questionFlags) validateRepeated(every time.Duration) error {
@@ -44,7 +45,7 @@ func checkTime(flag string, d time.Duration, leastMs, mostMs int64) error {
 
 func (f *questionFlags) request() api.Request {
 	return api.Request{
-		Query: f.Query, Accuracy: f.Accuracy, DeadlineMs: int(f.Deadline.Milliseconds()),
+		Query: f.Query, Accuracy: f.Accuracy, DeadlineMs: int(f.Deadline.Milliseconds()), MaxAgeMs: int(f.MaxAge.Milliseconds()),
 		List: f.List || len(f.Show) > 0 && query.TakesList(f.Query), Show: f.Show, SkipOutOfService: f.SkipOutOfService, Client: f.Client,
 	}
 }

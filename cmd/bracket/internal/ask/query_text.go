@@ -36,6 +36,9 @@ func describeReply(r *api.Reply) string {
 	if r.InstantMs != 0 {
 		fmt.Fprintf(&text, "; as of %s", time.UnixMilli(r.InstantMs).Format(replyTimeLayout))
 	}
+	if r.InstantAgeMs != 0 {
+		fmt.Fprintf(&text, ", at most %v ago", time.Duration(r.InstantAgeMs)*time.Millisecond)
+	}
 	if r.ID != "" && r.ID != api.Unnamed {
 		fmt.Fprintf(&text, "; id %s", r.ID)
 	}

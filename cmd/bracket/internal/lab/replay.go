@@ -13,6 +13,7 @@ import (
 
 type replayCommand struct {
 	gridFlags
+	ageFlags
 	Policy       string        `help:"Policy to run instead of the default." placeholder:"NAME"`
 	Until        time.Duration `help:"Leave out the queries from this time on, such as 60s."`
 	ExplainEvery int           `help:"Have one reply in N explained, so that stale readings can be found." placeholder:"N"`
@@ -31,7 +32,7 @@ type replayCommand struct {
 }
 
 func (c *replayCommand) Run(ctx context.Context) (err error) {
-	w, err := c.choose(0, c.Until)
+	w, err := c.aged(c.choose(0, c.Until))
 	if err != nil {
 		return err
 	}

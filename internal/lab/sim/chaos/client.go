@@ -23,6 +23,8 @@ type call struct {
 	question *query.Question
 	sent     time.Duration
 	done     bool
+	// firstLeft is when the first reply left any server.
+	firstLeft time.Duration
 	// floor is what its reply may not be older than.
 	floor floor
 }
@@ -62,7 +64,7 @@ func (w *World) Record(number uint64) check.Record { return w.Records[number] }
 
 // begin records a query. A mistake is done at once, since no node is asked it.
 func (w *World) begin(client Client, request api.Request) *call {
-	c := &call{number: uint64(len(w.Records)), client: client, request: request, sent: w.Now(), floor: w.floor.clone()}
+	c := &call{number: uint64(len(w.Records)), client: client, request: request, sent: w.Now(), firstLeft: forever, floor: w.floor.clone()}
 	record := check.Record{Sent: w.Now(), Request: request}
 	var err error
 	if c.question, err = w.catalog.Check(&c.request); err != nil {

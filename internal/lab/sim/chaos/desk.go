@@ -76,6 +76,7 @@ func (l *life) outcome(c *call, q *desk.Query, question *query.Question) *api.Re
 	if reply.Version == 0 && !l.stoodStill {
 		w.checkBasis(c, l.desk.Grounds(l.now(), q.Received).AfterBarrier().Refusal(question))
 	}
+	c.firstLeft = min(c.firstLeft, w.Now())
 	delete(w.bases, fallback)
 	delete(l.fallbacks, ticket)
 	delete(l.unanswered, ticket)

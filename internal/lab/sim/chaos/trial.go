@@ -42,6 +42,8 @@ const (
 	TerseSeeds = 10_000_000_000_000
 	// CrowdSeeds may be added last. A query or two are then a crowd, and a few reports a flood.
 	CrowdSeeds = 100_000_000_000_000
+	// AgedSeeds may be added to any seed. Some or all of its queries then have a max_age_ms.
+	AgedSeeds = 1_000_000_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -56,6 +58,8 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 
 // trial takes away the distance between the centres if they are to be sideBySide.
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
+	age := agesOf(seed)
+	seed %= AgedSeeds
 	crowded := seed >= CrowdSeeds
 	seed %= CrowdSeeds
 	terse := seed >= TerseSeeds
@@ -159,7 +163,7 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 			if w.Now() >= healed {
 				server = oneOf(d, w.Members()...)
 			}
-			request := shape(question)
+			request := age(shape(question))
 			if edited {
 				request.SkipOutOfService = d.IntN(4) == 0
 				if _, err := w.catalog.Resolve(request.Query, request.SkipOutOfService); err != nil {

@@ -53,6 +53,8 @@ type term struct {
 	first, last int64
 	// Its station's clock was taken to read from earliest to latest.
 	earliest, latest clock.Time
+	// ignores is empty, or else what the store knew of a later time and the term does not allow for.
+	ignores string
 }
 
 // basis is what a round's bounds were computed from. A reply's own explanation will not do, since that is read afresh.
@@ -71,7 +73,7 @@ func (b *basis) Tallied(view evidence.View, sensors []int32) {
 		have, restsOn, seq := view.At(sensor)
 		t, station := term{}, b.store.Station(b.store.StationOf(sensor))
 		if limits := b.store.Inventory.List()[sensor].Limits; have.Lo > limits.Lo || have.Hi < limits.Hi {
-			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.Of(sensor).First, view.Of(sensor).Last, 0, 0}
+			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.Of(sensor).First, view.Of(sensor).Last, 0, 0, ignored(b.store.Sensor(sensor), view.Of(sensor).Last, have)}
 			// A lower bound means nothing beyond the station's last word, since the clock may have stood still from then on.
 			t.earliest, t.latest = view.Clock()
 			t.earliest = min(t.earliest, station.Vouched)
@@ -129,7 +131,7 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 	}
 	w.floor.inventory = max(w.floor.inventory, reply.InventoryVersion)
 	w.editions.shown(w.Now(), reply.InventoryVersion)
-	from, until := c.sent, w.Now()
+	from, until := w.opens(c, reply), w.Now()
 	for _, b := range parts {
 		if b.life != nil && reply.InventoryVersion != b.inventory {
 			breachf("wrong inventory: version %d was named, and %d used", reply.InventoryVersion, b.inventory)
@@ -139,6 +141,8 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 	}
 	if from > until {
 		breachf("no instant: one term is of %v or later, and another of %v or earlier", from, until)
+	} else if until < c.sent {
+		checkNewest(parts, breachf)
 	}
 }
 
@@ -179,7 +183,7 @@ func (w *World) checkSensors(c *call, reply *api.Reply, bases []basis, breachf f
 
 // checkTerms holds each to promises 3 and 4, and returns the times between which all were current.
 func (w *World) checkTerms(c *call, b *basis, breachf func(format string, args ...any)) (from, until time.Duration) {
-	from, until = c.sent, w.Now()
+	from, until = -forever, w.Now()
 	for _, index := range slices.Sorted(maps.Keys(b.terms)) {
 		t, id := b.terms[index], b.rows[index].ID
 		if t.report == (report{}) {

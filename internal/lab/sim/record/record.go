@@ -26,7 +26,7 @@ type Report struct {
 
 // Ack is the report as the checker takes it.
 func (r Report) Ack() check.Ack {
-	return check.Ack{At: r.Acked, Sensor: r.Sensor, Incarnation: r.Incarnation, Seq: r.Seq}
+	return check.Ack{At: r.Acked, Sensor: r.Sensor, Incarnation: r.Incarnation, Seq: r.Seq, Sample: r.Sample}
 }
 
 // Writer appends reports to a file, each as its fields in order, little-endian. Goroutines may share it.

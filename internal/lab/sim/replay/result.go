@@ -130,6 +130,7 @@ func (r *Result) Print(out io.Writer) error {
 	fmt.Fprintf(table, "A plain stream would carry %.0f bytes a second. With TLS, the links' %.0f messages would take %.0f.\n\n",
 		r.StreamBytes, float64(spent.Messages)/seconds, float64(spent.Bytes+sim.RecordBytes*spent.Messages)/seconds)
 	r.printReplies(table)
+	r.printAged(table)
 	r.printServerFaults(table)
 	fmt.Fprintf(table, "\n%d double probes; %d queries got no reply from the engine in time\n", r.Seconds[len(r.Seconds)-1].DoubleProbes, r.Unanswered)
 	if r.timed {

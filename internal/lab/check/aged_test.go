@@ -1,0 +1,66 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+func aged(maxAgeMs int, instantAgeMs int64) func(*Record) {
+	return func(r *Record) { r.Request.MaxAgeMs, r.Reply.InstantAgeMs = maxAgeMs, instantAgeMs }
+}
+
+func TestEachRuleOfOlderInstants(t *testing.T) {
+	// a is 17 from 7 s until 8 s, and then 18.
+	const a = `sum(load{id="a"})`
+	explainingA := func(seq uint32, low, high float64) func(*Record) {
+		return func(r *Record) {
+			explaining(1, seq, low, high)(r)
+			r.Reply.Explain[0].Sensor = "a"
+		}
+	}
+	acked := []Ack{{At: 9050 * ms, Incarnation: 1, Seq: 2, Sample: 9}}
+	cutC := []workload.Fault{{Kind: workload.Cut, At: 10 * time.Second, For: 20 * time.Second, Sensors: []string{"c"}}}
+	for _, c := range []struct {
+		name, want string
+		record     Record
+		run        Run
+	}{
+		{"true within its age", "", asked(9900, a, 0, 17, 17, sensors(1), aged(2000, 2000)), Run{}},
+		{"older than was allowed", "wrong", asked(9900, a, 0, 17, 17, sensors(1), aged(1900, 2000)), Run{}},
+		{"older than it says", "wrong", asked(9900, a, 0, 17, 17, sensors(1), aged(2000, 1900)), Run{}},
+		{"silent about its age", "wrong", asked(9900, a, 0, 19, 19, sensors(1), aged(2000, 0)), Run{}},
+		{"an age that nobody asked for", "wrong", asked(9900, a, 0, 19, 19, sensors(1), aged(0, 5)), Run{}},
+		{"refusal about an earlier instant", "wrong", asked(9900, a, 0, 16, 17, sensors(1), aged(2000, 2000), refused(api.TooSlow)), Run{}},
+		{"widened to the newest report", "", asked(9900, a, 5, 17, 19, aged(2000, 2000), explainingA(2, 17, 19)), Run{Acks: acked}},
+		{"from an older report", "stale", asked(9900, a, 5, 17, 19, aged(2000, 2000), explainingA(1, 17, 19)), Run{Acks: acked}},
+		{"not widened to the report that it names", "stale", asked(9900, a, 5, 17, 18, aged(2000, 2000), explainingA(2, 17, 18)), Run{Acks: acked}},
+		{"from before a sensor was lost", "dropped", asked(18100, "sum(load)", 5, 90, 91, aged(60_000, 10_000)), Run{Faults: cutC}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			run := smallRun(t, c.record)
+			run.Acks, run.Faults = c.run.Acks, c.run.Faults
+			var kinds []string
+			result := Judge(run)
+			for _, o := range result.Offences {
+				kinds = append(kinds, o.Kind)
+			}
+			if got := strings.Join(kinds, ","); got != c.want {
+				t.Errorf("found %q, want %q\n%v", got, c.want, result)
+			}
+		})
+	}
+}
+
+func TestInstantIsNeverBeforeItsInventory(t *testing.T) {
+	for from, wrong := range map[time.Duration]int{7900 * ms: 0, 8000 * ms: 1} {
+		run := smallRun(t, asked(9900, `sum(load{id="a"})`, 0, 17, 17, sensors(1), aged(5000, 5000)))
+		run.Editions = []Edition{{Inventory: run.Inventory, Truth: run.Truth, From: from, Until: never}}
+		if r := Judge(run); r.Wrong != wrong {
+			t.Errorf("with an inventory from %v, %d replies were wrong, want %d", from, r.Wrong, wrong)
+		}
+	}
+}
