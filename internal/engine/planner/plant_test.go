@@ -27,6 +27,8 @@ type plant struct {
 	events   map[clock.Time][]func()
 	// stood is how long the stations' clocks have lately stood still, all together.
 	stood time.Duration
+	// barrierTakes is how far the confirmed instant is behind.
+	barrierTakes time.Duration
 	// ticked, unless it is nil, is called after each tick.
 	ticked func()
 	// timer times the ticks.
@@ -242,7 +244,7 @@ func (p *plant) run(d time.Duration) {
 
 func (p *plant) tick() (behind bool) {
 	began := p.timer()
-	behind = p.Tick(p.now, evidence.Instant{At: p.now}, p.now)
+	behind = p.Tick(p.now, evidence.Instant{At: p.now.Add(-p.barrierTakes)}, p.now)
 	took := p.timer() - began
 	p.planning, p.longestTick = p.planning+took, max(p.longestTick, took)
 	for _, probe := range p.Requests.Probes {

@@ -9,6 +9,16 @@ var crowdBugs = []bug{
 		inCrowds,
 	},
 	{
+		"a crowd's instant moves past the barrier to the middle of its sample",
+		[]edit{{"engine/planner/boundary.go", "min(p.confirmed.At, at.Add(furthest),", "min(at.Add(furthest),"}},
+		test("engine/planner", "TestCrowdsInstantStaysBehindTheBarrier"),
+	},
+	{
+		"a lane that waits out a boundary does not wait for the barrier",
+		[]edit{{"engine/planner/boundary.go", "return p.confirmed.At < l.clearAt", "return now < l.clearAt"}},
+		test("engine/planner", "TestCrowdsInstantStaysBehindTheBarrier"),
+	},
+	{
 		"a lane keeps the instant of a boundary that it once waited for",
 		[]edit{{"engine/planner/boundary.go", "if at >= l.unclearAt {\n\t\treturn max(at, l.clearAt)", "if l.clearAt > -clock.Never {\n\t\treturn l.clearAt"}},
 		inCrowds,
