@@ -84,6 +84,42 @@ func TestAMarginAndAnAcknowledgementOutlastTheServersButNotTheHold(t *testing.T)
 	}
 }
 
+func TestANoInsideAMarginOutlastsARestartOfOneServerButNotOfAll(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, true)
+	stop := s.startFieldWith(1)
+	s.do(1, "PUT /v1/questions/peak", `{"query": "max(load) > 8", "every_ms": 200, "clear_margin": 2}`, nil)
+	s.do(1, "PUT /v1/questions/near", `{"query": "max(load) > 6", "every_ms": 200}`, nil)
+	s.do(1, "PUT /v1/questions/meters", `{"query": "count(load > 8) > 0", "every_ms": 200, "clear_margin": 2, "each": true}`, nil)
+	everywhere := func(question, name string, state api.State) {
+		for n := range s.configs {
+			s.awaitPart(n, question, name, state)
+		}
+	}
+	everywhere("peak", "", api.StateNo)
+	everywhere("meters", "", api.StateNo)
+	stop()
+	stop = s.startFieldWith(7)
+	everywhere("near", "", api.StateHolds)
+	for n := range s.configs {
+		s.stop(n)
+		s.start(n)
+		s.awaitReady(n)
+		everywhere("peak", "", api.StateNo)
+		everywhere("meters", "", api.StateNo)
+	}
+	s.stopAll()
+	for n := range s.configs {
+		s.start(n)
+	}
+	everywhere("meters", "c", api.StateUnknown)
+	everywhere("meters", "", api.StateNo)
+	everywhere("peak", "", api.StateUnknown)
+	stop()
+	s.startFieldWith(1)
+	everywhere("peak", "", api.StateNo)
+}
+
 func TestAMistakenAlarmIsRefusedAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, false)

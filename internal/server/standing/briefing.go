@@ -109,7 +109,7 @@ func (b *Scheduler) isNeeded(now clock.Time, c Condition) bool {
 	return c.Ready && (b.isMajority(inReach) || c.Sure && len(b.entries) == 0)
 }
 
-// assumeANo ends every run where the wait for this server began. Until then, earlier members may have agreed on a no.
+// assumeANo ends every run where the wait for this server began. Until then, earlier members may have agreed on a no, or on a hold.
 func (b *Scheduler) assumeANo() {
 	for _, e := range b.entries {
 		if e.isDecision() {
@@ -132,6 +132,7 @@ func (b *Scheduler) recall(e *entry, told *result) *result {
 	}
 	both := b.blank(max(latest.askedBy, told.askedBy))
 	both.Runs, both.Uncleared = maps.Clone(latest.Runs), union(e.alarmsOn(latest), e.alarmsOn(told))
+	both.Off = latest.Off
 	for group := range both.Runs {
 		if _, yes := told.Runs[group]; !yes {
 			delete(both.Runs, group)

@@ -90,10 +90,82 @@ func (z *Finding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Names) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.AllBut)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Listed)))
+	for za0001 := range z.Listed {
+		o = msgp.AppendString(o, z.Listed[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Names) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.AllBut, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllBut")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed")
+			return
+		}
+		if cap(z.Listed) >= int(zb0002) {
+			z.Listed = (z.Listed)[:zb0002]
+		} else {
+			z.Listed = make([]string, zb0002)
+		}
+		for za0001 := range z.Listed {
+			z.Listed[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Listed", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Names) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Listed {
+		s += msgp.StringPrefixSize + len(z.Listed[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt(o, z.Server)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendInt64(o, z.Asked)
@@ -137,6 +209,20 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Findings", za0006)
 			return
 		}
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Off.AllBut)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Off.Listed)))
+	for za0007 := range z.Off.Listed {
+		o = msgp.AppendString(o, z.Off.Listed[za0007])
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Beyond.AllBut)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Beyond.Listed)))
+	for za0008 := range z.Beyond.Listed {
+		o = msgp.AppendString(o, z.Beyond.Listed[za0008])
 	}
 	return
 }
@@ -358,6 +444,100 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Off")
+			return
+		}
+		for zb0008 > 0 {
+			z.Off.AllBut, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Off", "AllBut")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Off", "Listed")
+				return
+			}
+			if cap(z.Off.Listed) >= int(zb0009) {
+				z.Off.Listed = (z.Off.Listed)[:zb0009]
+			} else {
+				z.Off.Listed = make([]string, zb0009)
+			}
+			for za0007 := range z.Off.Listed {
+				z.Off.Listed[za0007], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Off", "Listed", za0007)
+					return
+				}
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			for ; zb0008 > 0; zb0008-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Beyond")
+			return
+		}
+		for zb0010 > 0 {
+			z.Beyond.AllBut, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Beyond", "AllBut")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Beyond", "Listed")
+				return
+			}
+			if cap(z.Beyond.Listed) >= int(zb0011) {
+				z.Beyond.Listed = (z.Beyond.Listed)[:zb0011]
+			} else {
+				z.Beyond.Listed = make([]string, zb0011)
+			}
+			for za0008 := range z.Beyond.Listed {
+				z.Beyond.Listed[za0008], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Beyond", "Listed", za0008)
+					return
+				}
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			for ; zb0010 > 0; zb0010-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -372,7 +552,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size
+	s = 3 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size
 	if z.Reply == nil {
 		s += msgp.NilSize
 	} else {
@@ -398,6 +578,14 @@ func (z *Outcome) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0006 := range z.Findings {
 		s += z.Findings[za0006].Msgsize()
+	}
+	s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0007 := range z.Off.Listed {
+		s += msgp.StringPrefixSize + len(z.Off.Listed[za0007])
+	}
+	s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0008 := range z.Beyond.Listed {
+		s += msgp.StringPrefixSize + len(z.Beyond.Listed[za0008])
 	}
 	return
 }

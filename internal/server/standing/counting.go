@@ -1,7 +1,6 @@
 package standing
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,8 +12,6 @@ import (
 const (
 	// A server that returns needs catchUpFor to hear of the transitions that it missed.
 	catchUpFor = 2 * time.Second
-	// It needs an election to learn what the log has. One that takes longer than electionWait may never come, as with full disks.
-	electionWait = 10 * time.Second
 	// One that is no longer ready gives its counts for countsLast, since it may be the only one that can be scraped.
 	countsLast   = 2 * time.Minute
 	removalLasts = 10 * time.Minute
@@ -26,15 +23,12 @@ type counting struct {
 	book *alarms.Book
 	// It was last ready, and had caught up, at caughtUpAt.
 	caughtUpAt, tellAt, forgetAt clock.Time
-	// logs is the last Condition.LogsAlarms, and sureAt when it was last Sure.
-	logs   bool
-	sureAt clock.Time
 	// removed is when each question went that this server has lately seen go.
 	removed map[string]clock.Time
 }
 
 func newCounting() counting {
-	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, false, -clock.Never, map[string]clock.Time{}}
+	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, map[string]clock.Time{}}
 }
 
 // countTransitions takes a result that is being shown.
@@ -70,26 +64,9 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 	}
 }
 
-func (b *Scheduler) noteUncounted(e *entry, r *result) {
-	before := e.uncounted
-	e.uncounted = nil
-	for _, group := range r.Uncleared {
-		if b.book.Find(e.question.Name, group).IsOn() {
-			continue
-		}
-		if e.uncounted == nil {
-			e.uncounted = map[string]clock.Time{}
-		}
-		e.uncounted[group] = cmp.Or(before[group], b.tickedAt)
-	}
-}
-
 // tendAlarms is a tick's part in them.
 func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
 	b.book.Use(now, c.Alarms)
-	if b.logs = c.LogsAlarms; c.Sure {
-		b.sureAt = now
-	}
 	if !c.Ready {
 		return
 	}
@@ -110,25 +87,6 @@ func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
 	if b.tellAt = now.Add(postEvery); work.Alarms != nil {
 		b.tellAt = now.Add(alarms.TellEvery)
 	}
-}
-
-// awaitsLog reports whether a question's holds are shown only once they have settled. Inside a margin, nothing would raise a lost one again.
-func (b *Scheduler) awaitsLog(e *entry) bool {
-	return b.logs && e != nil && e.question.ClearMargin != 0
-}
-
-// shownAlarm gives an alarm as users may know it.
-func (b *Scheduler) shownAlarm(question, group string) alarms.Alarm {
-	if b.awaitsLog(b.byName[question]) {
-		return b.book.Settled(question, group)
-	}
-	return b.book.Find(question, group)
-}
-
-// isCatchingUp reports whether this server has yet to learn of the holds that it missed while it was away.
-func (b *Scheduler) isCatchingUp(now clock.Time) bool {
-	back := now.Sub(b.backAt)
-	return len(b.servers) > 1 && back < catchUpFor || b.logs && b.sureAt < b.backAt && back < electionWait
 }
 
 // HearAlarms takes another server's Work.Alarms.
@@ -158,10 +116,8 @@ func (b *Scheduler) Alarms(now clock.Time) AlarmReport {
 	}
 	news, ended := b.book.Report(heldSince)
 	if b.caughtUpAt < now.Add(-lostAfter) {
-		return AlarmReport{News: news} // Its holds may never settle.
+		return AlarmReport{News: news}
 	}
-	// The count before an unsettled hold is left out too, since monitoring would take an old end for a brief hold.
-	news = slices.DeleteFunc(news, func(a alarms.Alarm) bool { return a.IsOn() && !b.shownAlarm(a.Question, a.Group).IsOn() })
 	return AlarmReport{news, ended, slices.Collect(maps.Keys(b.removed))}
 }
 

@@ -50,7 +50,7 @@ func (r *Round) sensorSides(waning bool) (sides []Side) {
 // verdictsOf gives a count's verdict on some sensors. One that it does not name fails, unless it was skipped or the lists are not whole.
 func verdictsOf(count *api.Reply, sensors iter.Seq[string]) map[string]api.Verdict {
 	unnamed, verdicts := api.Unknown, map[string]api.Verdict{}
-	if float64(len(count.Certain)+len(count.Possible)) >= count.High {
+	if listsAreWhole(count) {
 		unnamed = api.No
 	}
 	for id := range sensors {
@@ -69,9 +69,21 @@ func verdictsOf(count *api.Reply, sensors iter.Seq[string]) map[string]api.Verdi
 	return verdicts
 }
 
+func listsAreWhole(count *api.Reply) bool {
+	return float64(len(count.Certain)+len(count.Possible)) >= count.High
+}
+
+// failing gives the sensors that certainly fail a count, or none if the rest are too many to have places.
+func failing(count *api.Reply) Names {
+	if !listsAreWhole(count) || len(count.Certain)+len(count.Possible) > MaxGroups {
+		return Names{}
+	}
+	return allBut(union(slices.Concat(count.Certain, count.Possible, count.Skipped), []string{""}))
+}
+
 func (s Side) isBounded() bool { return s.Reply != nil && !s.Reply.Unbounded() }
 
-// choose gives places to the alarms that are on, then to those that are waiting, and then to the sensors furthest past the limit.
+// choose gives places to the alarms that are on, then to those that are waiting, then to the sensors furthest past the limit, and then to those in doubt.
 func (r *Round) choose(count *api.Reply) map[string]bool {
 	chosen := map[string]bool{}
 	add := func(ids ...string) {
@@ -93,7 +105,9 @@ func (r *Round) choose(count *api.Reply) map[string]bool {
 		add(listed.ID)
 	}
 	add(count.Certain...)
-	add(count.Possible...)
+	if add(count.Possible...); !r.doubted.AllBut {
+		add(slices.DeleteFunc(slices.Clone(r.doubted.Listed), func(id string) bool { return id == "" })...)
+	}
 	return chosen
 }
 
@@ -106,7 +120,9 @@ func (r *Round) weighSensors(sides []Side) {
 	beyond, values := verdicts, map[string]api.Listed{}
 	if r.Question.ClearMargin > 0 {
 		if beyond = nil; len(sides) > 1 && sides[1].isBounded() {
-			beyond = verdictsOf(sides[1].Reply, slices.Values(r.on))
+			if beyond = verdictsOf(sides[1].Reply, maps.Keys(verdicts)); r.doubted.AllBut {
+				r.beyond = failing(sides[1].Reply)
+			}
 		}
 	}
 	for _, side := range slices.Backward(sides) {

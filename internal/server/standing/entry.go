@@ -39,9 +39,7 @@ type entry struct {
 	counted   *result
 	// inherited is the alarms that were on before an edit which kept the query.
 	inherited []string
-	// uncounted has the groups that the shown result has as uncleared, though the book does not, and since when.
-	// Either their count is on its way, or the round in which they held was never shown.
-	uncounted map[string]clock.Time
+	prior     prior
 	// noesShown has, for each other server, the Asked of its last noes that were shown here, and may yet be unrecorded.
 	noesShown  map[int][]int64
 	unrecorded []unrecorded
@@ -75,7 +73,7 @@ func (e *entry) subject() uint64 {
 func (e *entry) restoreReply(bare *result) bool {
 	for _, r := range append([]*result{e.latest, e.shown}, e.passedOver...) {
 		if bare.sameRound(r) {
-			bare.Reply, bare.Uncleared, bare.Cleared, bare.Findings = r.Reply, r.Uncleared, r.Cleared, r.Findings
+			bare.Reply, bare.Uncleared, bare.Cleared, bare.Findings, bare.Beyond = r.Reply, r.Uncleared, r.Cleared, r.Findings, r.Beyond
 			return true
 		}
 	}

@@ -141,7 +141,7 @@ func (b *Scheduler) resultsFor(now clock.Time, server int, p *peer) (results []R
 	add := func(e *entry, r *result, bare bool) {
 		posted := Result{e.digest, r.Outcome, now.Sub(r.askedBy), now.Sub(r.asked), bare, r.sameRound(e.shown) && b.current(now, e), e.noesShown[server]}
 		if bare {
-			posted.Reply, posted.Uncleared, posted.Cleared, posted.Findings = nil, nil, nil, nil
+			posted.Reply, posted.Uncleared, posted.Cleared, posted.Findings, posted.Beyond = nil, nil, nil, nil, Names{}
 		}
 		results = append(results, posted)
 	}
@@ -232,9 +232,6 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.T
 	if dated && (!p.dated || post.Serial != p.last.Serial+1) {
 		p.gaps++
 		b.postSoon()
-	}
-	if slices.Contains(post.Hears, b.self) && (p.isSilent(now) || !slices.Contains(p.last.Hears, b.self)) {
-		b.book.Retell()
 	}
 	p.behind = p.behind || p.last.Edition != post.Edition || b.mayHaveMissed(p.last.Hears, post.Hears)
 	p.last, p.heardAt, p.dated = *post, now, dated

@@ -34,7 +34,9 @@ func differs(before, after *result) bool {
 
 func (b *Scheduler) hold(e *entry, r *result) {
 	if b.briefed && !r.isBlank() {
-		r.Holders = union(r.Holders, []int{b.self})
+		if r.Holders = union(r.Holders, []int{b.self}); e.needsPrior() {
+			r.Off = r.offAfter(e.prior.off)
+		}
 	}
 	r.Agreed = r.Agreed || b.isMajority(r.Holders)
 	r.Recorded = r.Recorded || r.Server == b.self && e.mayShow(r)
@@ -58,7 +60,6 @@ func (b *Scheduler) show(e *entry, r *result) {
 	}
 	e.countHolds(r)
 	b.countTransitions(e, r)
-	b.noteUncounted(e, r)
 	e.passedOver = slices.DeleteFunc(e.passedOver, func(other *result) bool { return !other.isAfter(r) })
 	e.shown, e.newestAt = r, max(e.newestAt, r.asked)
 }

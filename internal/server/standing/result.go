@@ -44,6 +44,7 @@ func (r *result) isAfter(other *result) bool { return other == nil || r.since(ot
 func (r *result) cutTo(earlier *result, unseenStop, deadline time.Duration) *result {
 	cut := *r
 	if earlier != nil {
+		cut.Off = r.offAfter(earlier.Off)
 		since, cloned := r.since(earlier), false
 		if !r.sameClock(earlier) {
 			since = max(since-unseenStop, min(since, 0))
@@ -76,6 +77,7 @@ func (r *result) with(same *result) *result {
 	both := r.cutTo(same, 0, math.MaxInt64)
 	both.Holders, both.asked, both.askedBy = union(r.Holders, same.Holders), max(r.asked, same.asked), min(r.askedBy, same.askedBy)
 	both.Recorded, both.Agreed, both.Clear = r.Recorded || same.Recorded, r.Agreed || same.Agreed, min(r.Clear, same.Clear)
+	both.Off = r.offWith(same)
 	return both
 }
 

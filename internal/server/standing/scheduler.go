@@ -97,6 +97,9 @@ type Scheduler struct {
 	entries       []*entry // in the order of questions
 	byName        map[string]*entry
 	byDigest      map[uint64]*entry
+	// wasSure says that this start has been Sure, and listWasSure that it had been before it fetched questions.
+	// No earlier start can then have known a question that comes later.
+	wasSure, listWasSure bool
 	// servers includes this one. It is sorted, and nil until this server knows the others.
 	servers []int
 	peers   map[int]*peer
@@ -137,6 +140,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	questions := latest()
+	defer func() { b.listWasSure = b.wasSure }()
 	if len(questions) == len(b.questions) && (len(questions) == 0 || &questions[0] == &b.questions[0]) {
 		return
 	}
@@ -148,7 +152,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 		e := before[q.Name]
 		if e == nil || !e.question.Equal(q) {
 			e = newEntry(q)
-			e.own = first(e.hash, b.asking) == b.self
+			e.own, e.prior = first(e.hash, b.asking) == b.self, b.priorAfter(before[q.Name])
 			if old := before[q.Name]; old != nil {
 				e.succeed(old)
 			}
@@ -172,7 +176,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	if now.Sub(b.tickedAt) > pausedAfter {
 		b.readySince = clock.Never
 	}
-	b.wokeAt = b.awakeSince(now)
+	b.wokeAt, b.wasSure = b.awakeSince(now), b.wasSure || c.Sure
 	if b.tickedAt, b.readySince = now, min(b.readySince, now); !c.Ready {
 		b.readySince = clock.Never
 	}
@@ -240,7 +244,7 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	e.begun = false
 	made := &result{Outcome{Server: b.self, Start: b.start, Asked: int64(r.asked), Reply: reply}, r.asked.Add(-b.losses.Since(r.asked)), r.asked}
 	if r.weighing != nil {
-		made.Cleared, made.Findings = r.cleared, r.findings
+		made.Cleared, made.Findings, made.Beyond = r.cleared, r.findings, r.beyond
 	}
 	if reply != nil && !made.saysNo() {
 		b.records = append(b.records, record)
@@ -252,7 +256,7 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 		made.Reply, problem = nil, errTooManyGroups
 	}
 	if made.Reply == nil {
-		made.Problem, made.Cleared, made.Findings = problem.Error(), nil, nil
+		made.Problem, made.Cleared, made.Findings, made.Beyond = problem.Error(), nil, nil, Names{}
 	} else if made.saysNo() {
 		e.unrecorded = appendRecent(e.unrecorded, unrecorded{made.Asked, record})
 	}
@@ -264,6 +268,7 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	}
 	made.Clear = made.Window // Each holder cuts that, as it does the runs.
 	made.countOn(e, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took)
+	made.claimOff(e)
 	b.take(e, made, b.self)
 }
 

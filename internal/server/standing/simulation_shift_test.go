@@ -28,8 +28,8 @@ type shift struct {
 	// coolAt is when each was last seen cool by any query.
 	coolAt map[string]time.Duration
 	ledger alarms.Ledger
-	// leaderless says that the log takes nothing.
-	leaderless bool
+	// leaderless says that the log takes nothing, diskless that no server saves anything, and calm that no query is refused.
+	leaderless, diskless, calm bool
 	// Until replayedAt the log takes nothing either, and no server has applied it.
 	replayedAt time.Duration
 	// greatest has the highest count that any server has given.
@@ -60,7 +60,7 @@ func (s *shift) reply(request api.Request) *api.Reply {
 	_, after, _ := strings.Cut(request.Query, "> ")
 	limit, _ := strconv.ParseFloat(after[:2], 64)
 	r := &api.Reply{Status: api.Answer, Sensors: len(plant), InstantMs: s.w.now.Milliseconds()}
-	if s.w.now < faultsEnd && s.w.IntN(10) == 0 { // It was overloaded, and lists nothing.
+	if !s.calm && s.w.now < faultsEnd && s.w.IntN(10) == 0 { // It was overloaded, and lists nothing.
 		r.Status, r.High = api.Refusal, float64(len(plant))
 		return r
 	}
@@ -129,18 +129,29 @@ func (s *shift) step() {
 	}
 }
 
+// partOf gives the part that speaks for a sensor.
+func partOf(status api.StandingStatus, id string) (api.Part, bool) {
+	i := slices.IndexFunc(status.Parts, func(p api.Part) bool { return p.Name() == id })
+	if i < 0 && status.Each {
+		i = slices.IndexFunc(status.Parts, func(p api.Part) bool { return p.Name() == "" })
+	}
+	if i < 0 {
+		return api.Part{}, false
+	}
+	return status.Parts[i], true
+}
+
 // look fails a no to an alarm that has been shown, and has not been cool since. It reports whether a hold is shown for the first time.
 // The sensor then falls back inside the margin, where only the servers' memory keeps its alarm on.
 func (s *shift) look(m *machine) (newHold bool) {
 	w := s.w
 	for _, status := range m.Statuses(w.clock(m)) {
 		for _, id := range plant {
-			part, key := status.Parts[len(status.Parts)-1], [2]string{status.Name, id}
-			if i := slices.IndexFunc(status.Parts, func(p api.Part) bool { return p.Name() == id }); i >= 0 {
-				part = status.Parts[i]
-			} else if !status.Each || part.Name() != "" {
+			part, found := partOf(status, id)
+			if !found {
 				continue
 			}
+			key := [2]string{status.Name, id}
 			held := s.held[key]
 			if part.Name() == id && part.Hold > held.number {
 				s.held[key], newHold = shownHold{part.Hold, milliseconds(int(part.RaisedAtMs)), w.now}, true
@@ -168,7 +179,7 @@ func (s *shift) checkEnd() {
 				count, value := s.greatest[[2]string{status.Name, id}], s.values[id]
 				want := api.Part{State: api.StateNo, Hold: count * (count % 2)}
 				switch {
-				case value == dead:
+				case value == dead, value == warm && want.Hold == 0 && part.State == api.StateUnknown: // A hold may have been lost.
 					want.State = api.StateUnknown
 				case value == hot, value == warm && want.Hold != 0:
 					want.State = api.StateHolds
@@ -182,8 +193,9 @@ func (s *shift) checkEnd() {
 }
 
 func (s *shift) carryOver(old, next *Scheduler, now clock.Time) {
-	wall := time.UnixMilli(s.w.now.Milliseconds())
-	next.Load(now, wall, old.Save(wall))
+	if wall := time.UnixMilli(s.w.now.Milliseconds()); !s.diskless {
+		next.Load(now, wall, old.Save(wall))
+	}
 }
 
 func TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults(t *testing.T) {
@@ -193,7 +205,9 @@ func TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults(t *testing.T) {
 		for w.shift = newShift(w); w.now < faultsEnd+18*time.Second && w.mistake == nil; w.step() {
 			w.shift.step()
 		}
-		if w.shift.checkEnd(); w.mistake != nil {
+		w.shift.checkEnd()
+		w.shift.expect("clear of the margin", cool, api.StateNo)
+		if w.shift.expect("back inside it", warm, api.StateNo); w.mistake != nil {
 			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
 		}
 	}
@@ -235,7 +249,7 @@ func TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn(t *testing.T) {
 	}
 }
 
-// crashAll keeps one server away for good. The others come back with what they had saved, and need an election to learn what the log has.
+// crashAll keeps one server away for good. The others come back with what they had saved, and need an election to learn what the log has, which may be slow.
 func (w *world) crashAll(away *machine, disks map[int][]alarms.Saved) {
 	for _, m := range w.machines {
 		m.Scheduler = NewScheduler(m.id, 0)
@@ -243,7 +257,7 @@ func (w *world) crashAll(away *machine, disks map[int][]alarms.Saved) {
 		m.Load(w.clock(m), time.UnixMilli(w.now.Milliseconds()), disks[m.id])
 	}
 	w.links = [maxServer + 1][maxServer + 1]link{}
-	away.stoppedUntil, w.shift.replayedAt = time.Hour, w.now+w.upTo(6*time.Second)
+	away.stoppedUntil, w.shift.replayedAt = time.Hour, w.now+w.upTo(20*time.Second)
 }
 
 func TestAShownHoldOutlastsTheServerThatShowedIt(t *testing.T) {
@@ -264,7 +278,7 @@ func TestAShownHoldOutlastsTheServerThatShowedIt(t *testing.T) {
 				}
 				if w.shift.look(m) && !crashed && w.now > 4*time.Second {
 					w.crashAll(m, disks)
-					crashed, end = true, w.now+13*time.Second
+					crashed, end = true, w.now+23*time.Second
 				}
 			}
 		}

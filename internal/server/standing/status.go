@@ -44,10 +44,7 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 			if e.latches() && b.book.Find(e.question.Name, group.Value).IsOn() && part.State != api.StateUnknown && !e.ends(r, group) {
 				part.State = api.StateHolds
 			}
-			if part.State == api.StateHolds && part.Hold == 0 && b.awaitsLog(e) {
-				part.State = api.StatePending
-			}
-			if part.State == api.StateNo && b.mayLackHold(now, e, r, group) {
+			if part.State == api.StateNo && e.mayBeOn(r, group.Value) {
 				part.State = api.StateUnknown
 			}
 		}
@@ -67,20 +64,9 @@ func (b *Scheduler) status(now clock.Time, e *entry) api.StandingStatus {
 	return s
 }
 
-// mayLackHold reports whether a no may lie inside the margin of an alarm that this server has yet to be told of.
-func (b *Scheduler) mayLackHold(now clock.Time, e *entry, r *result, group api.Group) bool {
-	// The part of a question with each that has no name also speaks for the sensors that its asker did not know to be on.
-	speaksForOthers := e.question.Each && group.Value == ""
-	if e.question.ClearMargin == 0 || e.ends(r, group) && !speaksForOthers {
-		return false
-	}
-	since, uncounted := e.uncounted[group.Value]
-	return uncounted && now.Sub(since) < catchUpFor || b.isCatchingUp(now)
-}
-
 // withRaising goes by the part's own state where the book is a round behind it.
 func (b *Scheduler) withRaising(e *entry, part api.Part) api.Part {
-	alarm := b.shownAlarm(e.question.Name, part.Name())
+	alarm := b.book.Find(e.question.Name, part.Name())
 	if alarm.Transitions > 0 && e.isDecision() && (alarm.IsOn() || part.State != api.StateHolds) {
 		part.RaisedAtMs, part.Cleared = alarm.RaisedAtMs(), !alarm.IsOn() || part.State == api.StateNo
 	}
@@ -89,7 +75,7 @@ func (b *Scheduler) withRaising(e *entry, part api.Part) api.Part {
 
 func (b *Scheduler) unknownPart(e *entry, name string) api.Part {
 	part := api.Part{Group: name, State: api.StateUnknown, TimesHeld: e.timesHeld[name]}
-	if alarm := b.shownAlarm(e.question.Name, name); alarm.IsOn() {
+	if alarm := b.book.Find(e.question.Name, name); alarm.IsOn() {
 		part.Hold = alarm.Transitions
 	}
 	if e.question.Each {

@@ -139,7 +139,7 @@ func (b *Scheduler) startAfresh() {
 	b.forgetPeers()
 	for _, e := range b.entries {
 		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
-		e.inherited = nil
+		e.inherited, e.prior = nil, noPrior
 	}
 	b.endGap(b.tickedAt)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file update.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Update Trip Result Outcome Finding
+//msgp:vartuple Update Trip Result Outcome Finding Names
 //msgp:shim api.Reply as:string using:toJSON/fromJSON[api.Reply] mode:convert
 
 // Update is what one server posts to another. It may be lost.
@@ -91,6 +91,16 @@ type Outcome struct {
 	Cleared []string
 	// Findings takes the place of the reply's groups if it has each.
 	Findings []Finding
+	// Off is the alarms that are known to be off, if the question has a margin. Like Runs, it includes the cuts of Holders.
+	Off Names
+	// Beyond is the sensors that are clear of the margin, in a round with each that began with nearly all in doubt.
+	Beyond Names
+}
+
+// Names is a set of groups or sensors: those that are listed, in order, or else all but those.
+type Names struct {
+	AllBut bool
+	Listed []string
 }
 
 // Finding is the verdict on one sensor, with its value. The one with no name is on the other Sensors, with the number of them that pass.

@@ -2,6 +2,7 @@ package standing
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"halden.example/bracket/api"
@@ -42,12 +43,15 @@ type weighing struct {
 	on     []string
 	before map[string]api.Verdict
 	turn   int
-	limits Limits
+	// doubted is the other alarms that were not known to be off.
+	doubted Names
+	limits  Limits
 	// inside has the comparison of each side query of a question without each.
 	inside []query.Comparison
 	// These are for its Outcome.
 	cleared  []string
 	findings []Finding
+	beyond   Names
 }
 
 // latches reports whether an alarm may outlast a no. Only Outcome.Cleared then ends one.
@@ -63,21 +67,31 @@ func (b *Scheduler) beginWeighing(e *entry) *weighing {
 		for _, part := range e.parts(e.latest) {
 			w.before[part.Value] = part.Verdict
 		}
+		if e.question.ClearMargin > 0 {
+			w.doubted = e.latest.Off.or(only(w.on)).not()
+		}
 	}
 	return w
 }
 
+// watched gives the alarms whose margins matter: those that are on, and those in doubt that had a part.
+func (w *weighing) watched() []string {
+	return union(w.on, slices.DeleteFunc(slices.Collect(maps.Keys(w.before)), func(name string) bool { return !w.doubted.has(name) }))
+}
+
 // NeedsLimits reports whether Sides must be given any.
-func (r *Round) NeedsLimits() bool { return r.weighing != nil && !r.Question.Each && len(r.on) > 0 }
+func (r *Round) NeedsLimits() bool {
+	return r.weighing != nil && !r.Question.Each && len(r.watched()) > 0
+}
 
 // Sides gives the queries to ask along with the question. A margin is asked about only for an alarm that has ceased to say yes.
 func (r *Round) Sides(limits Limits) (sides []Side) {
 	if r.weighing == nil {
 		return nil
 	}
-	waning := slices.DeleteFunc(slices.Clone(r.on), func(name string) bool { return r.before[name] == api.Yes })
+	waning := slices.DeleteFunc(r.watched(), func(name string) bool { return r.before[name] == api.Yes })
 	if r.Question.Each {
-		return r.sensorSides(len(waning) > 0)
+		return r.sensorSides(len(waning) > 0 || r.doubted.AllBut || len(r.doubted.Listed) > 0)
 	}
 	r.limits = limits
 	for _, group := range waning {
@@ -125,7 +139,7 @@ func (r *Round) weighGroups(reply *api.Reply, sides []Side) {
 		}
 	}
 	for _, g := range Groups(reply) {
-		if limit, known := r.limits.ByGroup[g.Value]; known && g.Verdict == api.No && has(r.on, g.Value) {
+		if limit, known := r.limits.ByGroup[g.Value]; known && g.Verdict == api.No && (has(r.on, g.Value) || r.doubted.has(g.Value)) {
 			inside := limit.Inside(r.Question.ClearMargin)
 			if noes[inside][g.Value] || inside.Decide(interval.Interval{Lo: g.Low, Hi: g.High}) == api.No {
 				r.cleared = append(r.cleared, g.Value)

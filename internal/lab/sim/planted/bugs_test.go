@@ -165,18 +165,18 @@ var bugs = []bug{
 	},
 	{
 		"a server that has missed a hold says no inside its margin",
-		[]edit{{"server/standing/status.go", "b.mayLackHold(now, e, r, group)", "false"}},
+		[]edit{{"server/standing/status.go", "e.mayBeOn(r, group.Value)", "false"}},
 		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn"),
 	},
 	{
-		"a hold with a margin is shown before the log has it",
-		[]edit{{"server/standing/counting.go", "b.book.Settled(", "b.book.Find("}},
+		"servers that have all restarted take every alarm for off",
+		[]edit{{"server/standing/briefing.go", "blank.Uncleared = e.alarmsOn(e.latest)", "blank.Off, e.prior.off = allBut(nil), allBut(nil)"}},
 		test("server/standing", "TestAShownHoldOutlastsTheServerThatShowedIt"),
 	},
 	{
-		"a server says no inside a margin before it knows what the log has",
-		[]edit{{"server/standing/counting.go", "b.sureAt < b.backAt", "false"}},
-		test("server/standing", "TestAShownHoldOutlastsTheServerThatShowedIt"),
+		"an edit takes every alarm for off",
+		[]edit{{"server/standing/doubt.go", "prior{off, b.tickedAt}", "prior{allBut(nil), b.tickedAt}"}},
+		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas"),
 	},
 	{
 		"a refusal that lists no sensor clears their alarms",

@@ -149,19 +149,3 @@ func TestAHoldThatTheLogHasLostIsToldAgain(t *testing.T) {
 		t.Errorf("it told %+v", told)
 	}
 }
-
-func TestAHoldSettlesOnceLoggedOrAfterAWait(t *testing.T) {
-	for name, settle := range map[string]func(*Book){
-		"logged": func(b *Book) { b.Use(2, Ledger{b.Find("q", "g")}) },
-		"no log": func(b *Book) { b.Serve(time.Millisecond) },
-	} {
-		book := NewBook()
-		book.Hold(round(1), "g", 1000)
-		if book.Serve(logWait - time.Millisecond); book.Settled("q", "g").IsOn() {
-			t.Errorf("%s: it settled too soon", name)
-		}
-		if settle(book); !book.Settled("q", "g").IsOn() {
-			t.Errorf("%s: it is still withheld", name)
-		}
-	}
-}

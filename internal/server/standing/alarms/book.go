@@ -11,11 +11,8 @@ import (
 // and after an alarm has been forgotten. No question is asked more often, and monitoring keeps twelve digits.
 const countEveryMs = 100
 
-// logWait is ample for a log that works. Where it does not, the other servers have by then been told of a hold, and saved it.
-const logWait = 2 * time.Second
-
 // Book is one server's alarms: those of the log, and the later transitions that it has counted or been told of.
-// Only Settled waits for the log, and not for long, so an alarm needs neither a leader nor a disk.
+// Nothing waits for the log, so an alarm needs neither a leader nor a disk.
 type Book struct {
 	byQuestion map[string]map[string]*page
 	// unlogged is the alarms of which the log has an earlier word, or none.
@@ -31,8 +28,6 @@ type Book struct {
 type page struct {
 	Alarm
 	logged Alarm
-	// before is the count that was settled when this one was written.
-	before uint64
 	// learnedAt is when this server last took a count from elsewhere. A round that was asked before then may be older than that count.
 	learnedAt clock.Time
 	// heldAt is when the last round was asked in which this server saw it hold.
@@ -79,7 +74,6 @@ func (b *Book) drop(p *page) {
 
 func (b *Book) write(p *page, transitions, query uint64) {
 	if transitions != p.Transitions {
-		p.before = b.settled(p).Transitions
 		if p.changedAt = b.served; transitions%2 == 1 && transitions != p.logged.Transitions {
 			b.raised++
 		}
@@ -133,22 +127,6 @@ func (b *Book) Find(question, group string) Alarm {
 		return p.Alarm
 	}
 	return Alarm{}
-}
-
-// Settled is like Find, but gives the count before a hold until the log has that hold, or has had logWait to take it.
-func (b *Book) Settled(question, group string) Alarm {
-	if p := b.byQuestion[question][group]; p != nil {
-		return b.settled(p)
-	}
-	return Alarm{}
-}
-
-func (b *Book) settled(p *page) Alarm {
-	a := p.Alarm
-	if a.IsOn() && p.logged.Transitions < a.Transitions && b.served-p.changedAt < logWait {
-		a.Transitions = p.before
-	}
-	return a
 }
 
 // Review ends the alarms whose groups say no, and those that a reply lacks if another query raised them.

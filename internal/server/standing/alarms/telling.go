@@ -43,15 +43,6 @@ func (b *Book) Untold(logs bool) *Amendment {
 	return a
 }
 
-// Retell makes the holds that the log lacks due at once, for a server that may have missed them.
-func (b *Book) Retell() {
-	for p := range b.unlogged {
-		if p.IsOn() {
-			p.tellAt = min(p.tellAt, b.served)
-		}
-	}
-}
-
 // Hear takes another server's amendment. If that is behind, it will be told the later count.
 func (b *Book) Hear(now clock.Time, a *Amendment) {
 	for _, told := range a.Counted {
