@@ -102,7 +102,7 @@ func TestANoInsideAMarginOutlastsARestartOfOneServerButNotOfAll(t *testing.T) {
 	stop = s.startFieldWith(7)
 	everywhere("near", "", api.StateHolds)
 	for n := range s.configs {
-		s.stop(n)
+		s.stops[n]()
 		s.start(n)
 		s.awaitReady(n)
 		everywhere("peak", "", api.StateNo)

@@ -10,40 +10,46 @@ Real servers were killed just as a hold began, and the value then fell back insi
 
 The simulation missed both. It judged the counts throughout but the states only at the end, its log took most proposals at once, and its disk was instant.
 
+## Two fixes that were not enough
+
+Both tried to make sure that the hold arrived, and took its absence for a no.
+
+1. A server retold its holds to one that returned. A no was `unknown` for 2 s after a return, and for 2 s if the result had a hold that the book lacked. A reader waited up to 0.5 s for the disk.
+2. That left a hold on one disk only (29 of 50 seeds). So a hold was `pending` until the log had it, for 2 s at most, and a returning server waited up to 10 s for the log (ed52d7ef).
+
+Each wait needed a bound, since an alarm must work with full disks, and each bound was a hole. With no disk and no log, 38 of 50 seeds still showed a wrong `no`.
+
 ## The fix
 
-- A server tells its unlogged holds again as soon as another begins to hear it.
-- A no that does not clear the margin is `unknown` on a server that has been back for under two seconds. So it is for two seconds if the result has the group as uncleared, and the book lacks its hold.
-- Whoever reads a status or the metrics waits until the holds that they are about to see are on the disk. That takes half a second at most. A failed save ends the wait, and after one has timed out nobody waits until the disk is back.
+A `no` now needs knowledge that the alarm is off. Each result carries the set of alarms that are known to be off, and it is agreed as the runs of yes are.
+The asker claims every alarm that does not hold. Each holder takes away those that it does not know to be off, unless the round clears their margin. A hold is shown only once a majority holds its result, so every later majority has a server that takes it away.
+A server that has to vote without being briefed already made a blank result. A blank claims nothing, so all is in doubt until it clears. No time and no disk is involved.
+
+- A question that a server sees added after it has caught up starts with every alarm off. An edit starts from what that server knew.
+- The set is a list, or all but a list. After a loss, groups are listed one by one, since a group with no sensors might come back with a lost hold. With `each`, one count at the margin clears all the sensors that it does not name.
+- A holder does not cut a result that is already agreed. Otherwise a server that slept through a clearing would bring its doubt back.
+
+The retelling, the waits of 2 s and 10 s, and the `pending` that contradicted `yes_ms` were deleted. The wait of 0.5 s for the disk stays. No `no` rests on it, but it keeps a shown hold on through a crash, with or without a margin.
 
 | option | outcome |
 | --- | --- |
-| Show `holds` for whatever a result has as uncleared. | Argued. That includes rounds that were never shown, so it could hold for good with no count and no alert. |
-| Show `pending` until the hold is saved. | Argued. It would contradict `yes_ms`, and hide a brief hold. |
-| A server gives a round its vote only once it has saved its holds. | Not built. It alone would put a shown hold on a majority of the disks, but every decision would then depend on them. |
+| Show `holds` for whatever is in doubt. | Argued. It could hold for good with no count and no alert. |
+| A server votes only once it has saved its holds. | Argued. Full disks would blind every alarm. |
+| A mark on the disk that no unsaved hold was shown, removed before one is. | Argued. A disk that hangs cannot remove it, and an old disk brings it back. |
+| Save the set at a clean stop. | Not built. It would spare a planned restart of all, but an old disk would bring back a stale set. |
+| **Doubt in memory, agreed by a majority.** | Kept. |
 
-## The hold that only one disk had
+## What it costs
 
-That left a shown hold certain to be only on the disk of the server that showed it. If all crashed and that one stayed away, the others said `no` inside the margin.
+After a restart of all servers, or of a site's only one, a value inside its margin with no saved hold is `unknown` until it leaves the margin. That raises the warning that the question cannot tell. Meanwhile each round asks about the margin.
+A hold that was shown just before all crashed, and is only on a server that stays away, is now `unknown` where the log would have kept it on. A round that held and was never shown also leaves doubt.
 
-- A hold with a margin is now `pending` until the log has it. Its count is kept from monitoring for as long. The objections in the table still apply: `yes_ms` can pass `for_ms` meanwhile, and a hold that clears before it is logged shows only as a cleared alarm. A wrong `no` is worse than either.
-- If the log has not taken it after two seconds of service, it is shown anyway. The others have been told by then, and have had time to save it.
-- A server that returns says no inside a margin only once it has caught up with the log, or after ten seconds. With no such bound, a restart on full disks would make most noes of these questions `unknown` until there was room.
-
-Nothing was deleted. Alarms with no margin still need the wait for the disk, and a site with no leader needs the retelling.
-
-## What remains
-
-Both waits are bounded, so the promise rests on the log. A hold can still be lost if the log takes nothing for two seconds, no other server saves it in that time, and all then crash.
-A server can also say `no` if it serves for ten seconds after its return without catching up, and nobody tells it of the hold.
-A server that has lost its majority gives monitoring its counts at once, since they may never settle.
+Ordinary faults cost nothing that was seen. With one server or link at fault at a time, no no was left in doubt in 100 seeds, nor in 100 with an alarm that cleared meanwhile, nor in 100 with changes of members.
 
 ## Tests
 
-`TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn` strikes a server, or restarts them all, as a hold is first shown. It keeps a majority sound otherwise.
-Its first version passed on the old code, because the simulated log hid the gap. Three seeds in four now have no leader.
-It then failed 11 of 50 seeds, with a model of the links that lost a little more than today's. The fix passed 600. Without the retelling, 3 of 200 fail, and without the two seconds after a return, 4.
-The wait for the disk is not simulated. `holds_test.go` has its tests.
+`TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas` has no disk and no log, and strikes or edits as a hold is first shown. It is the one that failed 38 of 50 seeds. With stopped clocks added, it passes 1,000 from 92000.
+`TestOnlyARestartOfMostServersPutsANoInsideTheMarginInDoubt` wants `no` for a new question, through a rolling restart and after an edit, and `unknown` after a restart of all. A test on three running servers does the same for the restarts.
+These two and the three earlier searches of margins passed 400 seeds from 91000. Full disks have been tried only in the simulation.
 
-`TestAShownHoldOutlastsTheServerThatShowedIt` crashes every server as a hold is first shown, and keeps away the one that showed it. Disks lag by up to 400 ms, and the log returns up to six seconds later.
-It failed 29 of 50 seeds before the wait for the log. That crash has been tried only in the simulation.
+`TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults` wanted `no` at its end for a value inside the margin with no hold, which 4 of 50 seeds can no longer know. It now allows `unknown` there, and then wants `no` once the margin has cleared and the value has come back.

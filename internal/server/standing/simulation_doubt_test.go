@@ -17,7 +17,7 @@ func (w *world) edit() {
 func TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		w := newWorld(seed, troubles{harsh: true, members: seed%3 == 0})
+		w := newWorld(seed, troubles{harsh: true, members: seed%3 == 0, clocks: seed%2 == 0})
 		w.shift = newShift(w)
 		for w.shift.leaderless, w.shift.diskless = true, true; w.now < faultsEnd+13*time.Second && w.mistake == nil; w.step() {
 			w.shift.step()

@@ -93,7 +93,7 @@ func (s *shift) ask(round *Round) *api.Reply {
 		sides[i].Reply = s.reply(sides[i].Request)
 	}
 	round.Weigh(reply, sides)
-	s.w.rounds = append(s.w.rounds, new(asking))
+	s.w.rounds = append(s.w.rounds, &asking{at: s.w.now})
 	reply.ID = strconv.Itoa(len(s.w.rounds) - 1)
 	return reply
 }

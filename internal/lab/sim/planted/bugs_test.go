@@ -174,6 +174,11 @@ var bugs = []bug{
 		test("server/standing", "TestAShownHoldOutlastsTheServerThatShowedIt"),
 	},
 	{
+		"a holder leaves uncut the alarms that another server takes for off",
+		[]edit{{"server/standing/result.go", "cut.Off = r.offAfter(earlier.Off)", "if r.sameClock(earlier) { cut.Off = r.offAfter(earlier.Off) }"}},
+		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas"),
+	},
+	{
 		"an edit takes every alarm for off",
 		[]edit{{"server/standing/doubt.go", "prior{off, b.tickedAt}", "prior{allBut(nil), b.tickedAt}"}},
 		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas"),
