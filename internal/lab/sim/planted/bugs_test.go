@@ -185,7 +185,7 @@ var bugs = []bug{
 	},
 	{
 		"a refusal that lists no sensor clears their alarms",
-		[]edit{{"server/standing/each.go", ">= count.High {", ">= 0 {"}},
+		[]edit{{"server/standing/each.go", ">= count.High", ">= 0"}},
 		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),
 	},
 	{
