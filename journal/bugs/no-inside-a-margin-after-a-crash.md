@@ -50,6 +50,6 @@ Ordinary faults cost nothing that was seen. With one server or link at fault at 
 
 `TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas` has no disk and no log, and strikes or edits as a hold is first shown. It is the one that failed 38 of 50 seeds. With stopped clocks added, it passes 1,000 from 92000.
 `TestOnlyARestartOfMostServersPutsANoInsideTheMarginInDoubt` wants `no` for a new question, through a rolling restart and after an edit, and `unknown` after a restart of all. A test on three running servers does the same for the restarts.
-These two and the three earlier searches of margins passed 400 seeds from 91000. Full disks have been tried only in the simulation.
+These two and the three earlier searches of margins passed 400 seeds from 91000. All the searches of standing decisions passed 200 from 93000, and the alert rules 200 histories from 94000. Full disks have been tried only in the simulation.
 
 `TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults` wanted `no` at its end for a value inside the margin with no hold, which 4 of 50 seeds can no longer know. It now allows `unknown` there, and then wants `no` once the margin has cleared and the value has come back.
