@@ -228,11 +228,11 @@ class ClientTest(unittest.TestCase):
         assert isinstance(reply, Refusal), reply
         self.assertEqual((reply.reason, reply.query), ("no_server", "sum(load)"))
 
-    def test_sends_its_name_and_hurry(self) -> None:
+    def test_sends_its_name_and_options(self) -> None:
         with Client(self.fakes[0].address, name="relay") as client:
-            client.query("sum(load)", accuracy=0, deadline_ms=10_000, hurry=True)
+            client.query("sum(load)", accuracy=0, deadline_ms=10_000, hurry=True, max_age_ms=5000)
         request = self.fakes[0].requests[0]
-        self.assertEqual((request["client"], request["hurry"]), ("relay", True))
+        self.assertEqual((request["client"], request["hurry"], request["max_age_ms"]), ("relay", True, 5000))
 
     @never_silent
     def test_a_forked_process_has_connections_of_its_own(self) -> None:

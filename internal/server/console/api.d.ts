@@ -4,6 +4,8 @@ interface Question {
   query: string;
   accuracy: string;
   deadline_ms: number;
+  /** Left out for a fresh answer. */
+  max_age_ms?: number;
   /** Only the page knows it. */
   title: string;
 }
@@ -51,6 +53,7 @@ interface Reply {
   sensors: number;
   unreachable: number;
   instant_ms?: number;
+  instant_age_ms?: number;
   sample_age_ms?: number;
   probed: number;
   cost: number;

@@ -103,8 +103,11 @@ export class Card {
       this.explained = undefined;
       this.changed();
     }
-    const { accuracy, deadline_ms } = this.question;
-    const terms = [accuracy && `within ${accuracy}`, `deadline ${number(deadline_ms)} ms`, this.reply && ageOf(this.reply, this.#ageMs())];
+    const { accuracy, deadline_ms, max_age_ms } = this.question;
+    const terms = [
+      accuracy && `within ${accuracy}`, `deadline ${number(deadline_ms)} ms`, max_age_ms && `age up to ${number(max_age_ms / 1000)} s`,
+      this.reply && ageOf(this.reply, this.#ageMs()),
+    ];
     setText(".terms", terms.filter(Boolean).join(" · "), this.element);
   }
 

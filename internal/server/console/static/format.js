@@ -105,8 +105,9 @@ const OLD_SAMPLE_MS = 2000;
  * @param {Reply} reply
  * @param {number} ageMs
  */
-export function ageOf({ sample_age_ms = 0 }, ageMs) {
-  return `asked ${duration(ageMs)} ago${sample_age_ms > OLD_SAMPLE_MS ? ` · oldest sample ${duration(sample_age_ms)} old` : ""}`;
+export function ageOf({ instant_age_ms = 0, sample_age_ms = 0 }, ageMs) {
+  const when = instant_age_ms ? `as of ${duration(instant_age_ms + ageMs)} ago` : `asked ${duration(ageMs)} ago`;
+  return `${when}${sample_age_ms - instant_age_ms > OLD_SAMPLE_MS ? ` · oldest sample ${duration(sample_age_ms)} old` : ""}`;
 }
 
 /** The catalog puts this before the name of a label that is a number. A query leaves it out. */

@@ -10,9 +10,10 @@ const VIEWS = ["live", "sensors", "alarms", "meters", "browse", "cluster", "wall
 export function readPlace() {
   const [view, ...rest] = location.hash.slice(1).split("?");
   const values = new URLSearchParams(rest.join("?"));
-  const [accuracies, deadlines, titles] = ["accuracy", "deadline_ms", "title"].map((name) => values.getAll(name));
+  const [accuracies, deadlines, ages, titles] = ["accuracy", "deadline_ms", "max_age_ms", "title"].map((name) => values.getAll(name));
+  const ms = (/** @type {string | undefined} */ text) => Math.abs(Math.round(Number(text))) || undefined;
   const named = values.getAll("query")
-    .map((query, i) => ({ query, accuracy: accuracies[i] ?? "", deadline_ms: Math.abs(Math.round(Number(deadlines[i]))) || 1000, title: titles[i] ?? "" }));
+    .map((query, i) => ({ query, accuracy: accuracies[i] ?? "", deadline_ms: ms(deadlines[i]) ?? 1000, max_age_ms: ms(ages[i]), title: titles[i] ?? "" }));
   const distinct = [...new Map(named.map((question) => [keyOf(question), question])).values()];
   const questions = distinct.slice(0, MAX_QUESTIONS);
   const chosen = Number(values.get("chosen"));
@@ -26,6 +27,7 @@ export function readPlace() {
 export function hashOf({ view, questions, chosen, standing, group, span }) {
   const values = new URLSearchParams(questions.flatMap(({ query, accuracy, deadline_ms }) =>
     [["query", query], ["accuracy", accuracy], ["deadline_ms", `${deadline_ms}`]]));
+  if (questions.some(({ max_age_ms }) => max_age_ms)) for (const { max_age_ms = 0 } of questions) values.append("max_age_ms", `${max_age_ms}`);
   if (questions.some(({ title }) => title)) for (const { title } of questions) values.append("title", title);
   if (chosen > 0) values.set("chosen", `${chosen}`);
   if (standing) values.set("standing", standing);
@@ -40,6 +42,6 @@ export function go(change) {
 }
 
 /** @param {Question} question */
-export function keyOf({ query, accuracy, deadline_ms }) {
-  return JSON.stringify([query, accuracy, deadline_ms]);
+export function keyOf({ query, accuracy, deadline_ms, max_age_ms = 0 }) {
+  return JSON.stringify([query, accuracy, deadline_ms, max_age_ms]);
 }

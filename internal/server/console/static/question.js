@@ -8,6 +8,7 @@ const MAX_EXAMPLES = 6;
 const query = findAs("#query", HTMLInputElement);
 const accuracy = findAs("#accuracy", HTMLInputElement);
 const deadline = findAs("#deadline", HTMLSelectElement);
+const age = findAs("#age", HTMLSelectElement);
 const title = findAs("#title", HTMLInputElement);
 const form = findAs("#question", HTMLFormElement);
 let typed = "";
@@ -22,7 +23,10 @@ export function onQuestion(ask) {
     event.preventDefault();
     if (suggested && decisionOf(query.value)) accuracy.value = "";
     suggested = false;
-    const question = { query: query.value.trim(), accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value), title: title.value.trim() };
+    const question = {
+      query: query.value.trim(), accuracy: accuracy.value.trim(), title: title.value.trim(),
+      deadline_ms: Number(deadline.value), max_age_ms: Number(age.value) || undefined,
+    };
     const objection = ask(question, replacing);
     showNotice("#mistake", objection);
     typed = keyOf(question);
@@ -58,11 +62,21 @@ function replace(question) {
  */
 export function edit(question) {
   fill(question.query, question.accuracy);
-  const ms = `${question.deadline_ms}`;
-  if (![...deadline.options].some(({ value }) => value === ms)) deadline.add(new Option(`${ms} ms`, ms));
-  [deadline.value, title.value] = [ms, question.title];
+  select(deadline, question.deadline_ms);
+  select(age, question.max_age_ms ?? 0);
+  title.value = question.title;
   replace(question);
   query.focus();
+}
+
+/**
+ * A link may give a time that the list lacks.
+ * @param {HTMLSelectElement} list
+ * @param {number} ms
+ */
+function select(list, ms) {
+  if (![...list.options].some(({ value }) => value === `${ms}`)) list.add(new Option(`${ms} ms`, `${ms}`));
+  list.value = `${ms}`;
 }
 
 /**

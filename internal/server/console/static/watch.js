@@ -37,13 +37,13 @@ const RETRY_MISTAKE_MS = 5000;
  * @param {(reply: Reply, ageMs: () => number) => void} onReply
  * @param {(message: string) => void} onMistake
  */
-export async function watch({ query, accuracy, deadline_ms }, { everyMs, signal }, onReply, onMistake) {
+export async function watch({ query, accuracy, deadline_ms, max_age_ms }, { everyMs, signal }, onReply, onMistake) {
   if (deadline_ms < SHORTEST_DEADLINE_MS || deadline_ms > LONGEST_DEADLINE_MS) {
     return onMistake(`The deadline must be from ${SHORTEST_DEADLINE_MS} to ${number(LONGEST_DEADLINE_MS)} ms.`);
   }
   // A min or a max names its sensor, as the command does, if there is time to spare for that.
   const list = deadline_ms >= 1000 && ["min", "max"].includes(aggregateOf(query)) && !groupingOf(query);
-  const body = JSON.stringify({ query, ...(accuracy && { accuracy }), ...(list && { list }), deadline_ms, hurry: true, client: "console" });
+  const body = JSON.stringify({ query, ...(accuracy && { accuracy }), ...(list && { list }), deadline_ms, max_age_ms, hurry: true, client: "console" });
   while (!signal.aborted) {
     const release = await takeConnection(deadline_ms);
     const ageMs = stopwatch();

@@ -121,6 +121,16 @@ test("a card says when its oldest sample is old", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("a card with an age asks with it, keeps it in its link, and says how old its answer is", async () => {
+  await page.selectOption("#age", "6000");
+  const asked = page.waitForRequest((request) => request.url().endsWith("/v1/query") && request.postDataJSON().max_age_ms === 6000);
+  await ask('sum(load{feeder="5"})', "1000");
+  await asked;
+  await page.reload();
+  await shows(`${CHOSEN} .terms`, /age up to 6 s · as of .* ago/);
+  await shows(`.card:not(${CHOSEN}) .terms`, /ms · asked .* ago/);
+});
+
 test("the repair list says why, and is copied as text", async () => {
   const body = { query: 'sum(load{feeder="4"})', accuracy: 1e9, deadline_ms: 5000, explain: true };
   const { sensor, station } = (await (await page.request.post(`${home}/v1/query`, { data: body })).json()).explain[0];
