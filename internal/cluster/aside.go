@@ -81,17 +81,39 @@ func withoutStrandedAsides(log disk.Stored, f *founding) disk.Stored {
 
 func (m *Member) submitAsides() {
 	a := &m.lead.asides
-	if !a.probe.committed() {
+	if !a.probe.committed() || len(m.lead.turns) > 0 {
 		return
 	}
 	if isMajority(m.withRoom(&a.probe), len(m.seat.memberList.Voters())) {
-		for _, data := range a.waiting {
-			m.enqueue(&proposal{kind: disk.EntryAside, data: data})
-		}
+		m.proposeInTurn(a.waiting)
 		a.waiting, a.probe = nil, probe{}
 	} else if m.now.Sub(a.lastAt) > asideLife {
 		a.waiting = nil
 	}
+}
+
+// proposeInTurn is for a time when nobody has asked for one.
+func (m *Member) proposeInTurn(batch [][]byte) {
+	t := m.askTurn(nil)
+	restate := func() {
+		if m.config.Restate != nil {
+			batch = m.config.Restate(batch)
+		}
+	}
+	m.background(restate, func() {
+		left := len(batch)
+		if left == 0 || !m.hasTurn(t) {
+			m.endTurn(t)
+			return
+		}
+		for _, data := range batch {
+			m.enqueue(&proposal{kind: disk.EntryAside, data: data, done: func(error) {
+				if left--; left == 0 {
+					m.endTurn(t)
+				}
+			}})
+		}
+	})
 }
 
 // ProposeAside is Member.ProposeAside. It does not wait.

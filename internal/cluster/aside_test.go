@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +22,63 @@ func TestAsideOutlastsABlackout(t *testing.T) {
 	forEach(w, (*host).start)
 	if w.settle(8 * time.Second); !slices.Contains(w.leader().state, asideID) {
 		w.fail("it is lost")
+	}
+}
+
+func TestAsidesAreRestatedForTheStateThatTheyFollow(t *testing.T) {
+	w := quietWorld(t, 3)
+	leader := w.leader()
+	// Each is numbered by its place in the log.
+	leader.member.config.Restate = func(asides [][]byte) (restated [][]byte) {
+		for i := range asides {
+			restated = append(restated, must(binary.Append(nil, binary.BigEndian, []uint64{asideID + uint64(len(leader.state)+i), 16})))
+		}
+		return restated
+	}
+	first := len(leader.state)
+	for range 50 {
+		leader.do(func() { leader.member.ProposeAside(aside) })
+		w.run(w.upTo(w.delay))
+	}
+	w.expect("every aside", time.Second, func() bool { return len(leader.state) == first+50 })
+	for i := first; i < len(leader.state); i++ {
+		if leader.state[i] != asideID+uint64(i) {
+			w.fail("entry %d was made to be entry %d", i, leader.state[i]-asideID)
+		}
+	}
+}
+
+func TestTurnFollowsOneAsideAndHoldsBackTheNext(t *testing.T) {
+	w := quietWorld(t, 3)
+	leader := w.leader()
+	m, first := leader.member, len(leader.state)
+	leader.do(func() { m.ProposeAside(aside) })
+	for m.lead.asides.waiting != nil {
+		w.run(ms / 10)
+	}
+	var held *turn
+	check(w.call(time.Second, func(done func(error)) { leader.do(func() { held = m.askTurn(done) }) }))
+	if len(leader.state) != first+1 {
+		w.fail("the turn came before the aside was applied")
+	}
+	leader.do(func() { m.ProposeAside(aside) })
+	if w.run(time.Second); len(leader.state) != first+1 {
+		w.fail("an aside came during the turn")
+	}
+	leader.do(func() { m.endTurn(held) })
+	w.expect("the second aside", time.Second, func() bool { return len(leader.state) == first+2 })
+}
+
+func TestTurnsEndWithTheLeadership(t *testing.T) {
+	w := quietWorld(t, 3)
+	leader := w.leader()
+	var second error
+	held := leader.member.askTurn(nil)
+	leader.member.askTurn(func(err error) { second = err })
+	w.isolate(leader, true, true)
+	w.expect("a refusal", 10*time.Second, func() bool { return errors.Is(second, ErrNotLeader) })
+	if leader.member.hasTurn(held) {
+		w.fail("it keeps its turn")
 	}
 }
 

@@ -66,6 +66,7 @@ func (m *Member) stopLeading() {
 		m.lead = nil
 		m.abandonProposals(l)
 		m.abandonChanges(l)
+		m.abandonTurns(l)
 	}
 }
 

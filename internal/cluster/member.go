@@ -20,6 +20,8 @@ type Config struct {
 	Network Network
 	Events  Events
 	State   StateMachine
+	// Restate, if set, may rewrite or drop asides. It is called like State, once that has every earlier aside and turn.
+	Restate func(asides [][]byte) [][]byte
 	// ListenFirst is how long a starting server listens for a cluster that its disk does not know of, before it founds one.
 	ListenFirst time.Duration
 	// WaitForWitness is how much longer a founding with servers missing waits, while no field process has been heard.

@@ -33,6 +33,7 @@ type proposals struct {
 	logged      []*proposal // in the order of their last entries
 	spreading   []*proposal // applied, and waiting for every member's disk
 	asides      asides
+	turns       []*turn // the first has begun
 	late        lateConfirmation
 }
 

@@ -37,6 +37,8 @@ type Options struct {
 	Mesh    *peer.Mesh
 	Events  Events       // called on the member's goroutine, so it must not block
 	State   StateMachine // called on one other goroutine, and may be slow
+	// Restate is as in Config.
+	Restate func(asides [][]byte) [][]byte
 	// NeedsPermit keeps an empty disk from founding a cluster until PermitFounding.
 	NeedsPermit bool
 	// Preview, if set, is given the disk's log before any peer is heard. That may be old, or end in entries that are not committed.
@@ -84,7 +86,7 @@ func Open(o Options) (*Server, error) {
 	must(rand.Read(seed[:]))
 	s.member, err = NewMember(clock.Now(), Config{
 		Self: o.Self, Servers: o.Servers, Seed: binary.BigEndian.Uint64(seed[:]),
-		Disk: file, Network: outputs{s}, Events: outputs{s}, State: o.State,
+		Disk: file, Network: outputs{s}, Events: outputs{s}, State: o.State, Restate: o.Restate,
 		ListenFirst: listenFirst, WaitForWitness: waitForWitness, NeedsPermit: o.NeedsPermit,
 		UnixMs: func() int64 { return time.Now().UnixMilli() },
 	})
@@ -316,6 +318,10 @@ func (s *Server) RemoveServer(ctx context.Context, server int, note Note) error 
 func (s *Server) await(ctx context.Context, start func(done func(error))) error {
 	result := make(chan error, 1)
 	s.calls.Put(func() {
+		if s.missedTurn(ctx) {
+			result <- ErrNotLeader
+			return
+		}
 		start(func(err error) {
 			s.publish()
 			result <- err

@@ -215,7 +215,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.registry.OnLevel(s.enforceLevel)
 	s.cluster, err = cluster.Open(cluster.Options{
-		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry, NeedsPermit: c.Credentials != "",
+		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry, Restate: s.registry.Restate, NeedsPermit: c.Credentials != "",
 		Preview: preview, BeforeLeaving: s.recalled.keepLog, BeforeDoingWithout: s.recalled.keepForgone,
 		Salvage: guards.salvage, Covers: s.covers,
 	})

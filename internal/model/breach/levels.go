@@ -8,6 +8,7 @@ import (
 
 // Servers name a ledger by its revision alone, so those of both releases must make the same of each entry.
 // At level 1 a join takes the later frame with its version, although the other stretch may have a later version.
+// So the leader restates each amendment for the very ledger that it will meet. Its proposer does too, in case the leader is of the older release.
 
 // AmendedInLog is Amended for the log of a site at that level.
 func (l *Ledger) AmendedInLog(a *Amendment, level uint32) *Ledger {

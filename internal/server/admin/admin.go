@@ -21,6 +21,7 @@ type Cluster interface {
 	Status() cluster.Status
 	Propose(ctx context.Context, data []byte, everyMember bool) error
 	ProposeUnasked(ctx context.Context, data []byte) error
+	InTurn(ctx context.Context, propose func(context.Context) error) error
 	Settle(ctx context.Context) error
 	Replay(ctx context.Context, reader cluster.LogReader) error
 	Restore(ctx context.Context, data []byte, from cluster.Origin) error

@@ -122,14 +122,7 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 	var failure error
 	go func() {
 		defer ended()
-		switch call.Operation {
-		case Restore:
-			failure = c.Cluster.Restore(proposing, entry, cluster.Origin{Clusters: change.Restore.Clusters, Group: change.Restore.Group})
-		case revokeOperation, splitOperation:
-			failure = c.Cluster.ProposeUnasked(proposing, entry)
-		default:
-			failure = c.Cluster.Propose(proposing, entry, false)
-		}
+		failure = c.propose(proposing, call, change, entry)
 	}()
 	select {
 	case <-proposing.Done():
@@ -146,6 +139,30 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 	}
 	slog.Info("changed the registry", "operation", call.Operation, "name", trail.Redact(call.Name), "by", call.Caller, "address", call.Address, "revision", after.Revision)
 	return after, len(entry), nil
+}
+
+// propose takes a change with its entry, which it makes again if that has missed a breach.
+func (c *committer) propose(ctx context.Context, call *rpc.Call, change *registry.Change, entry []byte) error {
+	send := func(ctx context.Context) error {
+		switch call.Operation {
+		case Restore:
+			return c.Cluster.Restore(ctx, entry, cluster.Origin{Clusters: change.Restore.Clusters, Group: change.Restore.Group})
+		case revokeOperation, splitOperation:
+			return c.Cluster.ProposeUnasked(ctx, entry)
+		}
+		return c.Cluster.Propose(ctx, entry, false)
+	}
+	if !change.DependsOnLedger() {
+		return send(ctx)
+	}
+	return c.Cluster.InTurn(ctx, func(ctx context.Context) (err error) {
+		if c.Registry.State().KeepAgain(change) {
+			if entry, err = change.Encode(); err != nil {
+				return err
+			}
+		}
+		return send(ctx)
+	})
 }
 
 // prepared returns the latest state, and the change to make to it. A draft from an earlier state stands if only revocations

@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/wire"
@@ -26,6 +28,28 @@ func (s *State) amended(data []byte) (State, error) {
 	a.Breaches = append(a.Breaches, s.carried(a.Breaches)...)
 	next.Breaches = s.Breaches.AmendedInLog(a.Under(s.Site), s.LevelInForce())
 	return next, err
+}
+
+// Restate is for cluster.Config. At level 1 it keeps an amendment from weakening a stretch that its proposer had not yet seen in the log.
+func (r *Registry) Restate(asides [][]byte) (restated [][]byte) {
+	s := r.State()
+	if s.LevelInForce() >= wire.Level2 {
+		return asides
+	}
+	ledger := s.Breaches
+	for _, data := range asides {
+		if body, amends := bytes.CutPrefix(data, []byte{amendmentFormat}); amends {
+			a := new(breach.Amendment)
+			_, err := a.UnmarshalMsg(body)
+			a = ledger.Restated(a)
+			if data = EncodeAmendment(a); err != nil || len(data) > cluster.MaxAside {
+				continue // It is proposed again.
+			}
+			ledger = ledger.AmendedInLog(a.Under(s.Site), s.LevelInForce())
+		}
+		restated = append(restated, data)
+	}
+	return restated
 }
 
 // carried follows the edits of sources, as an entry is applied. Every server must have the same ledger, so that waits for level 2.
@@ -53,11 +77,34 @@ func (s *State) KeepFormerLimits(c *Change, next *inventory.Site) {
 	kept := ledger.Narrowed(s.Site, next, s.InventoryVersion+1)
 	if s.LevelInForce() < wire.Level2 {
 		kept = append(breach.Carried(ledger.Breaches, next), kept...)
+		c.kept = &keeping{s.Breaches, next, len(kept)}
 	}
 	if len(kept) > 0 {
 		c.Restore = cmp.Or(c.Restore, &Restore{})
 		c.Restore.Breaches = slices.Concat(c.Restore.Breaches, kept)
 	}
+}
+
+// keeping is what KeepFormerLimits was given at level 1, and how many breaches it added.
+type keeping struct {
+	ledger *breach.Ledger
+	next   *inventory.Site
+	added  int
+}
+
+// DependsOnLedger reports whether the change could lose a breach that is logged between the call of KeepAgain and its own entry.
+func (c *Change) DependsOnLedger() bool { return c.kept != nil }
+
+// KeepAgain repeats KeepFormerLimits for such a change if the ledger has moved on, and reports whether it has.
+func (s *State) KeepAgain(c *Change) bool {
+	if s.Breaches == c.kept.ledger || s.Revision != c.Base {
+		return false
+	}
+	if c.kept.added > 0 {
+		c.Restore.Breaches = c.Restore.Breaches[:len(c.Restore.Breaches)-c.kept.added]
+	}
+	s.KeepFormerLimits(c, c.kept.next)
+	return true
 }
 
 // OnInventory has expect given the breaches that come with each new inventory, before that is adopted. Call it before the registry is used.

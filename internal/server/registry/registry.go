@@ -133,6 +133,7 @@ type Change struct {
 	Audit *trail.Addition
 
 	compared *comparison
+	kept     *keeping
 }
 
 // Restore says that a change comes from a backup, which names these clusters. Edits is its history, if it is another cluster's.

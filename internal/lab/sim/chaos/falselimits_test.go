@@ -44,7 +44,7 @@ func TestSeedsThatOnceDeniedAReading(t *testing.T) {
 		"an old last reading on a server that was away": 9401119, "a band that ends at the next value": 9410633,
 		"a move back just after an excursion": 44010294, "a copy while no disk takes a breach": 44013516,
 		"a band that ends at another sensor's value": 44013180, "an open bound beside another sensor's value": 44013954,
-		"a copy across an edit": 77000135,
+		"a copy across an edit": 77000135, "an amendment that crosses an edit at level 1": 144,
 	} {
 		if err := newFalseTrial(seed, nil).run(); err != nil {
 			t.Errorf("%s: %v", name, err)

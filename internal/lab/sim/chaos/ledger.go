@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"cmp"
+	"fmt"
 
 	"halden.example/bracket/internal/base/gobs"
 	"halden.example/bracket/internal/cluster"
@@ -9,6 +10,7 @@ import (
 	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // ledgerState is a server's state machine. The world holds the inventory, so the log has only breaches, what edits do to them, and the placement.
@@ -48,7 +50,38 @@ func (s *ledgerState) Apply(data []byte) {
 	}
 	var a breach.Amendment
 	mustCode(a.UnmarshalMsg(data))
-	s.ledger = s.ledger.AmendedInLog(&a, s.level)
+	s.amend(&a)
+}
+
+// amend holds a log of level 1 to what one of level 2 would keep. Few trials have the crashes that would show the difference.
+func (s *ledgerState) amend(a *breach.Amendment) {
+	next := s.ledger.AmendedInLog(a, s.level)
+	if s.level < wire.Level2 {
+		if lost := next.Lacking(s.ledger.Amended(a)).Breaches; len(lost) > 0 {
+			panic(fmt.Sprintf("a log of level 1 has %+v in place of %+v", next.Find(lost[0].Key).Stretch, lost[0].Stretch))
+		}
+	}
+	s.ledger = next
+}
+
+// restate does as the registry. Edits are asides here, so it also does what their turn is for.
+func (s *ledgerState) restate(asides [][]byte) (restated [][]byte) {
+	if s.level >= wire.Level2 {
+		return asides
+	}
+	ahead := *s
+	for _, data := range asides {
+		if data[0] == editEntry {
+			data = restatedEdit(ahead.ledger, data)
+		} else {
+			var a breach.Amendment
+			mustCode(a.UnmarshalMsg(data))
+			data = mustCode(ahead.ledger.Restated(&a).MarshalMsg(nil))
+		}
+		ahead.Apply(data)
+		restated = append(restated, data)
+	}
+	return restated
 }
 
 func (s *ledgerState) Snapshot() []byte {

@@ -95,7 +95,7 @@ func newLife(s *server) (*life, error) {
 	}
 	shell := memberShell{l}
 	l.member, err = cluster.NewMember(s.now(), cluster.Config{
-		Self: s.number, Servers: servers, Seed: w.random.Uint64(), Disk: s.disk, Network: shell, Events: shell, State: l.ledgerState, UnixMs: s.unixMs,
+		Self: s.number, Servers: servers, Seed: w.random.Uint64(), Disk: s.disk, Network: shell, Events: shell, State: l.ledgerState, Restate: l.restate, UnixMs: s.unixMs,
 	})
 	if err != nil {
 		return nil, err

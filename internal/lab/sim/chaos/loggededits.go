@@ -44,6 +44,13 @@ func (l *life) logEdit(e loggedEdit, whole *inventory.Inventory) {
 	l.member.ProposeAside(mustCode(gobs.Encode(editEntry, e, 0)))
 }
 
+func restatedEdit(l *breach.Ledger, data []byte) []byte {
+	var e loggedEdit
+	mustCode(data, gobs.Decode(data[1:], &e))
+	e.Narrowed = l.Restated(&breach.Amendment{Breaches: e.Narrowed}).Breaches
+	return mustCode(gobs.Encode(editEntry, e, 0))
+}
+
 func (s *ledgerState) applyEdit(data []byte) {
 	var e loggedEdit
 	if mustCode(data, gobs.Decode(data, &e)); e.Mark.Proposal != 0 {
@@ -52,7 +59,8 @@ func (s *ledgerState) applyEdit(data []byte) {
 		}
 		s.edit = e.Mark
 	}
-	s.ledger = s.ledger.Under(mustCode(inventory.Unmarshal(e.Inventory)), e.Mark.Version).AmendedInLog(&breach.Amendment{Breaches: e.Narrowed}, s.level)
+	s.ledger = s.ledger.Under(mustCode(inventory.Unmarshal(e.Inventory)), e.Mark.Version)
+	s.amend(&breach.Amendment{Breaches: e.Narrowed})
 }
 
 // adoptEdit builds the inventory that this server's log has reached.
