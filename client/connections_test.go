@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -102,6 +103,30 @@ func TestContextThatEndsSoonerShortensTheDeadline(t *testing.T) {
 	if sent := fakes[0].last.Load(); sent.DeadlineMs > 5000 {
 		t.Errorf("the server would keep back the margins of a deadline of %d ms", sent.DeadlineMs)
 	}
+}
+
+// A server takes a query with time spent for a second try, which may not wait to save field cost.
+func TestFirstTryHasNoTimeSpent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for short := time.Duration(0); short < 3*time.Millisecond; short += 100 * time.Microsecond {
+			var sent api.Request
+			p := newPool([]string{"a"}, func(*server) carrier { return notingCarrier{sent: &sent} })
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second-short)
+			_, _, err := p.ask(ctx, api.Request{Query: "sum(load)", DeadlineMs: 2000}, nil)
+			if cancel(); err != nil || sent.Query == "" || sent.SpentMs != 0 {
+				t.Errorf("with a context that is shorter by %v, it sent %+v: %v", short, sent, err)
+			}
+		}
+	})
+}
+
+type notingCarrier struct {
+	cannedCarrier
+	sent *api.Request
+}
+
+func (c notingCarrier) ask(request []byte, _ time.Time, _ func([]byte, error)) {
+	_ = json.Unmarshal(request, c.sent) // The test sees an empty one.
 }
 
 func TestOutageThatEndedUnseenIsNotRecent(t *testing.T) {

@@ -82,7 +82,7 @@ func (p *pool) ask(ctx context.Context, request api.Request, written map[*api.Re
 	deadline := time.Now().Add(time.Duration(request.DeadlineMs-request.SpentMs) * time.Millisecond)
 	if sooner, ok := ctx.Deadline(); ok && sooner.Before(deadline) {
 		// As time spent, it would leave a server the margins of a long deadline, and no time between them.
-		request.DeadlineMs = max(api.MinDeadlineMs, request.DeadlineMs-int(deadline.Sub(sooner).Milliseconds()))
+		request.DeadlineMs = max(api.MinDeadlineMs, request.DeadlineMs-int(deadline.Sub(sooner).Round(time.Millisecond).Milliseconds()))
 		deadline = sooner
 	}
 	race := newRace(p, request, deadline)

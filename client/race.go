@@ -232,7 +232,9 @@ func (r *race) send(server int) bool {
 	r.standing[server] = running
 	// The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
 	request := r.request
-	request.SpentMs = min(max(0, request.DeadlineMs-int(left.Round(time.Millisecond).Milliseconds())), request.DeadlineMs)
+	// It is rounded down, since any time spent marks a second try.
+	spent := time.Duration(request.DeadlineMs)*time.Millisecond - left
+	request.SpentMs = min(max(0, int(spent.Milliseconds())), request.DeadlineMs)
 	request.AgeMs = min(request.AgeMs+int((r.allowed-left).Milliseconds()), request.SpentMs)
 	s, inTime := r.pool.servers[server], !r.askedAnother
 	s.ask(&request, r.deadline, r.keepInterim, func(reply *api.Reply, text []byte, err error) {
