@@ -80,12 +80,6 @@ func (p *Plain) Connect(ctx context.Context) {
 	dialling.Wait()
 }
 
-// outcome is empty if the server gave no reply.
-type outcome struct {
-	status int
-	body   []byte
-}
-
 // Ask returns the first reply. It asks the next server, with what is left of the deadline, after each fifth of that,
 // and at once if a server fails or cannot serve.
 func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error) {
@@ -93,8 +87,11 @@ func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error
 	end, first := time.Now().Add(deadline), int(p.turn.Add(1))
 	outcomes := make(chan outcome, len(p.servers))
 	fallback := &api.Reply{Status: api.Refusal, Reason: api.NoServer, Low: math.Inf(-1), High: math.Inf(1)}
-	next, giveUp := time.NewTimer(deadline), time.NewTimer(deadline-fallbackMargin)
-	for asked, open := 0, 0; ; {
+	timer := time.NewTimer(deadline)
+	defer timer.Stop()
+	// It does not wait for ctx, since thousands of goroutines would queue for that channel's lock.
+	for asked, open := 0, 0; ctx.Err() == nil; {
+		wait := time.Until(end) - fallbackMargin
 		if asked > 0 {
 			request.DeadlineMs = int(time.Until(end).Milliseconds())
 		}
@@ -103,20 +100,14 @@ func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error
 			if err != nil {
 				return nil, err
 			}
-			go post(p.servers[(first+asked)%len(p.servers)], body, end, outcomes)
-			asked, open = asked+1, open+1
-			next.Reset(deadline / tries)
+			p.servers[(first+asked)%len(p.servers)].post(body, end.Add(lingering), outcomes)
+			asked, open, wait = asked+1, open+1, min(time.Until(end)-fallbackMargin, deadline/tries)
 		}
-		if open == 0 {
+		if open == 0 || wait <= 0 && len(outcomes) == 0 {
 			return fallback, nil
 		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-next.C:
-		case <-giveUp.C:
-			return fallback, nil
-		case o := <-outcomes:
+		timer.Reset(wait)
+		if o, came := await(outcomes, timer); came {
 			reply, mistake := o.decode()
 			if mistake != nil || reply != nil && reply.Reason != api.NoQuorum && reply.Reason != api.Overloaded {
 				return reply, mistake
@@ -126,24 +117,30 @@ func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error
 			}
 		}
 	}
+	return nil, ctx.Err()
 }
 
-func post(to *pool, body []byte, end time.Time, outcomes chan<- outcome) {
-	var o outcome
-	if status, reply, err := to.post(body, end.Add(lingering)); err == nil && status < http.StatusInternalServerError {
-		o = outcome{status, reply}
+// await prefers an outcome to the timer, if both came while its goroutine waited for a core.
+func await(outcomes <-chan outcome, timer *time.Timer) (_ outcome, came bool) {
+	select {
+	case o := <-outcomes:
+		return o, true
+	case <-timer.C:
+		if len(outcomes) == 0 {
+			return outcome{}, false
+		}
+		return <-outcomes, true
 	}
-	outcomes <- o
 }
 
 // decode returns nil if the server gave no reply. Only the tries that are still wanted are decoded.
 func (o outcome) decode() (reply *api.Reply, mistake error) {
-	switch o.status {
-	case 0:
+	switch {
+	case o.status == 0 || o.status >= http.StatusInternalServerError:
 		return nil, nil
-	case http.StatusOK:
+	case o.status == http.StatusOK:
 		reply = new(api.Reply)
-		return reply, json.Unmarshal(o.body, reply)
+		return reply, reply.UnmarshalJSON(o.body)
 	default:
 		return nil, fmt.Errorf("status %d: %.200s", o.status, o.body)
 	}

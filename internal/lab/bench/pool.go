@@ -13,16 +13,22 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"halden.example/bracket/internal/transport/socket"
 )
 
-// pool is the keep-alive connections of many scripts to one server. Each carries one request at a time, in its caller's
-// goroutine. An http.Transport keeps two more goroutines for each, and dials for every request that finds none idle.
+// dialsAtOnce is for the connections that are opened ahead. One at a time, a virtual machine may open only 2,000 a second.
+const dialsAtOnce = 16
+
+// pool is the keep-alive connections of many scripts to one server. Each carries one request at a time, which its caller writes.
+// An http.Transport keeps two goroutines for each, and dials for every request that finds none idle.
 type pool struct {
 	address string
-	dialer  interface {
-		DialContext(ctx context.Context, network, address string) (net.Conn, error)
-	}
+	dialer  socket.Dialer
+	// trust is nil for plain HTTP.
+	trust *tls.Config
 	// head is a request up to the value of its Content-Length. check asks for nothing.
 	head, check []byte
 
@@ -30,9 +36,26 @@ type pool struct {
 	idle []*connection
 }
 
+// connection has a goroutine that reads from it for as long as it is open.
 type connection struct {
 	net.Conn
-	in *bufio.Reader
+	// owed is the try whose response is to come. Whoever takes it out sees to its outcome.
+	owed atomic.Pointer[try]
+}
+
+// try is one request to one server. It has one outcome, by end.
+type try struct {
+	request  []byte
+	end      time.Time
+	outcomes chan<- outcome
+	// dialled says that its connection is new, so that a failure is the server's.
+	dialled bool
+}
+
+// outcome is empty if the server gave no reply.
+type outcome struct {
+	status int
+	body   []byte
 }
 
 func newPool(base, token string, trust *tls.Config) (*pool, error) {
@@ -40,12 +63,12 @@ func newPool(base, token string, trust *tls.Config) (*pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &pool{address: u.Host, dialer: new(net.Dialer)}
+	p := &pool{address: u.Host}
 	if u.Port() == "" {
 		p.address = net.JoinHostPort(u.Hostname(), u.Scheme)
 	}
 	if u.Scheme == "https" {
-		p.dialer = &tls.Dialer{Config: trust}
+		p.trust = trust
 	}
 	p.check = fmt.Appendf(nil, "GET %s/healthz HTTP/1.1\r\nHost: %s\r\n\r\n", u.EscapedPath(), u.Host)
 	p.head = fmt.Appendf(nil, "POST %s/v1/query HTTP/1.1\r\nHost: %s\r\n", u.EscapedPath(), u.Host)
@@ -56,26 +79,104 @@ func newPool(base, token string, trust *tls.Config) (*pool, error) {
 	return p, nil
 }
 
-// fill opens connections until it has so many, or one fails. Each makes a request, since a server soon closes one that never has.
+// fill opens connections until it has so many, or some fail. Each makes a request, since a server soon closes one that never has.
 func (p *pool) fill(ctx context.Context, count int) {
-	for range count {
-		c, err := p.dial(ctx)
+	var begun atomic.Int64
+	var dialling sync.WaitGroup
+	for range dialsAtOnce {
+		dialling.Go(func() {
+			for outcomes := make(chan outcome, 1); ctx.Err() == nil && begun.Add(1) <= int64(count); {
+				if p.dial(&try{request: p.check, end: time.Now().Add(lingering), outcomes: outcomes}); (<-outcomes).status == 0 {
+					return
+				}
+			}
+		})
+	}
+	dialling.Wait()
+}
+
+// post waits for no server. outcomes must have room.
+func (p *pool) post(body []byte, end time.Time, outcomes chan<- outcome) {
+	request := append(make([]byte, 0, len(p.head)+len(body)+16), p.head...)
+	request = append(append(strconv.AppendInt(request, int64(len(body)), 10), "\r\n\r\n"...), body...)
+	t := &try{request: request, end: end, outcomes: outcomes}
+	if c := p.take(); c != nil {
+		p.send(c, t)
+	} else {
+		go p.dial(t)
+	}
+}
+
+// dial sends a try on a new connection.
+func (p *pool) dial(t *try) {
+	ctx, cancel := context.WithDeadline(context.Background(), t.end)
+	defer cancel()
+	t.dialled = true
+	conn, err := socket.Dial(ctx, &p.dialer, p.address)
+	if err != nil {
+		p.fail(t, err)
+		return
+	}
+	if p.trust != nil {
+		conn = socket.Secure(conn, p.trust, p.address)
+	}
+	c := &connection{Conn: conn}
+	p.send(c, t)
+	go p.read(c)
+}
+
+func (p *pool) send(c *connection, t *try) {
+	c.owed.Store(t)
+	_ = c.SetDeadline(t.end) // Write reports a closed connection.
+	if _, err := c.Write(t.request); err != nil {
+		p.close(c, err)
+	}
+}
+
+func (p *pool) read(c *connection) {
+	const usualReply = 1 << 10
+	for in := bufio.NewReaderSize(c, usualReply); ; {
+		response, err := http.ReadResponse(in, nil)
+		var body []byte
+		if err == nil {
+			body, err = io.ReadAll(response.Body)
+			_ = response.Body.Close() // It has been read.
+		}
 		if err != nil {
+			p.close(c, err)
 			return
 		}
-		if _, _, err := p.exchange(c, p.check, time.Now().Add(lingering)); err != nil {
+		t := c.owed.Swap(nil)
+		reusable := t != nil && !response.Close
+		if reusable {
+			_ = c.SetDeadline(time.Time{}) // The next read reports a closed connection.
+			p.put(c)
+		}
+		if t != nil {
+			t.outcomes <- outcome{response.StatusCode, body}
+		}
+		if !reusable {
+			p.close(c, net.ErrClosed)
 			return
 		}
 	}
 }
 
-func (p *pool) dial(ctx context.Context) (*connection, error) {
-	conn, err := p.dialer.DialContext(ctx, "tcp", p.address)
-	if err != nil {
-		return nil, err
+// close leaves an idle connection in the pool, where it fails the first write.
+func (p *pool) close(c *connection, cause error) {
+	_ = c.Close()
+	if t := c.owed.Swap(nil); t != nil {
+		p.fail(t, cause)
 	}
-	const usualReply = 1 << 10
-	return &connection{conn, bufio.NewReaderSize(conn, usualReply)}, nil
+}
+
+// fail tries once more on a new connection, if the server may have closed an idle one.
+func (p *pool) fail(t *try, cause error) {
+	if t.dialled || errors.Is(cause, os.ErrDeadlineExceeded) {
+		t.outcomes <- outcome{}
+	} else {
+		go p.dial(t)
+	}
 }
 
 func (p *pool) put(c *connection) {
@@ -92,48 +193,4 @@ func (p *pool) take() (c *connection) {
 		c, p.idle = p.idle[last], p.idle[:last]
 	}
 	return c
-}
-
-// post gives up at end. If the server has closed an idle connection, it tries once more on a new one.
-func (p *pool) post(body []byte, end time.Time) (status int, reply []byte, err error) {
-	request := append(make([]byte, 0, len(p.head)+len(body)+16), p.head...)
-	request = append(append(strconv.AppendInt(request, int64(len(body)), 10), "\r\n\r\n"...), body...)
-	if c := p.take(); c != nil {
-		if status, reply, err = p.exchange(c, request, end); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-			return status, reply, err
-		}
-	}
-	ctx, cancel := context.WithDeadline(context.Background(), end)
-	defer cancel()
-	c, err := p.dial(ctx)
-	if err != nil {
-		return 0, nil, err
-	}
-	return p.exchange(c, request, end)
-}
-
-// exchange gives the connection back, or closes it.
-func (p *pool) exchange(c *connection, request []byte, end time.Time) (status int, reply []byte, err error) {
-	reusable := false
-	defer func() {
-		if reusable {
-			p.put(c)
-		} else {
-			_ = c.Close()
-		}
-	}()
-	if err := c.SetDeadline(end); err != nil {
-		return 0, nil, err
-	}
-	if _, err := c.Write(request); err != nil {
-		return 0, nil, err
-	}
-	response, err := http.ReadResponse(c.in, nil)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	reply, err = io.ReadAll(response.Body)
-	reusable = err == nil && !response.Close
-	return response.StatusCode, reply, err
 }
