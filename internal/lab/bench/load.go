@@ -23,7 +23,8 @@ import (
 const (
 	progressEvery = 5 * time.Second
 	// senderThreads is capped because, on a busy machine, a sender with a thread for every core falls behind sooner.
-	senderThreads = 8
+	// Plain callers make a system call for each try, and Go reads few sockets while every thread has work.
+	senderThreads, plainThreads = 8, 16
 	// Queries go to their goroutines ahead of time. One goroutine can wake only 40,000 others a second,
 	// and scripts in lockstep ask five times as fast.
 	handOutAhead, handOutEvery = 600 * time.Millisecond, 10 * time.Millisecond
@@ -52,6 +53,8 @@ type Load struct {
 	Usage, LabUsage func() []launch.Usage
 	// Program is the bracket binary, to run as a witness of freezes.
 	Program string
+	// Plain says that the Caller has no client library.
+	Plain bool
 	// Whole keeps the parts of replies that only the audit reads.
 	Whole    bool
 	Progress io.Writer
@@ -85,7 +88,7 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	if err := l.skipMissed(); err != nil {
 		return nil, err
 	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), senderThreads)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.threads())))
 	last := l.Queries[len(l.Queries)-1].At
 	r := &Recording{
 		Servers: l.Servers,
@@ -133,6 +136,13 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 		}
 	}
 	return r, context.Cause(ctx)
+}
+
+func (l *Load) threads() int {
+	if l.Plain {
+		return plainThreads
+	}
+	return senderThreads
 }
 
 // growStack does ahead of time what a goroutine's first query would do in several steps.

@@ -54,7 +54,7 @@ func (f *senderFlags) sendFrom(ctx context.Context, places []client.Config, load
 			}
 		}
 	}
-	load.Caller, load.Servers, load.Whole, load.Progress = callers, len(places[0].Servers), f.Save != "", os.Stderr
+	load.Caller, load.Plain, load.Servers, load.Whole, load.Progress = callers, f.Plain, len(places[0].Servers), f.Save != "", os.Stderr
 	if load.Program, err = os.Executable(); err != nil {
 		return nil, err
 	}
