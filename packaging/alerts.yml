@@ -68,6 +68,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions have lost most of their servers, so their sensors stand at their limits. Run `bracket status`."
+      - alert: BracketHealingHeld
+        expr: max by (site) (bracket_healing_hold_seconds) > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "Healing has been held for four hours, so lost copies of partitions are not replaced. Run `bracket status`."
       - alert: BracketStationsMissing
         expr: max by (site) (bracket_stations - bracket_stations_synced) > 0
         for: 2m

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -144,10 +145,13 @@ func newServer(ctx context.Context, self int) *server {
 		Ledger:  func() *breach.Ledger { return s.registry.State().Breaches },
 
 		Placement: func() *placement.Table { return s.registry.State().Placement },
-		Place:     func(t *placement.Table) { go s.cluster.ProposeFleeting(registry.EncodePlacement(t)) },
+		Place:     func(t *placement.Table) { go s.cluster.ProposeFleeting(s.registry.State().EncodePlacement(t)) },
 		Resign:    func(epoch uint64) { s.cluster.Resign(epoch) },
 		Centre:    func(server int) string { return s.mesh.Centre(server) },
 		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps, overtime) },
+
+		HeldUntilMs: func() int64 { return s.registry.State().Hold.UntilMs },
+		CoreTime:    func() time.Duration { return clock.ProcessTime() / time.Duration(runtime.GOMAXPROCS(0)) },
 	})
 	s.engine = newEngine(newLoop(ctx, &s.running, &s.steps, nil), self, s.host)
 	return s
@@ -237,7 +241,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	auditDays := cmp.Or(c.AuditDays, new(int))
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, FirstLevel: s.firstLevel, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), AuditDays: *auditDays, Memory: memory.Limit()},
-		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, AwaitHolds: s.awaitHolds, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP,
+		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, AwaitHolds: s.awaitHolds, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP, Returning: s.host.Returning,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, Provider: guards.provider, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {

@@ -942,8 +942,8 @@ func (z *Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Partition)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1018,6 +1018,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, z.Load)
+	o = msgp.AppendUint64(o, z.Fence)
 	return
 }
 
@@ -1276,6 +1277,14 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1326,7 +1335,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Roll.Numbers) * (msgp.Uint64Size))
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.Uint64Size
 	return
 }
 

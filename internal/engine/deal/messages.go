@@ -47,6 +47,8 @@ type Message struct {
 
 	// Load is the percentage of the time that a replica has been at work lately.
 	Load uint8
+	// Fence is the lowest generation of the partition that the asking server will hear from.
+	Fence uint64
 }
 
 // Round names one question at one instant, or one query that is passed on whole. Another instant is another round.

@@ -17,6 +17,8 @@ type Vantage struct {
 	Catalog  *query.Catalog
 	EditedAt clock.Time
 	Era      uint64
+	// Fences has all that were in force when the site's latest barrier began. What was asked under others must be asked again.
+	Fences Fences
 	// Confirmed is the site's latest barrier. No instant before Since may be used: this server had no replica then, or its clock stood still.
 	Confirmed clock.Instant
 	Since     clock.Time

@@ -113,7 +113,7 @@ func (s *frontServer) Confirm(at clock.Time) {
 }
 
 func (s *frontServer) Send(server int, m *deal.Message) bool {
-	m.Era = s.site.Era
+	m.Era, m.Fence = s.site.Era, s.site.Fences.Of(m.Partition)
 	return s.front.send(server, m)
 }
 

@@ -1,10 +1,12 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/engine/node"
@@ -34,6 +36,12 @@ type Config struct {
 	Centre func(server int) string
 	// NewLoop is called for each partition that is placed here.
 	NewLoop func() Loop
+	// Patience is zero for the usual.
+	Patience placement.Patience
+	// HeldUntilMs is when an operator's hold on healing ends, in Unix milliseconds.
+	HeldUntilMs func() int64
+	// CoreTime is the CPU time that this server has used, divided by its cores.
+	CoreTime func() time.Duration
 }
 
 // Host is safe for concurrent use once the site's node has been added.
@@ -50,6 +58,7 @@ type Host struct {
 	coming  atomic.Pointer[breach.Ledger]
 	links   links
 	placer  placer
+	healer  healer
 	startup startup
 	// front is told of the site's turns once that wasSplit.
 	front    *Front
@@ -73,6 +82,7 @@ func New(config Config) *Host {
 		none := new(placement.Table)
 		config.Placement = func() *placement.Table { return none }
 	}
+	config.Patience = cmp.Or(config.Patience, placement.UsualPatience)
 	h := &Host{config: config, links: links{asked: map[uint64][]uint64{}}}
 	h.voted = h.Hold()
 	return h

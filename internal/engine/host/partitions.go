@@ -108,6 +108,7 @@ func (h *Host) place(now clock.Time, members node.Members, table *placement.Tabl
 		Start:   func(server int) uint64 { return startOf(members, server) },
 		Serving: func(server int) bool { return h.site.Node.Serving(now, server) },
 	}
+	site.FencesInForce, site.Healing = h.site.Node.FencesInForce(), h.healing(now, site, table)
 	if !table.Stranded(site) {
 		p.wholeAt = now
 	} else if now.Sub(p.wholeAt) > lingerFor {

@@ -143,6 +143,7 @@ func (r *Runner) tellMembers(now clock.Time) {
 	r.Node.SetHighest(r.table.Highest)
 	if site := membersOf(r.Node.Self, r.told); r == r.host.site {
 		r.Node.SetMembers(now, site)
+		r.Node.SetFences(now, r.table.Fences(r.Node.Era()))
 	} else if replicas := r.table.Of(node.EraOf(site), r.Partition); replicas != nil {
 		r.Node.SetMembers(now, partitionMembers(site, replicas))
 	}

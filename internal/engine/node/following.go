@@ -25,10 +25,11 @@ type lead struct {
 	clock                  clock.Testimony
 	neighbour              clock.Reading
 	remoteWitness, leaving bool
+	fencing
 }
 
 func (n *Node) lead() lead {
-	return lead{n.keeper.Lead(), n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving}
+	return lead{n.keeper.Lead(), n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving, n.fencing()}
 }
 
 type following struct {
@@ -68,6 +69,8 @@ func (n *Node) Follow(now clock.Time, site *Status) {
 	}
 	if n.site.Era != n.era {
 		n.site.Version = 0
+	} else if n.isBelow(n.site.fenceOf(n.Partition)) {
+		n.replica.Outdate()
 	}
 	if n.replica.InForce(n.site.Version); n.site.leaving && n.site.Era == n.era && !n.leaving {
 		n.Leave(now)

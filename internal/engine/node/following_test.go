@@ -25,3 +25,21 @@ func TestRoundOfAnotherEraGetsNoReport(t *testing.T) {
 		}
 	}
 }
+
+func TestGenerationBelowTheAskersFenceGivesNoReport(t *testing.T) {
+	g := newRig(t, 1)
+	g.pass(time.Second)
+	for above := range uint64(2) {
+		reports := 0
+		open := &deal.Open{Query: "sum(load)", Instant: deal.Dating{At: g.now, Echo: g.now}, Deadline: time.Second, Left: time.Second}
+		asked := &deal.Message{Round: deal.Round{Number: above}, Era: EraOf(g.members), Fence: g.members.Generation + above, Open: open}
+		g.servers[0].FromFront(g.now, g.now, asked, nil, func(m *deal.Message) {
+			if m.Report != nil {
+				reports++
+			}
+		})
+		if g.pass(time.Second); (reports > 0) != (above == 0) {
+			t.Errorf("with a fence %d above the generation, there were %d reports", above, reports)
+		}
+	}
+}

@@ -359,7 +359,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.shapePromises()
 	n.readAhead()
 	n.actOnOwn()
-	n.gateway.Flush(now, confirmed.At)
+	n.gateway.Flush(now, n.withSite(confirmed.At))
 	if n.Ready(now) {
 		n.requests.Spent = n.Budgets().Tell(r.Appended() + 1)
 	}

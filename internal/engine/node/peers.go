@@ -20,7 +20,8 @@ func (n *Node) watchPeers() {
 		n.lackedMajorityAt = now
 	}
 	n.settle(now.Sub(before) > longestTick)
-	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving && r.WantsLinks())
+	accepting := n.Ready(now) && n.withSite(now) > now.Add(-siteLease)
+	n.gateway.SetState(now, accepting, accepting && !n.leaving && r.WantsLinks())
 	n.gateway.SetDistant(r.Distant())
 	n.gateway.SetCutOff(now, !r.InTouch(now, stallAfter))
 	serving := make([]int, 0, 16)

@@ -11,6 +11,10 @@ import (
 func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budgets, send func(*deal.Message)) {
 	n.now = now
 	partition, round, era := m.Partition, m.Round, m.Era
+	if n.isBelow(m.Fence) {
+		send(&deal.Message{Partition: partition, Round: round, FromReplica: true, Unready: true})
+		return
+	}
 	answer := func(a *deal.Message) {
 		if era != n.Era() {
 			a = new(deal.Message) // Its inventory's version would mean something else to the asker.
@@ -41,6 +45,7 @@ func (n *Node) unready() bool {
 func (n *Node) Vantage(now clock.Time) *deal.Vantage {
 	v := n.planner.Vantage()
 	if v.At, v.Stamp, v.Era = now, n.stamp(), n.Era(); n.replica != nil {
+		v.Fences = n.replica.Fences()
 		for id, heard := range n.replica.Heard() {
 			v.Peers = append(v.Peers, deal.Peer{Origin: n.origin(id), Sent: heard.Sent, Arrived: heard.Arrived, Trip: heard.Trip})
 		}

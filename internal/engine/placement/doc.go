@@ -24,5 +24,18 @@
 // If an operator removes two dead servers of one partition, no move can finish. The site then begins a new era, and places every
 // partition afresh.
 //
+// # Healing
+//
+// From level 2, the leader marks a server absent once a majority has found it away for a minute. Raft's members stay as they are.
+// Each of its seats then gets a stand-in by the same three steps, and nothing else moves. It gets them back after ten minutes of health.
+//
+// A partition that has lacked most of its servers for 10 s is rebuilt. Those may only be cut off, and run on as a majority. So this is the one
+// exception to the invariant, and takes two steps.
+//
+//  1. The leader gives the partition a fence, which voids its generation. The site's beats carry every fence.
+//  2. Once a majority of the site knows that fence, the leader begins a new generation on running servers, all of which start empty.
+//
+// Every reply waits for a barrier of the site, which therefore brings the fence of any generation that has been replaced.
+//
 // A server that has restarted is not ready until its replicas have caught up. It waits only 3 s for a partition that has no majority.
 package placement

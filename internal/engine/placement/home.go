@@ -11,11 +11,7 @@ const Copies = 3
 // home is where a partition belongs. The replicas are dealt to the centres in turn, and within each centre to its servers in turn.
 // With fewer than three centres no placement could survive the loss of each, so every server then counts as a centre.
 func (t *Table) home(partition uint64, voters []int) (servers []int) {
-	byName := map[string][]int{}
-	for _, server := range voters {
-		byName[t.centre(server)] = append(byName[t.centre(server)], server)
-	}
-	centres := slices.SortedFunc(maps.Values(byName), slices.Compare)
+	centres := t.byCentre(voters)
 	if len(centres) < Copies {
 		centres = slices.Collect(slices.Chunk(voters, 1))
 	}
@@ -36,6 +32,14 @@ func (t *Table) home(partition uint64, voters []int) (servers []int) {
 	}
 	slices.Sort(servers)
 	return servers
+}
+
+func (t *Table) byCentre(voters []int) [][]int {
+	byName := map[string][]int{}
+	for _, server := range voters {
+		byName[t.centre(server)] = append(byName[t.centre(server)], server)
+	}
+	return slices.SortedFunc(maps.Values(byName), slices.Compare)
 }
 
 func (t *Table) centre(server int) string {

@@ -20,18 +20,23 @@ type Site struct {
 	Serving func(server int) bool
 	// Centre is empty where it is not known. It may be nil.
 	Centre func(server int) string
+	// FencesInForce says that a majority of the servers knows all of the table's, so that every later barrier brings them.
+	FencesInForce bool
+	// Healing is nil below level 2.
+	Healing *Healing
 }
 
 // Next returns the table to propose, or nil. needsEpoch says that only a leader with a higher epoch can do what is due.
 func (t *Table) Next(site Site, wishes []Wish) (next *Table, needsEpoch bool) {
-	next = &Table{Revision: t.Revision + 1, Era: site.Era, Highest: t.Highest, Centres: t.centresOf(site)}
+	next = &Table{Revision: t.Revision + 1, Era: site.Era, Highest: t.Highest, Centres: t.centresOf(site), Absent: t.absentIn(site), History: t.History}
 	wishes = slices.DeleteFunc(slices.Clone(wishes), func(w Wish) bool { return !t.Heeds(site.Era, w) })
+	rebuilds := site.FencesInForce && slices.ContainsFunc(t.Partitions, func(r Replicas) bool { return r.IsVoid() })
 	switch {
 	case t.Era != site.Era && site.Partitions <= 1:
 		return nil, false
 	case t.Era != site.Era && site.Generation > t.Highest:
 		next.Highest = site.Generation
-	case t.Era != site.Era || slices.ContainsFunc(wishes, func(w Wish) bool { return w.Renew }):
+	case t.Era != site.Era || rebuilds || slices.ContainsFunc(wishes, func(w Wish) bool { return w.Renew }):
 		if next.Highest = site.Epoch; site.Epoch <= t.Highest {
 			return nil, true
 		}
@@ -39,39 +44,70 @@ func (t *Table) Next(site Site, wishes []Wish) (next *Table, needsEpoch bool) {
 	if t.Era == site.Era {
 		next.Partitions = slices.Clone(t.Partitions)
 	}
+	next.tend(site, wishes)
 	for len(next.Partitions)+1 < site.Partitions {
-		var seats []Seat
-		for _, server := range next.home(uint64(len(next.Partitions)+1), site.Voters) {
-			seats = append(seats, Seat{server, next.Revision})
-		}
-		next.Partitions = append(next.Partitions, next.found(site, seats))
+		next.Partitions = append(next.Partitions, next.found(site, next.seats(next.wanted(uint64(len(next.Partitions)+1), site)), 0))
 	}
-	for i, r := range next.Partitions {
-		partition := uint64(i + 1)
-		wished := func(renew bool) bool { return slices.Contains(wishes, Wish{site.Era, partition, r.Changed, renew, 0}) }
-		if wished(true) {
-			next.Partitions[i] = next.found(site, r.Seats)
-		} else if r.Changed != next.Revision && t.MayMove(partition, site.Voters) {
-			next.Partitions[i] = r.step(site, t.home(partition, site.Voters), next.Revision, wished(false))
-		}
-	}
-	if slices.Equal(next.Centres, t.Centres) && !slices.ContainsFunc(next.Partitions, func(r Replicas) bool { return r.Changed == next.Revision }) {
+	changed := slices.ContainsFunc(next.Partitions, func(r Replicas) bool { return r.Changed == next.Revision })
+	if !changed && slices.Equal(next.Centres, t.Centres) && slices.Equal(next.Absent, t.Absent) {
 		return nil, false
 	}
 	return next, false
 }
 
-func (t *Table) found(site Site, seats []Seat) Replicas {
-	r := Replicas{Generation: t.Highest, Founded: t.Revision, Changed: t.Revision, Seats: seats}
+// tend takes each partition of a new table one step further. Those that are only away from home take turns.
+func (t *Table) tend(site Site, wishes []Wish) {
+	turnIsFree := true
+	for i, was := range t.Partitions {
+		partition, r := uint64(i+1), &t.Partitions[i]
+		wished := func(renew bool) bool {
+			return slices.Contains(wishes, Wish{site.Era, partition, was.Changed, renew, 0})
+		}
+		wanted := t.wanted(partition, site)
+		heals := t.leavesAbsent(r, wanted)
+		switch {
+		case r.IsVoid() && site.FencesInForce:
+			*r = t.rebuilt(was, site)
+		case r.IsVoid():
+		case wished(true):
+			*r = t.found(site, r.Seats, r.Fence)
+		case r.Changed != r.Founded && r.drop(t.Revision, func(s Seat) bool { return s.Since == r.Changed && site.isGone(s.Server) }):
+			// That step may never settle. To undo it leads back to a list that had.
+		case r.isLost(site.Healing):
+			r.Fence, r.Changed = r.Generation+1, t.Revision
+		case wished(false) && (turnIsFree || heals || r.voting(site.Voters) < len(r.Seats)):
+			t.step(r, site, wanted, heals)
+		}
+		turnIsFree = turnIsFree && (heals || slices.Equal(was.Servers(), wanted))
+		if site.Healing != nil {
+			t.History = t.History.with(partition, &was, r, site.Healing.UnixMs)
+		}
+	}
+}
+
+func (s *Site) isGone(server int) bool {
+	return !slices.Contains(s.Voters, server) || s.Healing.lost(server)
+}
+
+func (t *Table) seats(servers []int) (seats []Seat) {
+	for _, server := range servers {
+		seats = append(seats, Seat{server, t.Revision})
+	}
+	return seats
+}
+
+func (t *Table) found(site Site, seats []Seat, fence uint64) Replicas {
+	r := Replicas{Generation: t.Highest, Founded: t.Revision, Changed: t.Revision, Seats: seats, Fence: fence}
 	for _, s := range seats {
 		r.Founders = append(r.Founders, Founder{s.Server, site.Start(s.Server)})
 	}
 	return r
 }
 
-// MayMove reports whether a partition is away from its home, and has its turn. One that is on a removed server does not wait.
+// MayMove reports whether the leader can have a use for a partition's word that it has settled.
+// While no server is absent, that is if it is on a removed one, or is the first that is away from its home.
 func (t *Table) MayMove(partition uint64, voters []int) bool {
-	if r := &t.Partitions[partition-1]; r.voting(voters) < len(r.Seats) {
+	if r := &t.Partitions[partition-1]; r.voting(voters) < len(r.Seats) || len(t.Absent) > 0 {
 		return true
 	}
 	for p := uint64(1); p <= partition; p++ {
@@ -82,30 +118,34 @@ func (t *Table) MayMove(partition uint64, voters []int) bool {
 	return false
 }
 
-// step adds one seat or takes one away, once the last step has settled.
-func (r Replicas) step(site Site, wanted []int, revision uint64, settled bool) Replicas {
-	without := func(leaves func(Seat) bool) bool {
-		i := slices.IndexFunc(r.Seats, leaves)
-		if i >= 0 {
-			r.Seats, r.Changed = slices.Delete(slices.Clone(r.Seats), i, i+1), revision
-		}
-		return i >= 0
-	}
-	removed := func(s Seat) bool { return !slices.Contains(site.Voters, s.Server) }
+// step adds one seat or takes one away. The last step must have settled.
+func (t *Table) step(r *Replicas, site Site, wanted []int, heals bool) {
+	unwanted := func(s Seat) bool { return !slices.Contains(wanted, s.Server) }
 	switch {
-	case r.Changed != r.Founded && without(func(s Seat) bool { return s.Since == r.Changed && removed(s) }):
-		// That step may never settle. To undo it leads back to a list that had.
-	case !settled:
 	case len(r.Seats) <= len(wanted):
-		if i := slices.IndexFunc(wanted, func(server int) bool { return !r.Has(server) && site.Serving(server) }); i >= 0 {
-			r.Seats, r.Changed = append(slices.Clone(r.Seats), Seat{wanted[i], revision}), revision
+		i := slices.IndexFunc(wanted, func(server int) bool {
+			return !r.Has(server) && site.Serving(server) && (!heals || t.hasRoom(server, site) && !t.isReceiving(server))
+		})
+		if i >= 0 {
+			r.Seats, r.Changed = append(slices.Clone(r.Seats), Seat{wanted[i], t.Revision}), t.Revision
 			slices.SortFunc(r.Seats, func(a, b Seat) int { return cmp.Compare(a.Server, b.Server) })
 		}
-	case without(removed):
-	case !slices.ContainsFunc(wanted, func(server int) bool { return r.Has(server) && !site.Serving(server) }):
-		without(func(s Seat) bool { return !slices.Contains(wanted, s.Server) })
+	case r.drop(t.Revision, func(s Seat) bool { return !slices.Contains(site.Voters, s.Server) }):
+	case r.drop(t.Revision, func(s Seat) bool { return unwanted(s) && t.isAbsent(s.Server) && site.isGone(s.Server) }):
+	case slices.ContainsFunc(wanted, func(server int) bool { return r.Has(server) && !site.Serving(server) }):
+	case r.drop(t.Revision, func(s Seat) bool { return unwanted(s) && t.sharesCentre(s.Server, r.Servers(), site.Voters) }):
+	default:
+		r.drop(t.Revision, unwanted)
 	}
-	return r
+}
+
+// drop takes away the first seat that leaves, and reports whether there was one.
+func (r *Replicas) drop(revision uint64, leaves func(Seat) bool) bool {
+	i := slices.IndexFunc(r.Seats, leaves)
+	if i >= 0 {
+		r.Seats, r.Changed = slices.Delete(slices.Clone(r.Seats), i, i+1), revision
+	}
+	return i >= 0
 }
 
 func (r *Replicas) voting(voters []int) (n int) {

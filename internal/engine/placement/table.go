@@ -14,6 +14,12 @@ type Table struct {
 	Centres []string
 	// Partitions begins with partition 1, since partition 0 is on every server.
 	Partitions []Replicas
+
+	// The rest are empty below level 2.
+
+	// Absent is the voters whose partitions go elsewhere, in order.
+	Absent  []int
+	History History
 }
 
 // Replicas is where one partition is.
@@ -24,6 +30,8 @@ type Replicas struct {
 	// Both lists are in the order of the servers' numbers.
 	Founders []Founder
 	Seats    []Seat
+	// Fence voids the generations below it, whose servers may still be running.
+	Fence uint64
 }
 
 // Seat is a server that has held a partition since a revision.

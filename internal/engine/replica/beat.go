@@ -59,6 +59,9 @@ type Beat struct {
 	Runs []Run
 	// Group is as in Members.
 	Group uint64
+	// Fences is as in SetFences, and NodeLoad as in SetNodeLoad. Only the site's replicas have them.
+	Fences   []uint64
+	NodeLoad float32
 }
 
 // Position is how far the sender has got in one stream. Entries are numbered from 1.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Generation)
 	// array header, size 2
@@ -75,6 +75,11 @@ func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Group)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fences)))
+	for za0008 := range z.Fences {
+		o = msgp.AppendUint64(o, z.Fences[za0008])
+	}
+	o = msgp.AppendFloat32(o, z.NodeLoad)
 	return
 }
 
@@ -424,6 +429,35 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fences")
+			return
+		}
+		if cap(z.Fences) >= int(zb0014) {
+			z.Fences = (z.Fences)[:zb0014]
+		} else {
+			z.Fences = make([]uint64, zb0014)
+		}
+		for za0008 := range z.Fences {
+			z.Fences[za0008], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fences", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NodeLoad, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeLoad")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -454,7 +488,7 @@ func (z *Beat) Msgsize() (s int) {
 	for za0007 := range z.Runs {
 		s += z.Runs[za0007].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size)) + msgp.Float32Size
 	return
 }
 

@@ -48,6 +48,7 @@ type Replica struct {
 	barriers
 	joining
 	inventories
+	healing
 	witnesses *clock.Witnesses
 	// trip is the round trip to a majority, and nearestTrip that to the nearest peer.
 	trip, nearestTrip time.Duration
@@ -100,6 +101,7 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 		return
 	}
 	// These come first, or a position could be counted together with one that a restarted server has forgotten.
+	r.SetFences(now, b.Fences)
 	r.learnStarts(b.Starts)
 	r.learnLists(b.Lists)
 	r.followVoters()
@@ -191,6 +193,7 @@ func (r *Replica) describe(now clock.Time) *Beat {
 	b := &Beat{
 		Cluster: r.cluster, Group: r.group, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: !r.WantsLinks(),
 		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted, Trip: r.trip,
+		Fences: r.fences, NodeLoad: r.nodeLoad,
 	}
 	for _, p := range r.peers {
 		if !p.heardWithin(now, SuspectAfter) {

@@ -206,7 +206,7 @@ func (c *Coordinator) nearestBefore(instant clock.Time, otherwise *deal.Vantage)
 
 func (c *Coordinator) open(now clock.Time, l *lane, waiters []*Query, instant clock.Time, dating *deal.Vantage) *round {
 	c.last.Number++
-	r := &round{Arithmetic: l.Arithmetic, name: c.last, lane: l, waiters: waiters, instant: instant, opensAt: max(now, instant), dating: dating, hidden: c.site.Confirmed.Hidden}
+	r := &round{Arithmetic: l.Arithmetic, name: c.last, lane: l, waiters: waiters, instant: instant, opensAt: max(now, instant), dating: dating, hidden: c.site.Confirmed.Hidden, fences: c.site.Fences}
 	c.byName[r.name] = r
 	return r
 }
@@ -231,7 +231,7 @@ func (c *Coordinator) giveUp(now clock.Time, q *Query) {
 // advance replies to the waiters whose outcome is known, and has the partitions work for the rest.
 // It returns nil unless they have all moved to another round.
 func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
-	if r.waiters[0].Catalog != c.site.Catalog || r.instant < c.site.Since {
+	if r.waiters[0].Catalog != c.site.Catalog || r.instant < c.site.Since || !slices.Equal(r.fences, c.site.Fences) {
 		r.dropWaiters(func(q *Query) bool {
 			q.probed, q.cost = r.spent(q)
 			c.Ask(q)

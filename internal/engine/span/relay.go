@@ -145,7 +145,7 @@ func (r *Relay) takeReply(now clock.Time, from int, q *relayed, m *deal.Reply) {
 func (r *Relay) release(now clock.Time, q *relayed) bool {
 	switch {
 	case q.done || q.news == nil:
-	case !r.site.InTouch || r.site.Era != q.Met.Era || now >= q.LastBy.Add(silentAfter):
+	case !r.site.InTouch || r.site.Era != q.Met.Era || !slices.Equal(r.site.Fences, q.Met.Fences) || now >= q.LastBy.Add(silentAfter):
 		r.handOn(q)
 	case !passed(now, r.site, r.server, max(q.Arrived, q.newsAt)) || !r.server.Find(q.Query) || q.news.Reply.InventoryVersion > q.Question.InventoryVersion:
 		return false

@@ -29,6 +29,8 @@ type round struct {
 	// dating is a state of the site from before the instant, or else from before a barrier that found this clock to have lost at most hidden.
 	dating *deal.Vantage
 	hidden time.Duration
+	// fences is the site's when it opened.
+	fences deal.Fences
 	// disownings counts the earlier instants that a partition would not speak of.
 	disownings int
 	// charged is the strain that the pacer has been charged for it.

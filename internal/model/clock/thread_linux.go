@@ -14,3 +14,6 @@ func ThreadTime() (thread int, used time.Duration) {
 		}
 	}
 }
+
+// ProcessTime is the CPU time that all threads have used, or zero if the system cannot tell.
+func ProcessTime() time.Duration { return kernelClock(unix.CLOCK_PROCESS_CPUTIME_ID) }

@@ -136,6 +136,8 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(UnmapRole, a.unmapRole)
 	a.whenLeading(AddServer, a.addServer)
 	a.whenLeading(RemoveServer, a.removeServer)
+	a.whenLeading(HoldHealing, a.holdHealing)
+	a.whenLeading(ResumeHealing, a.resumeHealing)
 	a.whenLeading(RaiseLevel, a.raiseLevel)
 	a.whenLeading(ShowLevels, a.showLevels)
 	peers.Handle(levelsOperation, func(ctx context.Context, _ *rpc.Call) (any, error) { return a.OwnLevels(ctx) })

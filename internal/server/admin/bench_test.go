@@ -65,7 +65,7 @@ func BenchmarkLargeSite(b *testing.B) {
 	}
 	b.Run("snapshot", func(b *testing.B) {
 		for b.Loop() {
-			a.Registry.Apply(registry.EncodePlacement(a.Registry.State().Placement)) // Any entry outdates the last snapshot.
+			a.Registry.Apply(a.Registry.State().EncodePlacement(a.Registry.State().Placement)) // Any entry outdates the last snapshot.
 			b.ReportMetric(float64(len(a.Registry.Snapshot()))/float64(*benchSensors), "stored-B/sensor")
 		}
 		b.ReportMetric((liveBytes()-empty)/float64(*benchSensors), "live-B/sensor")

@@ -67,6 +67,8 @@ type Config struct {
 	Sandbox         *Sandbox
 	// Centre and HTTP say where a server stands, and where it serves clients. Both or neither are set.
 	Centre, HTTP func(server int) string
+	// Returning is how long an absent server must still be well. It is needed once the site is split.
+	Returning func(server int) time.Duration
 }
 
 // Handler serves the whole interface.
@@ -147,6 +149,8 @@ func New(c Config) *Handler {
 	h.routeToLeader(admin.RevokeToken, registry.Admin, 0)
 	h.routeToLeader(admin.AddServer, registry.Admin, maxBodyBytes)
 	h.routeToLeader(admin.RemoveServer, registry.Admin, 0)
+	h.routeToLeader(admin.HoldHealing, registry.Admin, maxBodyBytes)
+	h.routeToLeader(admin.ResumeHealing, registry.Admin, 0)
 	h.routeToLeader(admin.ShowLevels, registry.Admin, 0)
 	h.routeToLeader(admin.RaiseLevel, registry.Admin, maxBodyBytes)
 	h.routeSignIn()

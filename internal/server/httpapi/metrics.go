@@ -141,6 +141,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("servers_unreachable", "Servers that the leader does not hear.", missing)
 		gauge("server_lag_entries", "Log entries that the furthest server is behind.", lag)
 	}
+	collectHealing(status.Healing, c.h.Registry.State(), gauge, counter)
 	if field == nil {
 		return
 	}

@@ -34,6 +34,7 @@ type Status struct {
 	OutOfService     int      `json:"out_of_service"`
 	Servers          []Member `json:"servers"`
 	Field            *Field   `json:"field,omitempty"`
+	Healing          *Healing `json:"healing,omitempty"`
 }
 
 // Member is one server of the cluster.
@@ -125,7 +126,7 @@ func (h *Handler) ownStatus(leader int) *Status {
 	status := &Status{
 		Conflict: view.Conflict, Epoch: view.Epoch, Policy: h.Policy, InventoryVersion: state.InventoryVersion,
 		Sensors: state.Site.Size(), OutOfService: countOutOfService(state.Site),
-		Servers: []Member{}, Leader: leader,
+		Servers: []Member{}, Leader: leader, Healing: h.healing(state),
 	}
 	for _, m := range view.Members {
 		role := "follower"

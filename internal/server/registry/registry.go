@@ -79,6 +79,7 @@ type State struct {
 	Acknowledgements []Acknowledgement
 	// Placement has its own too. It is never nil.
 	Placement *placement.Table
+	Hold      Hold
 	// Level is the highest that an operator has raised the site to, or zero.
 	Level uint32
 	Trail trail.Trail
@@ -129,6 +130,9 @@ type Change struct {
 	Removal        *Removal
 	Restore        *Restore
 	Level          uint32
+	// SetHold is as SetTokens.
+	SetHold bool
+	Hold    Hold
 	// Audit joins the trail.
 	Audit *trail.Addition
 
@@ -191,6 +195,7 @@ type snapshot struct {
 	EverMapped       bool
 	Groups           inventory.Groups
 	GroupsVersion    uint64
+	Hold             Hold
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -269,7 +274,7 @@ func (r *Registry) Snapshot() []byte {
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 		Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
-		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion,
+		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion, Hold: s.Hold,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -313,8 +318,8 @@ func (s *State) after(data []byte) (State, error) {
 	if len(data) > 0 && data[0] == amendmentFormat {
 		return s.amended(data[1:])
 	}
-	if len(data) > 0 && data[0] == placementFormat {
-		return s.placed(data[1:])
+	if len(data) > 0 && (data[0] == placementFormat || data[0] == auditedPlacementFormat) {
+		return s.placed(data)
 	}
 	if len(data) > 0 && data[0] == alarmsFormat {
 		return s.counted(data[1:])
@@ -365,6 +370,9 @@ func (s *State) settingsAfter(c *Change) State {
 	if len(c.Revoked) > 0 {
 		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
 	}
+	if c.SetHold {
+		next.Hold = c.Hold
+	}
 	if c.SetTokens {
 		next.Tokens = c.Tokens
 		// No change both adds and revokes.
@@ -398,7 +406,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements,
-		GroupsVersion: s.GroupsVersion,
+		GroupsVersion: s.GroupsVersion, Hold: s.Hold,
 	}, nil
 }
 

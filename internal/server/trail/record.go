@@ -50,13 +50,14 @@ type Kind string
 
 // The kinds.
 const (
-	Sensor   Kind = "sensor"
-	Group    Kind = "group"
-	Question Kind = "question"
-	Token    Kind = "token"
-	Role     Kind = "role"
-	Server   Kind = "server"
-	Site     Kind = "site"
+	Sensor    Kind = "sensor"
+	Group     Kind = "group"
+	Question  Kind = "question"
+	Token     Kind = "token"
+	Role      Kind = "role"
+	Server    Kind = "server"
+	Partition Kind = "partition"
+	Site      Kind = "site"
 )
 
 // Change is one field of one thing. An empty value means that it had none.

@@ -15,6 +15,7 @@ type Commands struct {
 	Login     loginCommand     `cmd:"" help:"Sign in with your company account. Later commands use that for 12 hours."`
 	Logout    logoutCommand    `cmd:"" help:"End the sign-in that 'login' made."`
 	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
+	Healing   healingCommand   `cmd:"" help:"Hold a divided site's healing during maintenance, or let it go on."`
 	Level     levelCommand     `cmd:"" help:"Show how far an upgrade has got, or finish it by raising the site's level."`
 	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions, the tokens, the roles and the audit trail to a file."`
 	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back the standing questions and tokens that the site lacks. Those tokens get new secrets. Questions and tokens that the site has are left as they are."`

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/server/census"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/registry"
 )
 
 type statusCommand struct {
@@ -33,10 +33,6 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return cli.FellShort
 	}
 	return err
-}
-
-func numbers(list []int) string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(list), "[]"), " ", ",")
 }
 
 func printStatus(s *httpapi.Status) {
@@ -66,6 +62,7 @@ func printStatus(s *httpapi.Status) {
 	if s.Field.DeviceRequests > 0 {
 		fmt.Printf("Stations have sent their devices %d requests, and exchanged %d bytes with them.\n", s.Field.DeviceRequests, s.Field.DeviceBytes)
 	}
+	printHealing(s.Healing)
 	cli.PrintTable("SERVER\tADDRESS\tROLE\tLAG\tSTATIONS\tSTATE", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any {
 		state := "UNREACHABLE"
 		if m.DiskFault != "" {
@@ -83,10 +80,11 @@ func printStatus(s *httpapi.Status) {
 		if len(p.Ready) == 0 {
 			state = "LOST: its sensors stand at their limits"
 		} else if !p.Whole() {
-			state = "READY ONLY on " + numbers(p.Ready)
+			state = "READY ONLY on " + registry.ListServers(p.Ready)
 		}
-		return []any{p.Partition, p.Sensors, p.Stations, numbers(p.Servers), state}
+		return []any{p.Partition, p.Sensors, p.Stations, registry.ListServers(p.Servers), state}
 	}))
+	printMoves(s.Healing)
 	cli.PrintTable("UNREACHABLE SENSOR\tSTATION\tSILENT FOR", cli.RowsOf(s.Field.UnreachableSensors, cli.ShownRows, func(u httpapi.SilentSensor) []any {
 		return []any{u.Sensor, u.Station, (time.Duration(u.SilentMs) * time.Millisecond).Round(time.Second)}
 	}))

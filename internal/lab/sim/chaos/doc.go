@@ -62,6 +62,13 @@
 // Where centres are apart, a healed site may still refuse a query whose sensors are sampled so often that no instant is clear of their
 // boundaries. The same trial must then pass with its centres side by side.
 //
+// # Healing
+//
+//	go test ./internal/lab/sim/chaos -run WhileASiteHeals -seeds 45000 -timeout 0
+//
+// This runs about 2,000 of those trials on five to seven servers, which heal within seconds. Two servers of one partition are cut off with
+// part of the field, paused or killed. They may hear the others again long before their logs do, and in half the trials some never return.
+//
 // # The sensor link
 //
 // -run OverTheSensorLink runs one seed in 5. Beside the faults of servers and stations, datagrams are lost, repeated and held up.

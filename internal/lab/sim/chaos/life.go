@@ -71,7 +71,7 @@ func newLife(s *server) (*life, error) {
 		l.cpu = newProcessor(l)
 		config.Stopwatch, config.OneCore = l.cpu.stopwatch, true
 	}
-	l.host = host.New(host.Config{
+	l.host = host.New(s.withHealing(host.Config{
 		Now: s.now, UnixMs: s.unixMs,
 		Applied:   func() cluster.Applied { return l.member.Applied() },
 		Ledger:    func() *breach.Ledger { return l.ledger },
@@ -80,8 +80,8 @@ func newLife(s *server) (*life, error) {
 		Place:     l.place,
 		Resign:    func(epoch uint64) { l.member.Resign(epoch) },
 		NewLoop:   func() host.Loop { return &nodeLoop{life: l} },
-	})
-	l.host.SetLevel(1 + uint32(w.Seed+uint64(s.number))%wire.Level2) // Servers learn of a raise at different times.
+	}))
+	l.host.SetLevel(s.knownLevel())
 	l.siteLoop = &nodeLoop{life: l}
 	if l.Runner, err = l.host.Add(wire.SitePartition, config, l.siteLoop); err != nil {
 		return nil, err
@@ -137,6 +137,9 @@ func (l *life) tickNode(now clock.Time) {
 }
 
 func (l *life) tickMember(now clock.Time) {
+	if l.logHeld > 0 {
+		return
+	}
 	drain(&l.mail, now)
 	l.member.Tick(now)
 	l.adoptEdit()

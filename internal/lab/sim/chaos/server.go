@@ -31,6 +31,8 @@ type server struct {
 	// killed, paused, suspended and cutOff count the faults that hold it so. Callers could last hear it at heardAt.
 	killed, paused, suspended, cutOff int
 	heardAt                           time.Duration
+	// logHeld counts those that keep its member of the registry from its turns.
+	logHeld int
 	// syncedAt is when the write in progress becomes durable, if it is syncing.
 	syncing  bool
 	syncedAt time.Duration

@@ -44,6 +44,8 @@ const (
 	CrowdSeeds = 100_000_000_000_000
 	// AgedSeeds may be added to any seed. Some or all of its queries then have a max_age_ms.
 	AgedSeeds = 1_000_000_000_000_000
+	// HealingSeeds may be added to a trial with partitions. It then has five to seven servers, loses two at a time, and heals quickly.
+	HealingSeeds = 10_000_000_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -58,6 +60,8 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 
 // trial takes away the distance between the centres if they are to be sideBySide.
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
+	heals := seed >= HealingSeeds
+	seed %= HealingSeeds
 	age := agesOf(seed)
 	seed %= AgedSeeds
 	crowded := seed >= CrowdSeeds
@@ -82,6 +86,10 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 		if err := site.giveNumbers(); err != nil {
 			return nil, err
 		}
+	}
+	var losses *ordeal
+	if heals {
+		losses = newOrdeal(&site, seed)
 	}
 	anyStop := seed >= AnyStopSeeds
 	if seed >= LateReadSeeds && (!anyStop || d.IntN(3) == 0) {
@@ -116,11 +124,14 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 		if seed >= StandstillSeeds && f.Kind == Suspend || seed >= LoneSeeds && f.Kind == SuspendField {
 			continue // Only one machine's clock loses time.
 		}
+		if losses.spares(f) {
+			continue
+		}
 		if w.Inject(f); f.Kind == SuspendField {
 			exam, end = exam+f.For, end+f.For // Its sensors' bad readings and faults end later by as much.
 		}
 	}
-	if anyStop {
+	if losses.inflict(w, healed); anyStop {
 		if w.Stops, w.detours = d.stops(&site, healed), d.detours(&site); w.Stops.Machine < 0 || site.SharedMachine {
 			exam, end = exam+w.Stops.Total, end+w.Stops.Total
 		}

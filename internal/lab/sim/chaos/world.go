@@ -44,6 +44,7 @@ type Site struct {
 	// SharedMachine puts server 1 on the first field machine, so that whatever suspends the server suspends both.
 	SharedMachine bool
 	Centres       Centres
+	Healing       Healing
 	// Start is the true time at which every machine starts.
 	Start time.Duration
 	// Drifting makes clocks run fast or slow. Samples, and so the truth, then follow their machine's clock.

@@ -74,7 +74,7 @@ var hostBugs = []bug{
 	},
 	{
 		"a move goes on before its last step has settled",
-		[]edit{{"engine/placement/next.go", "case !settled:", "case false:"}},
+		[]edit{{"engine/placement/next.go", "case wished(false) && (", "case ("}},
 		test("engine/placement", "TestReplicasMoveOneSeatAtATimeUntilTheyAreEven"),
 	},
 	{
