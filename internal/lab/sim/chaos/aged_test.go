@@ -1,6 +1,11 @@
 package chaos
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"halden.example/bracket/internal/testkit/testtool"
+)
 
 func TestPromisesHoldForAgedQueries(t *testing.T) {
 	runTrials(t, AgedSeeds+*firstSeed, *seeds/5)
@@ -9,5 +14,30 @@ func TestPromisesHoldForAgedQueries(t *testing.T) {
 		PartitionSeeds, PartitionSeeds + LateReadSeeds + EditSeeds, PartitionSeeds + AnyStopSeeds,
 	} {
 		runTrials(t, AgedSeeds+kind+*firstSeed, max(2, *seeds/30))
+	}
+}
+
+func TestAgedQueriesForgetNoBreach(t *testing.T) {
+	runBreachTrials(t, AgedSeeds+*firstSeed, max(1, *seeds/60))
+}
+
+func TestAgedQueriesRelyOnNothingKnownToBeFalse(t *testing.T) {
+	eachAgedSeed(t, func(seed uint64) error { return newFalseTrial(seed, sceneTrace(t)).run() })
+}
+
+func TestAgedQueriesOfLinkedDevices(t *testing.T) {
+	eachAgedSeed(t, func(seed uint64) error {
+		_, err := linkedTrial(t, seed)
+		return err
+	})
+}
+
+func eachAgedSeed(t *testing.T, trial func(seed uint64) error) {
+	for i := range max(1, *seeds/30) {
+		seed := AgedSeeds + *firstSeed + i
+		t.Run(fmt.Sprint("seed ", seed-AgedSeeds), func(t *testing.T) {
+			t.Parallel()
+			testtool.Must(t, trial(seed))
+		})
 	}
 }

@@ -64,6 +64,7 @@ func (w *World) Record(number uint64) check.Record { return w.Records[number] }
 
 // begin records a query. A mistake is done at once, since no node is asked it.
 func (w *World) begin(client Client, request api.Request) *call {
+	request = w.age(request)
 	c := &call{number: uint64(len(w.Records)), client: client, request: request, sent: w.Now(), firstLeft: forever, floor: w.floor.clone()}
 	record := check.Record{Sent: w.Now(), Request: request}
 	var err error

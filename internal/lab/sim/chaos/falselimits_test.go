@@ -308,7 +308,7 @@ func (f *falseTrial) judge() error {
 			return fmt.Errorf("a verdict came before the first reading: sent at %v, got %+v", r.Sent, r.Reply)
 		}
 		fits := false
-		for at := r.Sent; at <= r.Received && !fits; at += step {
+		for at := r.Opens(); at <= r.Received && !fits; at += step {
 			fits = f.holdsAt(at, &r, f.reached[i], shownAt)
 		}
 		if !fits {
@@ -330,7 +330,7 @@ func (f *falseTrial) holdsAt(at time.Duration, r *check.Record, reached time.Dur
 	site := append(slices.Clip(f.superseded), f.catalog)[r.Reply.InventoryVersion].Site()
 	for _, x := range r.Reply.Explain {
 		row, told := site.Sensor(x.Sensor), interval.Interval{Lo: x.Low, Hi: x.High}
-		from, to := at-2*row.Period-drift, at+drift
+		from, to := max(0, at-2*row.Period-drift), max(0, at+drift)
 		if x.Sensor == ticker {
 			if told.Lo > to.Seconds() || told.Hi < from.Seconds() {
 				return false

@@ -42,7 +42,7 @@ const (
 	TerseSeeds = 10_000_000_000_000
 	// CrowdSeeds may be added last. A query or two are then a crowd, and a few reports a flood.
 	CrowdSeeds = 100_000_000_000_000
-	// AgedSeeds may be added to any seed. Some or all of its queries then have a max_age_ms.
+	// AgedSeeds may be added to any seed, of this search or another. Some or all of its queries then have a max_age_ms.
 	AgedSeeds = 1_000_000_000_000_000
 	// HealingSeeds may be added to a trial with partitions. It then has five to seven servers, loses two at a time, and heals quickly.
 	HealingSeeds = 10_000_000_000_000_000
@@ -116,7 +116,7 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 		site.editEveryColumn(seed, healed, lasts)
 	}
 	w := newTrialWorld(site, divided, healed)
-	if w.Weather = d.weather(); sideBySide {
+	if w.Weather, w.age = d.weather(), age; sideBySide {
 		w.Centres.RoundTrip = 0
 	}
 	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
@@ -174,7 +174,7 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 			if w.Now() >= healed {
 				server = oneOf(d, w.Members()...)
 			}
-			request := age(shape(question))
+			request := shape(question)
 			if edited {
 				request.SkipOutOfService = d.IntN(4) == 0
 				if _, err := w.catalog.Resolve(request.Query, request.SkipOutOfService); err != nil {

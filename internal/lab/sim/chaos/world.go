@@ -115,6 +115,8 @@ type World struct {
 	changes []change
 
 	fieldFaults []workload.Fault
+	// age may give a query a max_age_ms.
+	age func(api.Request) api.Request
 	// timeLost is the most by which any clock has stood still.
 	timeLost    time.Duration
 	floor       floor
@@ -129,7 +131,7 @@ type World struct {
 func NewWorld(site Site) *World {
 	start := clock.Time(site.Start)
 	w := &World{
-		Site: site, now: start, random: rand.New(rand.NewPCG(site.Seed, 1)), dueQueue: sim.NewWheel[func()](start),
+		Site: site, now: start, age: agesOf(site.Seed), random: rand.New(rand.NewPCG(site.Seed, 1)), dueQueue: sim.NewWheel[func()](start),
 		whole: site.Inventory, catalog: query.NewSiteCatalog(cmp.Or(site.Split, inventory.SiteOf(site.Inventory)), 0, nil),
 		severed: map[route]int{}, leaders: map[uint64]int{}, bases: map[*api.Reply][]basis{}, reportBases: map[*deal.Report]basis{},
 	}

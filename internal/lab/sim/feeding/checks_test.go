@@ -111,14 +111,15 @@ func holds(x api.Explanation, truth float64) bool {
 
 // checkSampled wants the truth behind a sample that stood in the query's window, or else the live value, to which a rate widens.
 func (w *world) checkSampled(a *asking, q *quantity, x api.Explanation) {
-	proven := q.rated && holds(x, q.at(a.sent))
+	opens := a.opens()
+	proven := q.rated && (holds(x, q.at(a.sent)) || holds(x, q.at(clock.Time(a.reply.InstantMs)*clock.Time(ms))) && opens < a.sent)
 	for i, s := range q.samples {
 		if s.bad {
 			continue
 		}
 		// The last sample of a value lasts out its own period. Only its heartbeat can carry it further, as while its station is paused.
-		age, inPeriod := a.sent.Sub(s.measured)-feed.Prompt, w.machine.reading(a.sent).Sample(q.period) <= w.machine.reading(s.taken).Sample(q.period)
-		stood := (age <= q.heartbeat || inPeriod && age <= q.heartbeat+q.period) && (i+1 == len(q.samples) || q.samples[i+1].taken >= a.sent)
+		age, inPeriod := opens.Sub(s.measured)-feed.Prompt, w.machine.reading(opens).Sample(q.period) <= w.machine.reading(s.taken).Sample(q.period)
+		stood := (age <= q.heartbeat || inPeriod && age <= q.heartbeat+q.period) && (i+1 == len(q.samples) || q.samples[i+1].taken >= opens)
 		proven = proven || stood && holds(x, q.at(s.measured))
 	}
 	if !proven {

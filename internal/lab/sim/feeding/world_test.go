@@ -87,6 +87,8 @@ func (q *quantity) at(t clock.Time) float64 {
 
 // world has one server. Its clock tells the true time.
 type world struct {
+	// maxAgeMs is given to the queries under faults that can take one.
+	maxAgeMs int
 	*rand.Rand
 	now        clock.Time
 	events     []event
@@ -124,6 +126,11 @@ type asking struct {
 	api.Request
 	sent  clock.Time
 	reply *api.Reply
+}
+
+// opens is the earliest instant that its reply may speak of. With no desk here, the reply's age is that at the query's arrival.
+func (a *asking) opens() clock.Time {
+	return a.sent.Add(-time.Duration(min(int64(a.MaxAgeMs), a.reply.InstantAgeMs)) * ms)
 }
 
 func oneOf[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices))] }
