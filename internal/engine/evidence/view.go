@@ -23,7 +23,9 @@ type View struct {
 	// LatestOnly may be set to leave out all but a live sensor's latest read.
 	LatestOnly bool
 
-	at          clock.Time
+	use Use
+	// now matters only for Earlier.
+	at, now     clock.Time
 	store       *Store
 	sampleGroup *SampleGroup
 	// The sampling clock read from earliest to latest.
@@ -84,6 +86,13 @@ const (
 // At returns an interval that holds the sensor's value at the view's instant,
 // and the Seq of the newest report that it rests on, which is zero for none.
 func (v *View) At(sensor int32) (interval.Interval, Basis, uint32) {
+	if v.use != Fresh {
+		return v.atForUse(sensor)
+	}
+	return v.proven(sensor)
+}
+
+func (v *View) proven(sensor int32) (interval.Interval, Basis, uint32) {
 	if v.row == nil {
 		return v.hull(sensor)
 	}

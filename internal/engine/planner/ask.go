@@ -25,6 +25,8 @@ type Ask struct {
 	Priority int
 	// Budget is the field cost per second that the client may cause, or zero for no limit.
 	Budget float64
+	// Gathers says that nobody awaits the reply. Its evidence is for the queries that will look back to its instant.
+	Gathers bool
 
 	question *query.Question
 	catalog  *query.Catalog
@@ -70,6 +72,9 @@ type waiter struct {
 	readFirst []int32
 	// survey takes the place of its lane's if it has a floor.
 	survey survey
+
+	// lookedBack says that the instants before it was sent have been tried.
+	lookedBack bool
 
 	probed int
 	cost   float64

@@ -38,7 +38,7 @@ type ranking struct {
 // lacking is how much more gain is wanted than the visited sensors give at under a price.
 func (rd *reader) eachBargain(now clock.Time, r *round, g *group, visit visitor, lacking func(price float64) float64) {
 	all, unsettled := &rd.ranking, 0
-	if len(g.parts) > manyParts && !g.onDemand && !r.lane.floored {
+	if len(g.parts) > manyParts && !g.onDemand && !r.lane.withholds() {
 		all.parts = unsettledParts(all.parts[:0], g)
 		for _, some := range all.parts {
 			unsettled += bits.OnesCount32(some.members)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -15,7 +16,7 @@ const nearClasses = 14
 // busyLane finds the same question in hand with a somewhat longer deadline. A script that asks a second server
 // gives what is left of its deadline, and each such remainder would otherwise get rounds of its own.
 func (p *Planner) busyLane(key laneKey, w *waiter) *lane {
-	if !p.crowd.present || key.floored || key.caller != (caller{}) || w.dealt != nil {
+	if !p.crowd.present || key.use != evidence.Fresh || key.floored || key.caller != (caller{}) || w.dealt != nil {
 		return nil
 	}
 	l := p.longest[key.question]
@@ -28,7 +29,7 @@ func (p *Planner) busyLane(key laneKey, w *waiter) *lane {
 // offerLane lets busyLane find a lane, unless a busy one of the question would serve more queries.
 func (p *Planner) offerLane(l *lane) {
 	key := l.Question.Key
-	if other := p.longest[key]; !l.floored && !l.detailed && (other == nil || !other.busy() || other.class < l.class && l.class <= other.class+nearClasses) {
+	if other := p.longest[key]; !l.withholds() && !l.detailed && (other == nil || !other.busy() || other.class < l.class && l.class <= other.class+nearClasses) {
 		p.longest[key] = l
 	}
 }

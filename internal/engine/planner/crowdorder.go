@@ -53,7 +53,7 @@ func (p *Planner) mayOpen(now clock.Time, l *lane, first *waiter) bool {
 
 // givesWay reports whether a lane with time to spare must wait. Its probes would join a queue, in the field and in every server, ahead of more urgent ones.
 func (p *Planner) givesWay(now clock.Time, l *lane, first *waiter) bool {
-	return p.crowd.fieldFull && l.shortest > shortDeadline && !l.thrifty && first.ReplyBy.Sub(now) > max(shortDeadline, first.Left*2/3)
+	return p.crowd.fieldFull && !l.looksBack() && l.shortest > shortDeadline && !l.thrifty && first.ReplyBy.Sub(now) > max(shortDeadline, first.Left*2/3)
 }
 
 // putShortFirst lets short deadlines pass the whole of a crowd. Thousands of small rounds that have used up their slack

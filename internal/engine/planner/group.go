@@ -152,7 +152,7 @@ func (t *partRead) read() *partRead { return t }
 func (rd *reader) showWitness(r *round, g *group, index int32) {
 	if r.witness != nil {
 		part := &g.parts[index]
-		r.witness.Tallied(rd.store.View(part.sampleGroup, r.instant), g.members[part.first:part.end])
+		r.witness.Tallied(rd.viewOf(r, part), g.members[part.first:part.end])
 	}
 }
 
@@ -161,15 +161,19 @@ func (rd *reader) showShortCut(r *round, g *group, index int32, joined interval.
 	rd.showWitness(r, g, index)
 	if twin, ok := r.witness.(ShortCutWitness); ok {
 		part := &g.parts[index]
-		twin.Joined(r.lane.Arithmetic, rd.store.View(part.sampleGroup, r.instant), g.members[part.first:part.end], joined)
+		twin.Joined(r.lane.Arithmetic, rd.viewOf(r, part), g.members[part.first:part.end], joined)
 	}
 }
 
 func (rd *reader) read(now clock.Time, r *round, g *group, part int32) {
+	if r.lane.looksBack() {
+		rd.readEarlier(now, r, g, part)
+		return
+	}
 	rd.makeRoom(&g.open)
 	rd.makeRoom(&g.loose)
 	rd.spend(g.parts[part].work())
-	if r.lane.floored || r.lane.detailed || !rd.readQuickly(now, r, g, part) {
+	if r.lane.withholds() || r.lane.detailed || !rd.readQuickly(now, r, g, part) {
 		rd.readFully(now, r, g, part)
 	}
 	if g.memory.index != nil {

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/engine/waiting"
@@ -33,6 +34,7 @@ type laneKey struct {
 	caller caller
 	// floored is set for those with sampled_after, whose rounds ignore evidence that others may use.
 	floored bool
+	use     evidence.Use
 }
 
 // lane is the queries that ask one question with about one deadline. Those that wait together share a round.
@@ -40,6 +42,8 @@ type lane struct {
 	tally.Arithmetic
 	floored, detailed bool
 	class             int
+	use               evidence.Use
+	back              lookingBack
 	// Nearly all its parts are near a boundary from unclearAt until clearAt.
 	unclearAt, clearAt clock.Time
 	// thrifty says that its last round began with few probes, or none.
@@ -101,7 +105,10 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 	p.followEdit(w)
 	q := w.question
 	w.earlier = waiting.Kept{} // It may be of another inventory or generation.
-	key := laneKey{question: q.Key, class: prospect.DeadlineClass(w.deadline()), floored: w.floor != clock.Never}
+	key := laneKey{question: q.Key, class: prospect.DeadlineClass(w.deadline()), floored: w.floor != clock.Never, use: w.use()}
+	if key.use == evidence.Earlier {
+		key.class = min(w.Request.MaxAgeMs, int(evidence.Memory.Milliseconds())) // Its deadline does not matter.
+	}
 	if key.floored {
 		w.startAt(max(w.arrived, clock.NoLater(w.floor, q.TimeToSample())))
 	}
@@ -124,7 +131,7 @@ func (p *Planner) laneOf(now clock.Time, key laneKey, w *waiter) *lane {
 	l := p.lanes[key]
 	if l == nil {
 		l = &lane{
-			Arithmetic: tally.ArithmeticOf(w.question), class: key.class, floored: key.floored, detailed: w.detailed(),
+			Arithmetic: tally.ArithmeticOf(w.question), class: key.class, floored: key.floored, use: key.use, detailed: w.detailed(),
 			openingTime: openingTime(w.question), nextRound: now, nextRenewal: now, clearAt: -clock.Never,
 		}
 		p.lanes[key] = l
@@ -177,7 +184,7 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 
 // open starts a round for the lane's waiters that the confirmed instant suits.
 func (p *Planner) open(now clock.Time, l *lane) {
-	if !p.layOutLane(now, l) || p.awaitsBoundary(now, l) {
+	if !p.layOutLane(now, l) || !l.looksBack() && p.awaitsBoundary(now, l) {
 		return
 	}
 	l.screened = screened{}
@@ -196,7 +203,7 @@ func (p *Planner) open(now clock.Time, l *lane) {
 		}
 		return joins
 	})
-	if !begun || waiters != nil { // Coordinators space their own rounds.
+	if (!begun || waiters != nil) && !l.looksBack() { // Coordinators space their own rounds.
 		l.nextRound = now.Add(min(max(time.Duration(l.parts)*partSpacing, time.Duration(len(p.rounds)-fewRounds)*roundSpacing), l.deadline/12))
 		if p.crowd.present {
 			l.nextRound = now.Add(min(l.deadline/8, crowdGap))
@@ -244,3 +251,6 @@ func (p *Planner) forgetIdle(now clock.Time) {
 	p.Ahead.ForgetIdle(now)
 	p.shares.fade(now)
 }
+
+// withholds reports whether some evidence does not count for the lane as it stands, so that no short cut may be taken past a Setting.
+func (l *lane) withholds() bool { return l.floored || l.use != evidence.Fresh }

@@ -20,6 +20,8 @@ type layout struct {
 	streamingCost float64
 	// countedAt is the latest instant of a count.
 	used, countedAt clock.Time
+	// answeredAt is that of the latest answer that a round has gathered.
+	answeredAt clock.Time
 	// periodic, onDemand and fed say that some member is.
 	periodic, onDemand, fed bool
 	memories                map[string]*memory
@@ -74,7 +76,7 @@ func (rd *reader) layoutOf(now clock.Time, set *query.Set) *layout {
 }
 
 func newLayout(members []int32) *layout {
-	return &layout{members: members, countedAt: -clock.Never, memories: map[string]*memory{}, parts: make([]part, 0, len(members)/usualPart+1)}
+	return &layout{members: members, countedAt: -clock.Never, answeredAt: -clock.Never, memories: map[string]*memory{}, parts: make([]part, 0, len(members)/usualPart+1)}
 }
 
 func (rd *reader) layOut(members []int32) *layout {

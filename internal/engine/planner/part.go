@@ -54,7 +54,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	members, unread, counting := g.members[part.first:part.end], part.everyone(), a.Question.Aggregate == query.Count
 	// plain joins the terms that will stay as they are unless they are probed.
 	plain, stride, oldest := a.None(), int32(0), evidence.NoSample
-	if counting && s.View.Known && !r.lane.floored {
+	if counting && s.View.Known && !r.lane.withholds() {
 		sides := rd.sides(a, s.View.Samples(), members)
 		plain, unread, stride = countSides(a, part, sides)
 		if oldest = sides.Oldest; r.lane.detailed {

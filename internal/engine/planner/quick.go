@@ -64,7 +64,7 @@ func (rd *reader) isCurrent(summary *sampleGroupSummary, r *round, part *part) b
 
 // summaryOf is nil if more than one of the sample group's samples may be current at the round's instant, or it is fed or read on demand.
 func (rd *reader) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSummary {
-	summary, at := &rd.sampleGroups[part.sampleGroup], r.instant.At
+	summary := &rd.sampleGroups[part.sampleGroup]
 	if rd.isCurrent(summary, r, part) {
 		return summary
 	}
@@ -73,7 +73,7 @@ func (rd *reader) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSu
 		return nil
 	}
 	*summary = sampleGroupSummary{
-		sampleSpan: sampleSpan{min(at, max(clock.NoLater(at, s.View.Settled.Sub(at))+1, s.Station.SteadySince(at))), clock.After(s.View.Ends, r.instant.Hidden)},
+		sampleSpan: spanOf(r, &s.View, s.Station),
 		silentAt:   s.SilentAt, linkTripMs: roundedUpMs(s.LinkTrip), lagMs: roundedUpMs(s.SampleGroup.SlowestLag),
 		takenAt: s.View.TakenAt(s.View.Last), carries: s.SampleGroup.Carries, awaited: s.Station.Vouched < clock.StartOf(s.View.Last, part.period),
 		row: s.View.Row(), revision: rd.store.Revision(part.station), probed: s.SampleGroup.LastProbe.Covers(&s.View, s.View.Began.Add(-s.View.Doubt)),

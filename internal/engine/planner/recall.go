@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 )
@@ -27,6 +28,12 @@ type memory struct {
 
 // sampleSpan is when a part's sample is surely current.
 type sampleSpan struct{ from, until clock.Time }
+
+// spanOf takes a view in which only one sample can be current.
+func spanOf(r *round, view *evidence.View, station *evidence.Station) sampleSpan {
+	at := r.instant.At
+	return sampleSpan{min(at, max(clock.NoLater(at, view.Settled.Sub(at))+1, station.SteadySince(at))), clock.After(view.Ends, r.instant.Hidden)}
+}
 
 func (s sampleSpan) holds(r *round) bool {
 	return s.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < s.until

@@ -95,7 +95,7 @@ func (r *round) outlook() prospect.Round {
 	l := r.lane
 	return prospect.Round{
 		Instant: r.instant, Deadline: l.deadline, Slowest: l.slowest, FirstReplyBy: r.replyBy, ReplyBy: r.lastReplyBy,
-		Floor: r.floor, Floored: l.floored, Large: l.parts > manyParts, Paced: r.paced, Rereads: r.rereads, Resent: r.resent,
+		Floor: r.floor, Floored: l.floored, Use: l.use, Large: l.parts > manyParts, Paced: r.paced, Rereads: r.rereads, Resent: r.resent,
 		Apart: r.apart, Overtime: r.lastWaitBy.Sub(r.lastReplyBy),
 	}
 }
@@ -128,12 +128,16 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Tim
 
 func (p *Planner) firstLook(now clock.Time, r *round) {
 	l := r.lane
+	if l.looksBack() {
+		p.lookBack(now, r)
+		return
+	}
 	p.Prober.countUnheard(now, r)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At, retalliedAt: clock.Never, weighAgainAt: clock.Never}
 		// An earlier round's tally may rest on evidence that a list would no longer show, or that is below the floor.
-		if layout.used = now; !l.detailed && !l.floored {
+		if layout.used = now; !l.detailed && !l.withholds() {
 			g.memory = layout.memoryOf(now, l.Question)
 		}
 		p.reader.readAll(now, r, g)
@@ -216,6 +220,10 @@ func (p *Planner) look(now clock.Time, r *round) {
 
 // advance replies to the waiters whose outcome is known, and probes for the rest.
 func (p *Planner) advance(now clock.Time, r *round, changed bool) {
+	if r.lane.looksBack() {
+		p.advanceBack(now, r, changed)
+		return
+	}
 	if changed || now >= r.replyBy {
 		p.settle(now, r, false)
 	}
@@ -332,6 +340,9 @@ func (p *Planner) settle(now clock.Time, r *round, final bool) {
 				w.BeginOvertime()
 				w.fallbacks.End()
 			default:
+				if reply.Status == api.Answer {
+					r.lane.layouts[0].answeredAt = r.instant.At
+				}
 				p.send(w, reply, r.instant.At)
 			}
 		}

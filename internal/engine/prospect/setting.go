@@ -27,6 +27,7 @@ type Round struct {
 	// If it is Floored, evidence that may have been measured before Floor is no evidence.
 	Floor   clock.Time
 	Floored bool
+	Use     evidence.Use
 	// Large says that some slow sensor is always missing, so that few are waited for.
 	Large bool
 	// Paced says that it has sent a plan too large to leave in time.
@@ -93,6 +94,7 @@ func (s *Setting) Set(store *evidence.Store, now clock.Time, r Round, sampleGrou
 func (s *Setting) Complete(store *evidence.Store, now clock.Time, r Round, sampleGroup int32) {
 	s.Round, s.Store, s.Now, s.SampleGroup = r, store, now, store.SampleGroup(sampleGroup)
 	s.Station, s.View.LatestOnly, s.vouch.known = store.Station(s.SampleGroup.Station), r.Floored, false
+	s.View.For(r.Use, now)
 	if s.SilentAt, s.silentSince = store.SilentAt(s.SampleGroup.Station); s.Station.Synced {
 		s.resumed, s.LinkTrip = store.Resumed(s.Station.Process), store.LinkTrip(now, s.Station.Process)
 	}

@@ -119,6 +119,9 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 	if w.Weather, w.age = d.weather(), age; sideBySide {
 		w.Centres.RoundTrip = 0
 	}
+	if site.SharedMachine && site.Servers == 1 {
+		w.age = agesOf(0) // As for a second try, below.
+	}
 	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
 	for _, f := range d.faults(&site, healed) {
 		if seed >= StandstillSeeds && f.Kind == Suspend || seed >= LoneSeeds && f.Kind == SuspendField {

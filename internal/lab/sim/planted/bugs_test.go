@@ -284,7 +284,7 @@ var bugs = []bug{
 	},
 	{
 		"a sample reaches back past a jump of its station's clock",
-		[]edit{{"engine/planner/quick.go", "s.Station.SteadySince(at)", "-clock.Never"}},
+		[]edit{{"engine/planner/recall.go", "station.SteadySince(at)", "-clock.Never"}},
 		test("engine/planner", "TestSampleIsNotTakenToReachBackPastAJumpOfItsClock"),
 	},
 	{

@@ -1,0 +1,233 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/waiting"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
+)
+
+// A query with an age first has a round that looks back. That reads a few earlier instants, answers whoever one of them meets, and
+// asks the field for nothing. The others then start again as fresh queries. It needs its barrier like any round, since it must
+// allow for all that has been acknowledged, or used by any server.
+
+// A lane keeps the instant that last answered it for keepInstant, before it looks for a later one.
+const keepInstant = 100 * time.Millisecond
+
+// lookingBack is what such a lane keeps between its rounds.
+type lookingBack struct {
+	// answering is the instant that last answered, which was found at foundAt.
+	answering, foundAt clock.Time
+	// parts has the last read of each part of each set, from the lane's second round on.
+	parts [][]earlierPart
+}
+
+// earlierPart stands for any instant of its span, until a time or until its station's revision or any limits change.
+type earlierPart struct {
+	sampleSpan
+	stands      clock.Time
+	revision    uint32
+	stretchings uint64
+	proven      interval.Interval
+	magnitude   float64
+	sampledAt   clock.Time
+}
+
+// use is what the waiter's next round reads the evidence for.
+func (w *waiter) use() evidence.Use {
+	switch {
+	case w.dealt != nil:
+		return evidence.Fresh
+	case w.Gathers:
+		return evidence.Lasting
+	case w.Request.MaxAgeMs > 0 && !w.lookedBack:
+		return evidence.Earlier
+	}
+	return evidence.Fresh
+}
+
+func (l *lane) looksBack() bool { return l.use == evidence.Earlier }
+
+// lookBack is the first look of such a round. A coordinator's has the one instant that it was given.
+func (p *Planner) lookBack(now clock.Time, r *round) {
+	l := r.lane
+	if l.back.parts == nil && l.rounds > 1 && !l.Ranked && !l.detailed {
+		for _, set := range l.layouts {
+			l.back.parts = append(l.back.parts, make([]earlierPart, len(set.parts)))
+		}
+	}
+	p.Prober.countUnheard(now, r)
+	for i, layout := range l.layouts {
+		layout.used, r.groups[i] = now, group{layout: layout, index: i, partLists: p.spares.take(layout)}
+	}
+	for _, w := range r.waiters {
+		w.lookedBack = true
+	}
+	if r.dealt != nil {
+		r.waiters[0].rounds++
+		p.readAt(now, r, r.instant.At)
+	} else {
+		p.findEarlier(now, r)
+	}
+	p.advance(now, r, true)
+}
+
+// findEarlier leaves the round at the instant that meets the most waiters, and sends the others on.
+func (p *Planner) findEarlier(now clock.Time, r *round) {
+	back, oldest := &r.lane.back, p.oldestFor(now, r.waiters)
+	best, most := -clock.Never, 0
+	var tried []clock.Time
+	try := func(at clock.Time) (all bool) {
+		if at < oldest || at > p.confirmed.At || slices.Contains(tried, at) {
+			return false
+		}
+		tried = append(tried, at)
+		if met := p.readAt(now, r, at); met > most {
+			best, most = at, met
+		}
+		return most == len(r.waiters)
+	}
+	if r.lane.rounds == 1 || now.Sub(back.foundAt) > keepInstant || !try(back.answering) {
+		vouched, answered := p.lastVouched(r.lane, oldest), r.lane.layouts[0].answeredAt
+		_ = try(max(vouched, answered)) || try(min(vouched, answered)) || r.lane.rounds > 1 && try(back.answering) || try(p.confirmed.At.Add(-oldestInstant))
+		if most > 0 {
+			back.answering, back.foundAt = best, now
+		}
+	}
+	if most > 0 && r.instant.At != best {
+		p.readAt(now, r, best)
+	}
+	p.sendOn(now, r, func(w *waiter) bool { return most == 0 || !w.met(r) })
+}
+
+// oldestFor is the earliest instant that all the waiters allow.
+func (p *Planner) oldestFor(now clock.Time, waiters []*waiter) clock.Time {
+	oldest := max(p.steadySince, p.edit.at, now.Add(-evidence.Memory))
+	for _, w := range waiters {
+		if oldest = max(oldest, waiting.Oldest(w.sent, &w.Request)); w.notBefore > w.arrived {
+			oldest = max(oldest, w.notBefore) // It has waited for some sensor to be heard.
+		}
+	}
+	return oldest
+}
+
+// lastVouched is the latest instant for which a lane's stations have vouched, but for those that have not since the oldest.
+func (p *Planner) lastVouched(l *lane, oldest clock.Time) clock.Time {
+	latest := evidence.Instant{At: p.confirmed.At, Hidden: p.likelyHidden()}
+	at := latest.At
+	for _, set := range l.layouts {
+		for i := range set.parts {
+			p.spend(1)
+			if until := p.store.VouchedUntil(set.parts[i].sampleGroup, latest); until >= oldest {
+				at = min(at, until)
+			}
+		}
+	}
+	return at
+}
+
+// readAt gives a round an instant, and returns how many waiters that meets.
+func (p *Planner) readAt(now clock.Time, r *round, at clock.Time) (met int) {
+	r.instant.At, r.nextInstant = at, at
+	for i := range r.groups {
+		p.reader.readAll(now, r, &r.groups[i])
+	}
+	for _, w := range r.waiters {
+		if w.met(r) {
+			met++
+		}
+	}
+	return met
+}
+
+// sendOn has some of a round's waiters start again as fresh queries.
+func (p *Planner) sendOn(now clock.Time, r *round, leaves func(*waiter) bool) {
+	var leaving []*waiter
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		if leaves(w) {
+			leaving = append(leaving, w)
+			return true
+		}
+		return false
+	})
+	for _, w := range leaving {
+		p.enqueue(now, w)
+	}
+	r.dropWaiters(func(*waiter) {})
+}
+
+// advanceBack is advance for a round that looks back. It ends the round, unless that awaits a check of the clock or is a coordinator's.
+func (p *Planner) advanceBack(now clock.Time, r *round, changed bool) {
+	switch replier := (replier{Planner: p, now: now, round: r}); {
+	case r.unchecked:
+		p.refuseUnchecked(now, r)
+	case r.dealt != nil:
+		p.settle(now, r, true)
+		p.report(now, r, changed)
+	default:
+		r.dropWaiters(func(w *waiter) {
+			if !w.met(r) {
+				return
+			}
+			if reply := replier.reply(w, false); reply != nil {
+				waiting.DateEarlier(reply, w.arrived, r.instant.At)
+				p.send(w, reply, r.instant.At)
+			}
+		})
+		p.sendOn(now, r, func(*waiter) bool { return true })
+	}
+	r.took, r.nextLook = p.shares.charge(p.Stopwatch(), r.payers), min(r.replyBy, now.Add(evidence.Slack))
+}
+
+// readEarlier adds a part to a round that looks back. No probe will follow, so each term counts as settled.
+func (rd *reader) readEarlier(now clock.Time, r *round, g *group, index int32) {
+	part, read := &g.parts[index], new(earlierPart)
+	if kept := r.lane.back.parts; kept != nil {
+		read = &kept[g.index][index]
+	}
+	if rd.showWitness(r, g, index); r.lane.detailed {
+		rd.list(now, r, g, part)
+	}
+	if !read.holds(r) || now >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
+		rd.spend(part.work())
+		*read = rd.tallyEarlier(now, r, g, index)
+	} else if rd.spend(1); r.witness != nil {
+		rd.showShortCut(r, g, index, read.proven)
+	}
+	g.exact.AddSettled(r.lane.Arithmetic, read.proven, read.magnitude, read.sampledAt)
+}
+
+func (rd *reader) tallyEarlier(now clock.Time, r *round, g *group, index int32) earlierPart {
+	part, a := &g.parts[index], r.lane.Arithmetic
+	members, view := g.members[part.first:part.end], rd.viewOf(r, part)
+	terms := rd.terms[:len(members)]
+	oldest, stands := view.AllEarlier(terms, members)
+	read := earlierPart{stands: stands, revision: rd.store.Revision(part.station), stretchings: rd.store.Stretchings, proven: a.None(), sampledAt: view.TakenAt(oldest)}
+	a.Terms(members, terms)
+	for _, term := range terms {
+		read.proven, read.magnitude = a.Join(read.proven, term), read.magnitude+max(term.Hi, -term.Lo)
+	}
+	if a.Ranked {
+		g.ranked.settle(index, part, terms)
+	}
+	if sampleGroup := rd.store.SampleGroup(part.sampleGroup); sampleGroup.Fed || sampleGroup.Kind == wire.Live {
+		var s prospect.Setting
+		s.Set(rd.store, now, r.outlook(), part.sampleGroup)
+		read.sampledAt = s.OldestMeasurement(members)
+	} else if view.Known && view.First == view.Last {
+		read.sampleSpan = spanOf(r, &view, rd.store.Station(part.station))
+	}
+	return read
+}
+
+// viewOf is a part's evidence as a round may use it.
+func (rd *reader) viewOf(r *round, part *part) evidence.View {
+	view := rd.store.View(part.sampleGroup, r.instant)
+	view.For(r.lane.use, rd.tickedAt)
+	return view
+}

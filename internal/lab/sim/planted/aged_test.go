@@ -1,0 +1,58 @@
+package planted
+
+func aged(says string) catcher { return catcher{"lab/sim/chaos", "PromisesHoldForAgedQueries", says} }
+
+const earlierEvidence, earlierRounds = "engine/evidence/earlier.go", "engine/planner/earlier.go"
+
+var agedBugs = []bug{
+	{
+		"an earlier instant ignores later reports, as a cache would",
+		[]edit{{earlierEvidence, "have, seq = v.withNewest(sensor, have, seq)", "_, _ = v.withNewest(sensor, have, seq)"}},
+		aged("stale:|backwards:"),
+	},
+	{
+		"an earlier instant names the newest report, and only reaches its interval",
+		[]edit{{earlierEvidence, "return have.Hull(state.Latest), max(seq, state.latestSeq)", "return have.Hull(interval.Point(state.Latest.Lo)), max(seq, state.latestSeq)"}},
+		aged("contradicted:.*a report"),
+	},
+	{
+		"an earlier instant ignores later vouches",
+		[]edit{{earlierEvidence, "case state.LatestSample > last:", "case false:"}},
+		aged("contradicted:.*a vouch"),
+	},
+	{
+		"a rate stands in for a silent sensor for as long again as the age",
+		[]edit{{earlierEvidence, "troubled || byRate {", "false && (troubled || byRate) {"}},
+		aged("dropped:|contradicted:.*bad reading"),
+	},
+	{
+		"an instant may be older than the evidence is kept for",
+		[]edit{{earlierRounds, "now.Add(-evidence.Memory))", "now.Add(-9*evidence.Memory))"}, {earlierEvidence, "v.now >= v.silentAt(); troubled || byRate {", "false; false && (troubled || byRate) {"}},
+		aged("dropped:"),
+	},
+	{
+		"an instant may be older than its query allows",
+		[]edit{{"engine/waiting/earlier.go", "-time.Duration(request.MaxAgeMs)*time.Millisecond", "-2*time.Duration(request.MaxAgeMs)*time.Millisecond"}},
+		aged("no instant|wrong:"),
+	},
+	{
+		"an instant may be from before an edit",
+		[]edit{{earlierRounds, "p.steadySince, p.edit.at,", "p.steadySince,"}},
+		aged("no instant|wrong:"),
+	},
+	{
+		"instant_age_ms leaves out the time at the server",
+		[]edit{{"server/desk/instantage.go", " + now.Sub(q.Received)", ""}},
+		aged("no instant"),
+	},
+	{
+		"a round that looks back needs no barrier",
+		[]edit{{"engine/planner/ask.go", "func (p *Planner) admit(now clock.Time, w *waiter) {", "func (p *Planner) admit(now clock.Time, w *waiter) {\nif w.Request.MaxAgeMs > 0 {\nw.arrived, w.notBefore = now.Add(-time.Second), now.Add(-time.Second)\n}"}},
+		aged("stale:|backwards:"),
+	},
+	{
+		"a part that was read for an earlier instant is kept whatever has come since",
+		[]edit{{earlierRounds, " || read.revision != rd.store.Revision(part.station) {", " {"}},
+		aged("short cut"),
+	},
+}
