@@ -12,11 +12,9 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/signin"
 	"halden.example/bracket/internal/transport/creds"
-	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // security closes a server's three ports. The zero value leaves them plain, which is allowed on loopback only.
@@ -24,7 +22,6 @@ type security struct {
 	clients, fromPeers *tls.Config
 	toPeers            func() *tls.Config
 	watchPeer          func(context.Context, *tls.Conn)
-	field              *fieldlink.Guard
 	isSiteAdmin        func(secret string) bool
 	isRevoked          func(fingerprint string) bool
 	identity           *creds.Identity
@@ -67,7 +64,6 @@ func secure(ctx context.Context, c *Config) (security, error) {
 		fromPeers:   identity.Listening(creds.Servers),
 		toPeers:     identity.Dialing,
 		watchPeer:   identity.CloseWhenRevoked,
-		field:       &fieldlink.Guard{TLS: identity.Listening(creds.Stations), Rights: rightsUnder(identity)},
 		isSiteAdmin: identity.IsAdminToken,
 		isRevoked:   identity.Revokes,
 		identity:    identity,
@@ -127,22 +123,5 @@ func (g security) shareRevocations(ctx context.Context, changes *admin.Admin, tr
 		}
 		tried()
 		wait = every
-	}
-}
-
-func rightsUnder(identity *creds.Identity) func(tls.ConnectionState) fieldlink.Allow {
-	return func(state tls.ConnectionState) fieldlink.Allow {
-		party := creds.TakeParty(state)
-		return func(frames []wire.Frame) error {
-			if identity.Revoked(state) {
-				return errors.New("the certificate of " + party.Name + " has been revoked")
-			}
-			for i := range frames {
-				if !party.SpeaksFor(frames[i].Station) {
-					return fmt.Errorf("%s may not speak for station %.100q", party.Name, frames[i].Station)
-				}
-			}
-			return nil
-		}
 	}
 }

@@ -210,7 +210,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	if e.Runner, err = s.host.Add(wire.SitePartition, config, e); err != nil {
 		return err
 	}
-	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, guards.field), newPeers(s.mesh, s.host)
+	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, s.fieldGuard(guards.identity)), newPeers(s.mesh, s.host)
 	s.coordinators = s.openFront(ctx)
 	s.recalled = &recalled{path: c.recalledFile(), marks: marksIn(c.Data)}
 	preview := func(replay func(cluster.LogReader)) error {

@@ -23,7 +23,7 @@ import (
 
 func newSite(t *testing.T) (open func(party string) *creds.Identity) {
 	site := testtool.MustGet(creds.Create(filepath.Join(t.TempDir(), "site"),
-		creds.Party{Name: "server", Server: true}, creds.Party{Name: "hub", Stations: []string{"s"}}, creds.Party{Name: "pole", Device: true}))
+		creds.Party{Name: "server", Server: true}, creds.Party{Name: "hub", Assigned: true}, creds.Party{Name: "pole", Device: true}))
 	return func(party string) *creds.Identity {
 		return testtool.MustGet(creds.Open(t.Context(), site.Folder(party)))
 	}

@@ -124,7 +124,6 @@ func (h Hosts) Files(dir string, role Role, extension string) []string {
 func (r Role) process(n int) string { return fmt.Sprintf("%s-%d", r, n) }
 
 // CreateSite writes what a run's hosts need besides the workload: the inventory, and credentials in a folder named after each.
-// A field host may speak only for its own stations.
 func (h Hosts) CreateSite(dir string, v *inventory.Inventory) error {
 	parts := h.Count(Field)
 	var parties []creds.Party
@@ -136,13 +135,7 @@ func (h Hosts) CreateSite(dir string, v *inventory.Inventory) error {
 			if each := len(v.Stations) / parts; host.Processes > each {
 				return fmt.Errorf("%s has %d field processes, but the workload has only %d stations for each field host", host.Name, host.Processes, each)
 			}
-			party := creds.Party{Name: host.Name}
-			for i, station := range v.Stations {
-				if i%parts+1 == host.Number {
-					party.Stations = append(party.Stations, station.Name)
-				}
-			}
-			parties = append(parties, party)
+			parties = append(parties, creds.Party{Name: host.Name, Assigned: true})
 		}
 	}
 	if _, err := creds.Create(dir, parties...); err != nil {

@@ -82,6 +82,9 @@ func checkRange(what string, v, least, most float64) error {
 	return fmt.Errorf("%s is %.10g; it must be from %.10g to %.10g", what, v, least, most)
 }
 
+// CheckStationName refuses one that no inventory can have.
+func CheckStationName(name string) error { return checkName(FieldStation, name) }
+
 func checkName(what, text string) error {
 	if text == "" {
 		return fmt.Errorf("%s is empty", what)

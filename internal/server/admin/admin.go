@@ -136,6 +136,8 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(UnmapRole, a.unmapRole)
 	a.whenLeading(AddServer, a.addServer)
 	a.whenLeading(RemoveServer, a.removeServer)
+	a.whenLeading(AssignStations, a.assignStations)
+	a.whenLeading(UnassignStations, a.unassignStations)
 	a.whenLeading(HoldHealing, a.holdHealing)
 	a.whenLeading(ResumeHealing, a.resumeHealing)
 	a.whenLeading(RaiseLevel, a.raiseLevel)

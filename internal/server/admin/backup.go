@@ -118,6 +118,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		inDoubt := (!foreign || len(a.Cluster.Status().Supersedes) > 0) && state.RevokedUnnamedSince(saved)
 		doubted := func(t registry.Token) bool { return inDoubt && !slices.Contains(revive, t.Name) }
 		r.restoreMappings(state, saved.Roles, change)
+		r.restoreProcesses(state, saved.Processes, change)
 		r.revokeRestored(state, saved, change)
 		if err := r.restoreTokens(state, saved.Tokens, ended, doubted, change); err != nil {
 			return nil, err

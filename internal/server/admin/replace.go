@@ -42,6 +42,9 @@ type Applied struct {
 	// RolesRestored and RolesLeftOut name the backup's groups whose mappings the cluster did not have.
 	RolesRestored []string `json:"roles_restored,omitempty"`
 	RolesLeftOut  []string `json:"roles_left_out,omitempty"`
+	// ProcessesRestored and ProcessesLeftAlone name the backup's field processes whose stations the cluster had otherwise.
+	ProcessesRestored  []string `json:"processes_restored,omitempty"`
+	ProcessesLeftAlone []string `json:"processes_left_alone,omitempty"`
 	// QuestionsLeftAlone and TokensLeftAlone say how the cluster still differs from the backup.
 	QuestionsLeftAlone LeftAlone `json:"questions_left_alone,omitzero"`
 	TokensLeftAlone    LeftAlone `json:"tokens_left_alone,omitzero"`

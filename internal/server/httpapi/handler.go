@@ -154,6 +154,7 @@ func New(c Config) *Handler {
 	h.routeToLeader(admin.ShowLevels, registry.Admin, 0)
 	h.routeToLeader(admin.RaiseLevel, registry.Admin, maxBodyBytes)
 	h.routeSignIn()
+	h.routeProcesses()
 
 	h.Admin.Peers.Handle(statusOperation, h.leaderStatus)
 	if c.Sandbox != nil {

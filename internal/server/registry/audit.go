@@ -79,6 +79,7 @@ func (s *State) Describe(c *Change) (*trail.Draft, error) {
 		setting("restored_entries", 0, s.Trail.Lacking(c.Restore.Trail))
 	}
 	describeHold(draft, s.Hold, next.Hold)
+	s.Processes.describe(draft, c.Assign)
 	// A token is told from one that takes its name by its hash, which is not shown.
 	byHash := func(t Token) (Hash, string, any) { return t.Hash, t.Name, t.Shown() }
 	ended, added := s.signInsChanged(&next, c)

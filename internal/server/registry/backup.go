@@ -41,8 +41,9 @@ type Backup struct {
 	Level     uint32          `json:"level,omitempty"`
 	Roles     Mappings        `json:"roles,omitempty"`
 	// Audit is for trail.Load.
-	Audit  []byte           `json:"audit,omitempty"`
-	Groups inventory.Groups `json:"groups,omitempty"`
+	Audit     []byte           `json:"audit,omitempty"`
+	Groups    inventory.Groups `json:"groups,omitempty"`
+	Processes []Process        `json:"processes,omitempty"`
 	// Inventory is CSV, with the out-of-service marks.
 	Inventory string `json:"inventory"`
 }
@@ -64,7 +65,7 @@ func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
 	if s.LevelInForce() >= wire.Level2 {
 		b.Format, b.Level, b.Audit, b.Groups = backupFormat, s.LevelInForce(), s.Trail.Save(), s.Site.Groups()
 	}
-	b.Roles = s.Mappings
+	b.Roles, b.Processes = s.Mappings, s.Processes.All()
 	f := &BackupFile{head: b, site: s.Site}
 	f.head.Checksum, f.Size, err = b.sum(f.writeRows)
 	f.Size += len("\n")
@@ -186,5 +187,5 @@ func ReadBackup(data []byte) (*Backup, error) {
 	if b.Format < 3 {
 		b.Clusters = []string{cluster.Unnamed}
 	}
-	return &b, errors.Join(CheckTokens(b.Tokens), b.Roles.Check())
+	return &b, errors.Join(CheckTokens(b.Tokens), b.Roles.Check(), checkProcesses(b.Processes))
 }

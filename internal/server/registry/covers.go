@@ -33,5 +33,5 @@ func (s *State) Covers(earlier *State) bool {
 		return !slices.ContainsFunc(s.Questions, func(kept api.Standing) bool { return reflect.DeepEqual(kept, q) })
 	})
 	sameRoles := !earlier.EverMapped || slices.Equal(s.Mappings, earlier.Mappings)
-	return sameRoles && hadInventory && !lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
+	return sameRoles && reflect.DeepEqual(s.Processes.All(), earlier.Processes.All()) && hadInventory && !lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
 }

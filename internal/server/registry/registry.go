@@ -80,6 +80,7 @@ type State struct {
 	// Placement has its own too. It is never nil.
 	Placement *placement.Table
 	Hold      Hold
+	Processes *Processes
 	// Level is the highest that an operator has raised the site to, or zero.
 	Level uint32
 	Trail trail.Trail
@@ -133,6 +134,8 @@ type Change struct {
 	// SetHold is as SetTokens.
 	SetHold bool
 	Hold    Hold
+	// Assign gives stations to field processes, or with no name to none.
+	Assign []Process
 	// Audit joins the trail.
 	Audit *trail.Addition
 
@@ -196,6 +199,7 @@ type snapshot struct {
 	Groups           inventory.Groups
 	GroupsVersion    uint64
 	Hold             Hold
+	Processes        []Process
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -274,7 +278,7 @@ func (r *Registry) Snapshot() []byte {
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 		Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
-		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion, Hold: s.Hold,
+		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: s.Processes.All(),
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -370,7 +374,7 @@ func (s *State) settingsAfter(c *Change) State {
 	if len(c.Revoked) > 0 {
 		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
 	}
-	if c.SetHold {
+	if next.Processes = s.Processes.with(c.Assign); c.SetHold {
 		next.Hold = c.Hold
 	}
 	if c.SetTokens {
@@ -406,7 +410,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements,
-		GroupsVersion: s.GroupsVersion, Hold: s.Hold,
+		GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: newProcesses(s.Processes),
 	}, nil
 }
 

@@ -56,6 +56,7 @@ const (
 	Token     Kind = "token"
 	Role      Kind = "role"
 	Server    Kind = "server"
+	Station   Kind = "station"
 	Partition Kind = "partition"
 	Site      Kind = "site"
 )

@@ -32,7 +32,7 @@ func (i *Identity) AsDevice() []dtls.ClientOption {
 	return []dtls.ClientOption{
 		suites, dtls.WithConnectionIDGenerator(dtls.OnlySendCIDGenerator()), dtls.WithCertificates(i.current.Load().certificate),
 		// A field process's certificate names no host and is not a TLS server's, so only our own check can pass it.
-		dtls.WithInsecureSkipVerify(true), i.verifying("a field process", func(p Party) bool { return len(p.Stations) > 0 }),
+		dtls.WithInsecureSkipVerify(true), i.verifying("a field process", func(p Party) bool { return len(p.Stations) > 0 || p.Assigned }),
 	}
 }
 

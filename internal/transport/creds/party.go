@@ -17,6 +17,8 @@ const (
 	// serverName is in every server's certificate, so that servers and stations can dial one at any address.
 	serverName    = "server.bracket.invalid"
 	stationScheme = "station"
+	// Devices know a field process by its having a station, so one that names none has this. No inventory can have it.
+	noStation = " "
 )
 
 // Party is the holder of a certificate: a server, a field process, or a device on the sensor link.
@@ -26,8 +28,9 @@ type Party struct {
 	Server, Device bool
 	// Hosts are the names and addresses by which clients reach a server.
 	Hosts []string
-	// Stations are those that a field process may speak for, sorted.
+	// Stations are those that a field process's certificate names, sorted. One that is Assigned names none, and has only the registry's.
 	Stations []string
+	Assigned bool
 }
 
 // PartyOf returns the other end of a connection that was made with an Identity's settings.
@@ -74,8 +77,10 @@ func partyIn(c *x509.Certificate) Party {
 		p.Hosts = append(p.Hosts, ip.String())
 	}
 	for _, uri := range c.URIs {
-		if station, err := url.PathUnescape(uri.Opaque); err == nil && uri.Scheme == stationScheme {
+		if station, err := url.PathUnescape(uri.Opaque); err == nil && uri.Scheme == stationScheme && station != noStation {
 			p.Stations = append(p.Stations, station)
+		} else if station == noStation {
+			p.Assigned = true
 		}
 	}
 	slices.Sort(p.Stations)
@@ -87,11 +92,19 @@ var (
 	hostName   = regexp.MustCompile(`^[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
 )
 
+// CheckName refuses one that no party can have.
+func CheckName(name string) error {
+	if !folderName.MatchString(name) || name == authorityFolder || name == AdminFolder {
+		return fmt.Errorf("%.70q cannot name a folder: use up to 64 letters, digits, dots, dashes and underscores, and not %q or %q",
+			name, authorityFolder, AdminFolder)
+	}
+	return nil
+}
+
 // template is the party's certificate before it is signed.
 func (p Party) template() (*x509.Certificate, error) {
-	if !folderName.MatchString(p.Name) || p.Name == authorityFolder || p.Name == AdminFolder {
-		return nil, fmt.Errorf("%q cannot name a folder: use up to 64 letters, digits, dots, dashes and underscores, and not %q or %q",
-			p.Name, authorityFolder, AdminFolder)
+	if err := CheckName(p.Name); err != nil {
+		return nil, err
 	}
 	c := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: p.Name},
@@ -103,6 +116,9 @@ func (p Party) template() (*x509.Certificate, error) {
 	} else if p.Device {
 		c.ExtKeyUsage = []x509.ExtKeyUsage{deviceUsage}
 		return c, nil
+	}
+	if p.Assigned {
+		p.Stations = []string{noStation}
 	}
 	if len(p.Stations) == 0 || slices.Contains(p.Stations, "") {
 		return nil, fmt.Errorf("%s: name each station that it may speak for", p.Name)

@@ -249,7 +249,7 @@ func (s *Site) sign(template *x509.Certificate) ([]byte, error) {
 	}
 	identity, certificate, err := Sign(template, key, s.authority)
 	if len(certificate) > maxCertificateBytes {
-		return nil, fmt.Errorf("%d stations do not fit one certificate: divide them among more field processes", len(template.URIs))
+		return nil, fmt.Errorf("%d stations do not fit one certificate: give the process no list, and use `bracket process assign`", len(template.URIs))
 	}
 	return identity, err
 }

@@ -32,11 +32,22 @@ type Handler interface {
 type Guard struct {
 	TLS *tls.Config
 	// Rights is asked once for each link.
-	Rights func(tls.ConnectionState) Allow
+	Rights func(tls.ConnectionState) Rights
 }
 
-// Allow says why a link may not carry these frames. It is also asked every second with none.
-type Allow func([]wire.Frame) error
+// Rights is what one link may do. It must be safe for concurrent use.
+type Rights interface {
+	// Allow says why the link may not carry these frames. It is also asked every second with none.
+	Allow([]wire.Frame) error
+	// Share is asked as often. It is nil if there is nothing to tell.
+	Share() *Share
+}
+
+// unguarded is the rights of a plain link.
+type unguarded struct{}
+
+func (unguarded) Allow([]wire.Frame) error { return nil }
+func (unguarded) Share() *Share            { return nil }
 
 // Hub is a server's end of every field link.
 type Hub struct {
@@ -56,7 +67,7 @@ type Hub struct {
 
 type link struct {
 	*stream
-	allow  Allow
+	rights Rights
 	theirs preamble
 	// kept is the witness that the process has, or nil until one has been judged. used says that it may be using this link.
 	kept atomic.Pointer[Witness]
@@ -65,6 +76,9 @@ type link struct {
 	terse atomic.Bool
 	// shows limits the signatures that one process can have checked.
 	shows *rate.Limiter
+	// told is the share that the process has, or nil. offered is one that it has yet to confirm.
+	told    atomic.Pointer[Share]
+	offered atomic.Pointer[offer]
 }
 
 // NewHub returns a hub that is plain TCP and trusts everyone if guard is nil.
@@ -142,7 +156,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 
 func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 	var conn net.Conn = countingConn{socket, &h.bytes}
-	l := &link{allow: func([]wire.Frame) error { return nil }, shows: rate.NewLimiter(20, 100)}
+	l := &link{rights: unguarded{}, shows: rate.NewLimiter(20, 100)}
 	if h.guard != nil {
 		patient := takeTurns(conn, h.turns)
 		defer patient.finish()
@@ -153,9 +167,9 @@ func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 		return nil, err
 	}
 	if secured, ok := conn.(*tls.Conn); ok {
-		l.allow = h.guard.Rights(secured.ConnectionState())
+		l.rights = h.guard.Rights(secured.ConnectionState())
 	}
-	if err := cmp.Or(l.allow(nil), giveUpWhenUnheard(socket.Conn)); err != nil {
+	if err := cmp.Or(l.rights.Allow(nil), giveUpWhenUnheard(socket.Conn)); err != nil {
 		return nil, err
 	}
 	h.Level.Meet(l.theirs.Levels)
@@ -164,13 +178,15 @@ func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 	return l, nil
 }
 
-// recheck closes the links that are no longer allowed.
+// recheck closes the links that are no longer allowed, and tells the others of new shares.
 func (h *Hub) recheck(ctx context.Context) {
 	for clock.Sleep(ctx, recheckEvery) {
 		for _, value := range h.links.Range {
 			l := value.(*link)
-			if err := cmp.Or(l.allow(nil), preambleAt(h.Level.Levels()).agree(l.theirs)); err != nil {
+			if err := cmp.Or(l.rights.Allow(nil), preambleAt(h.Level.Levels()).agree(l.theirs)); err != nil {
 				l.fail(err)
+			} else {
+				l.offerShare()
 			}
 		}
 	}
@@ -182,13 +198,13 @@ func (h *Hub) carry(number uint64, l *link) error {
 	h.handler.LinkUp(number)
 	defer h.handler.LinkDown(number)
 	first, usedFor := true, uint64(0)
-	known := notices{witnessNotice: witnessReader(func(w *Witness) error { return h.takeWitness(l, w) })}
+	known := notices{witnessNotice: witnessReader(func(w *Witness) error { return h.takeWitness(l, w) }), shareNotice: shareReader(maxPreamble, l.takeShare)}
 	return l.run(known.before(func(data []byte) error {
 		up, err := l.codecs.Up.ReadUp(data)
 		if err != nil {
 			return err
 		}
-		if err := l.allow(up.Frames); err != nil {
+		if err := l.rights.Allow(up.Frames); err != nil {
 			return err
 		}
 		if first && l.kept.Load() == nil {

@@ -44,6 +44,9 @@ type Links struct {
 	showing sync.Mutex
 	kept    *Witness
 	save    func(*Witness)
+	// The same goes for share, which is nil unless the process follows that.
+	share     *Share
+	saveShare func(*Share)
 }
 
 // Dial keeps a connection to each address until ctx ends. With a nil tlsConfig the links are plain TCP.
@@ -155,7 +158,7 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 			return ctx.Err()
 		}
 	}
-	known := notices{witnessNotice: witnessReader(func(w *Witness) error { l.takeWitness(server, w); return nil })}
+	known := notices{witnessNotice: witnessReader(func(w *Witness) error { l.takeWitness(server, w); return nil }), shareNotice: shareReader(maxMessage, l.takeShare)}
 	err = s.run(known.before(func(data []byte) error {
 		down, err := s.codecs.Down.ReadDown(data)
 		if err != nil {

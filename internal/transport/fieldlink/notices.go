@@ -11,7 +11,7 @@ import (
 // A notice is any message other than an Up or a Down. An empty message announces it, and its first byte is its kind.
 type noticeKind byte
 
-const witnessNotice noticeKind = 1
+const witnessNotice, shareNotice noticeKind = 1, 2
 
 func appendNotice(to []byte, kind noticeKind, notice msgp.Marshaler) []byte {
 	body, _ := notice.MarshalMsg([]byte{byte(kind)}) // Appending to a slice cannot fail.

@@ -15,7 +15,7 @@ import (
 )
 
 func TestMessagesPassBetweenReleases(t *testing.T) {
-	linktest.Check(t, new(preamble), new(Witness))
+	linktest.Check(t, new(preamble), new(Witness), new(Share))
 }
 
 // laterOpening is from a process with more levels, more in its preamble and its witness, and another kind of notice.

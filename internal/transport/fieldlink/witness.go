@@ -124,6 +124,9 @@ func (l *Links) open(server int, s *stream) {
 	if l.kept != nil {
 		s.sendWitness(l.kept)
 	}
+	if l.share != nil {
+		s.sendShare(l.share)
+	}
 	l.streams[server].Store(s)
 }
 

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/launch"
@@ -85,17 +87,26 @@ func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, host launc
 	if err := launch.CheckSite(c.Site, w.Inventory); err != nil {
 		return err
 	}
-	own, err := c.share(w, queries, share)
-	if err != nil {
-		return err
-	}
-	sender := senderFlags{callerFlags: c.callerFlags, Save: hosts.Files(c.Results, launch.Sender, launch.RepliesFile)[share.index-1]}
 	servers := client.Config{
 		Servers: hosts.Servers(c.Port), Near: hosts.Beside(host).Servers(c.Port),
 		Token: strings.TrimSpace(string(token)), CAFile: filepath.Join(admin, creds.AuthorityFile),
 	}
-	_, err = sender.send(ctx, servers, bench.Load{Queries: own, Zero: zero}, share)
-	return err
+	tasks, ctx := errgroup.WithContext(ctx)
+	ctx, sent := context.WithCancel(ctx)
+	if host.Number == 1 { // Only senders have the administrator's token.
+		tasks.Go(func() error { return hosts.AssignStations(ctx, servers, w.Inventory) })
+	}
+	tasks.Go(func() error {
+		defer sent()
+		own, err := c.share(w, queries, share)
+		if err != nil {
+			return err
+		}
+		sender := senderFlags{callerFlags: c.callerFlags, Save: hosts.Files(c.Results, launch.Sender, launch.RepliesFile)[share.index-1]}
+		_, err = sender.send(ctx, servers, bench.Load{Queries: own, Zero: zero}, share)
+		return err
+	})
+	return tasks.Wait()
 }
 
 type hostsJudge struct {

@@ -86,6 +86,8 @@ func printRestored(a *admin.Applied) error {
 		"\nTo get one back, restore again with --revive NAME.")
 	printNames("Groups that get their roles back", a.RolesRestored, "")
 	printNames("NOT RESTORED: the roles of these groups may have been changed or removed after the backup", a.RolesLeftOut, "\nTo get one back, run `bracket role map`.")
+	printNames("Field processes that get their stations back", a.ProcessesRestored, "")
+	printNames("NOT RESTORED: these field processes have other stations than in the backup", a.ProcessesLeftAlone, "\nTo change them, run `bracket process assign`.")
 	printNames("Tokens that this backup revokes", a.TokensRevoked, "")
 	if len(a.TokensRestored) == 0 {
 		return nil

@@ -10,6 +10,7 @@ type Commands struct {
 	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`
 	Group     groupCommand     `cmd:"" help:"Set, remove or list the numbers that belong to a group, such as a feeder's capacity."`
 	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, put it back, or run a device on the sensor link."`
+	Process   processCommand   `cmd:"" help:"Say which field process serves each station."`
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
 	Role      roleCommand      `cmd:"" help:"Say which role each group's members get when they sign in."`
 	Login     loginCommand     `cmd:"" help:"Sign in with your company account. Later commands use that for 12 hours."`

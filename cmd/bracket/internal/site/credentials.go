@@ -82,7 +82,7 @@ func (c *credentialsIssue) Run() error {
 const copyReminder = "The site's folders are up to date. Copy each to its machine, starting with any that has a new key.\n" +
 	"If it was a server's key, also give every client the new ca.pem.\n" +
 	"If it was a device's key, its station refuses the old one only once that field process has its copy.\n" +
-	"Once any one server has its updated folder, all servers refuse the old key. Restart a field process only if you gave it more stations."
+	"Once any one server has its updated folder, all servers refuse the old key."
 
 type partyArguments struct {
 	siteArgument
@@ -128,10 +128,13 @@ func printParties(site *creds.Site, parties ...creds.Party) {
 		if more := len(p.Stations) - shown; more > 0 {
 			role += fmt.Sprintf(" and %d more", more)
 		}
-		if p.Server {
+		switch {
+		case p.Server:
 			role = "server at " + strings.Join(p.Hosts, ", ")
-		} else if p.Device {
+		case p.Device:
 			role = "device"
+		case p.Assigned:
+			role = "field process"
 		}
 		fmt.Printf("%s\t%s\n", site.Folder(p.Name), role)
 	}

@@ -13,7 +13,7 @@ import (
 
 type partyFlags struct {
 	Server    []string `sep:"none" placeholder:"NAME=HOST,..." help:"A server, and the host names or addresses that clients use for it. Repeat for each."`
-	Field     []string `sep:"none" placeholder:"NAME=STATION,..." help:"A field process, and the stations that it may speak for. Repeat for each."`
+	Field     []string `sep:"none" placeholder:"NAME" help:"A field process, to which 'bracket process assign' gives stations. Repeat for each. NAME=STATION,... puts stations in its certificate, as level 1 needs."`
 	Device    []string `placeholder:"NAME" help:"Devices on the sensor link."`
 	Inventory string   `type:"existingfile" placeholder:"FILE" help:"Lets --field and --device take patterns such as 'north-*', which stand for the matching stations or devices of this inventory."`
 }
@@ -32,7 +32,11 @@ func (f *partyFlags) parties() ([]creds.Party, error) {
 		return nil, err
 	}
 	for _, text := range f.Field {
-		name, list, _ := strings.Cut(text, "=")
+		name, list, named := strings.Cut(text, "=")
+		if !named {
+			parties = append(parties, creds.Party{Name: name, Assigned: true})
+			continue
+		}
 		stations, err := expand("station", strings.Split(list, ","), known)
 		if err != nil {
 			return nil, fmt.Errorf("--field %s: %w", name, err)

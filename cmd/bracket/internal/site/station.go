@@ -15,8 +15,8 @@ import (
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/field/feedsocket"
 	"halden.example/bracket/internal/field/sensorsocket"
-	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // deviceFlags is embedded by the commands that read real devices.
@@ -35,7 +35,7 @@ func (f *deviceFlags) network(o device.Options) (*device.Network, error) {
 
 type stationCommand struct {
 	cli.UplinkFlags
-	Station []string `placeholder:"NAME" help:"The stations to host. The default is all that the credentials name."`
+	Station []string `placeholder:"NAME" help:"The stations to host. The default is all that the process may speak for."`
 	Feed    string   `placeholder:"SOCKET" env:"BRACKET_FEED" help:"Make this Unix socket, to which programs write the values of the sensors whose source is feed://KEY."`
 	Sensors string   `placeholder:"HOST:PORT" env:"BRACKET_SENSORS" help:"Listen at this UDP address for the devices of the sensors whose source is sensor://DEVICE/POINT."`
 	deviceFlags
@@ -44,15 +44,16 @@ type stationCommand struct {
 
 func (c *stationCommand) Run(ctx context.Context) error {
 	memory.CollectNearLimit(ctx)
-	identity, err := c.openCredentials(ctx)
+	identity, list, err := c.openCredentials(ctx)
 	if err != nil {
 		return err
 	}
-	stations := slices.Compact(slices.Sorted(slices.Values(c.Station)))
-	if len(stations) == 0 {
-		return errors.New("name the stations to host with --station, or give a field process's --credentials")
-	}
-	return hostWhileNamed(ctx, identity, stations, func(ctx context.Context, stations []string) error {
+	host := func(ctx context.Context, stations []string) error {
+		if len(stations) == 0 {
+			slog.Warn("waiting for stations: give this process some with `bracket process assign`", "process", identity.Party().Name)
+			discardUntilDone(ctx, list.follow(c.Dial(ctx, identity)))
+			return nil
+		}
 		devices, err := c.network(device.Options{})
 		if err != nil {
 			return err
@@ -79,7 +80,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 			Stations:   stations,
 			Servers:    len(c.Server),
 			Near:       c.NearLinks(),
-			Links:      c.DialAsWitness(ctx, identity, kept, witness.Keep),
+			Links:      list.follow(c.DialAsWitness(ctx, identity, kept, witness.Keep)),
 			Generation: kept.Generation,
 			Devices:    devices,
 			Sensors:    sensors,
@@ -87,55 +88,38 @@ func (c *stationCommand) Run(ctx context.Context) error {
 			Dir:        c.DeviceDir,
 		})
 		return nil
-	})
+	}
+	if list == nil {
+		return host(ctx, c.Station)
+	}
+	return list.host(ctx, host)
 }
 
-// hostWhileNamed hosts those of the stations that the certificate names, and starts again whenever that changes.
-// Servers close a link that speaks for any other.
-func hostWhileNamed(ctx context.Context, identity *creds.Identity, stations []string, host func(context.Context, []string) error) error {
-	const lookEvery = time.Second
-	if identity == nil {
-		return host(ctx, stations)
-	}
-	named := func() []string {
-		party := identity.Party()
-		return slices.DeleteFunc(slices.Clone(stations), func(name string) bool { return !party.SpeaksFor(name) })
-	}
-	for ctx.Err() == nil {
-		hosted := named()
-		hosting, stop := context.WithCancel(ctx)
-		go func() {
-			defer stop()
-			for clock.Sleep(hosting, lookEvery) && slices.Equal(named(), hosted) {
-			}
-		}()
-		if len(hosted) < len(stations) {
-			slog.Warn("the credentials no longer name all of this process's stations", "hosted", len(hosted), "of", len(stations))
-		}
-		if len(hosted) == 0 {
-			<-hosting.Done()
-		} else if err := host(hosting, hosted); err != nil {
-			stop()
-			return err
+func discardUntilDone(ctx context.Context, links *fieldlink.Links) {
+	for {
+		select {
+		case <-links.Inbox():
+		case <-ctx.Done():
+			return
 		}
 	}
-	return nil
 }
 
-// openCredentials also settles which stations are hosted.
-func (c *stationCommand) openCredentials(ctx context.Context) (*creds.Identity, error) {
+// openCredentials returns neither for a plain site, where --station alone says what is hosted.
+func (c *stationCommand) openCredentials(ctx context.Context) (*creds.Identity, *stationList, error) {
+	c.Station = slices.Compact(slices.Sorted(slices.Values(c.Station)))
 	identity, err := c.Identity(ctx)
-	if identity == nil {
-		return nil, err
+	if err != nil || identity == nil && len(c.Station) > 0 {
+		return nil, nil, err
+	} else if identity == nil || identity.Party().Server || identity.Party().Device {
+		return nil, nil, errors.New("name the stations to host with --station, or give a field process's --credentials")
 	}
-	party := identity.Party()
-	if len(c.Station) == 0 {
-		c.Station = party.Stations
-	}
+	list := newStationList(identity, c.Station, c.DeviceDir)
+	party, known := identity.Party(), list.share.Load().Given
 	for _, name := range c.Station {
-		if !party.SpeaksFor(name) {
-			return nil, fmt.Errorf("the credentials of %s do not name station %q", party.Name, name)
+		if !party.Assigned && !party.SpeaksFor(name) && !slices.Contains(known, name) {
+			return nil, nil, fmt.Errorf("the credentials of %s do not name station %q. If it has been assigned to this process, leave out --station", party.Name, name)
 		}
 	}
-	return identity, nil
+	return identity, list, nil
 }

@@ -32,11 +32,11 @@ func TestStationHostsOnlyWhatItsCredentialsName(t *testing.T) {
 	create := credentialsInit{siteArgument{site}, partyFlags{Field: []string{"north=north-*,spare"}, Inventory: writeYardInventory(t)}}
 	testtool.Must(t, create.Run())
 	station := stationCommand{UplinkFlags: cli.UplinkFlags{Credentials: filepath.Join(site, "north")}}
-	if _, err := station.openCredentials(t.Context()); err != nil || !slices.Equal(station.Station, []string{"north-1", "north-2", "spare"}) {
-		t.Errorf("it hosts %v, %v", station.Station, err)
+	if _, list, err := station.openCredentials(t.Context()); err != nil || !slices.Equal(list.current(), []string{"north-1", "north-2", "spare"}) {
+		t.Errorf("it hosts %+v, %v", list, err)
 	}
 	station.Station = []string{"south-1"}
-	if _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "south-1") {
+	if _, _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "south-1") {
 		t.Errorf("another's station gave %v", err)
 	}
 }
@@ -48,7 +48,7 @@ func TestStationGivesUpWhatANewCertificateDrops(t *testing.T) {
 	identity := testtool.MustGet(creds.Open(ctx, site.Folder("north")))
 	var hosted []string
 	next := [][]string{{"b", "c"}, {"a", "b"}}
-	err := hostWhileNamed(ctx, identity, []string{"a", "b"}, func(ctx context.Context, stations []string) error {
+	err := newStationList(identity, []string{"a", "b"}, t.TempDir()).host(ctx, func(ctx context.Context, stations []string) error {
 		if hosted = append(hosted, strings.Join(stations, "")); len(hosted) > len(next) {
 			cancel()
 		} else {
@@ -64,7 +64,7 @@ func TestStationGivesUpWhatANewCertificateDrops(t *testing.T) {
 
 func TestStationRefusesPlainLinksOffLoopback(t *testing.T) {
 	station := stationCommand{UplinkFlags: cli.UplinkFlags{Server: []string{"127.0.0.1:7420", "two.example:7420"}}}
-	if _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "needs --credentials") {
+	if _, _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "needs --credentials") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/transport/fieldlink"
+)
+
+// fieldRights is one link's. Its process may speak for the stations that are assigned to it,
+// and for those that its certificate names unless they are assigned to another.
+type fieldRights struct {
+	server   *server
+	identity *creds.Identity
+	tls      tls.ConnectionState
+	party    creds.Party
+	last     atomic.Pointer[fieldShare]
+}
+
+// fieldShare is what follows for one process from the registry's assignments.
+type fieldShare struct {
+	from     *registry.Processes
+	share    *fieldlink.Share
+	stations []string
+}
+
+// fieldGuard is nil for a plain site.
+func (s *server) fieldGuard(identity *creds.Identity) *fieldlink.Guard {
+	if identity == nil {
+		return nil
+	}
+	return &fieldlink.Guard{TLS: identity.Listening(creds.Stations), Rights: func(state tls.ConnectionState) fieldlink.Rights {
+		return &fieldRights{server: s, identity: identity, tls: state, party: creds.TakeParty(state)}
+	}}
+}
+
+func (r *fieldRights) under(processes *registry.Processes) *fieldShare {
+	if last := r.last.Load(); last != nil && last.from == processes {
+		return last
+	}
+	var taken []string
+	for _, station := range r.party.Stations {
+		if owner := processes.Owner(station); owner != "" && owner != r.party.Name {
+			taken = append(taken, station)
+		}
+	}
+	share := fieldlink.NewShare(processes.StationsOf(r.party.Name), taken)
+	next := &fieldShare{processes, share, share.Stations(r.party.Stations)}
+	r.last.Store(next)
+	return next
+}
+
+func (r *fieldRights) Allow(frames []wire.Frame) error {
+	if r.identity.Revoked(r.tls) {
+		return errors.New("the certificate of " + r.party.Name + " has been revoked")
+	}
+	stations := r.under(r.server.registry.State().Processes).stations
+	for i := range frames {
+		if _, found := slices.BinarySearch(stations, frames[i].Station); !found {
+			return fmt.Errorf("%s may not speak for station %.100q", r.party.Name, frames[i].Station)
+		}
+	}
+	return nil
+}
+
+// Share is nil while this server's registry may be empty or old. The registry has applied all that the cluster shows, so that is read first.
+func (r *fieldRights) Share() *fieldlink.Share {
+	generation, state := r.server.cluster.Applied().Renewal.Epoch, r.server.registry.State()
+	if generation == 0 || state.Revision == 0 || !r.server.cluster.Ready() || r.server.cluster.Outranked() {
+		return nil
+	}
+	share := *r.under(state.Processes).share
+	share.Generation, share.Revision = generation, state.Revision
+	return &share
+}

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/creds"
+)
+
+func TestProcessSpeaksOnlyForItsOwnStations(t *testing.T) {
+	site := testtool.MustGet(creds.Create(t.TempDir()+"/site", creds.Party{Name: "server", Server: true}))
+	testtool.MustGet(registry.Read(func(r *registry.Registry) error {
+		rights := &fieldRights{
+			server: &server{registry: r}, identity: testtool.MustGet(creds.Open(t.Context(), site.Folder("server"))),
+			party: creds.Party{Name: "yard", Stations: []string{"a", "b"}},
+		}
+		for i, step := range []struct {
+			assign registry.Process
+			speaks []string
+		}{
+			{registry.Process{Name: "quarry", Stations: []string{"d"}}, []string{"a", "b"}},
+			{registry.Process{Name: "yard", Stations: []string{"a", "c"}}, []string{"a", "b", "c"}},
+			{registry.Process{Name: "quarry", Stations: []string{"b", "c"}}, []string{"a"}},
+			{registry.Process{Stations: []string{"a", "b", "c", "d"}}, []string{"a", "b"}},
+		} {
+			r.Apply(testtool.MustGet((&registry.Change{Base: uint64(i), Assign: []registry.Process{step.assign}}).Encode()))
+			r.Restore(r.Snapshot())
+			for _, station := range []string{"a", "b", "c", "d", " ", ""} {
+				if err := rights.Allow([]wire.Frame{{Station: "a"}, {Station: station}}); (err == nil) != slices.Contains(step.speaks, station) {
+					t.Errorf("after %v, station %q gave %v", step.assign, station, err)
+				}
+			}
+		}
+		return nil
+	}))
+}
