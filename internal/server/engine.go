@@ -30,7 +30,10 @@ func newEngine(site *loop, self int, h *host.Host) *engine {
 	return &engine{loop: site, self: self, host: h, resolver: resolver.New(), wanted: make(chan wantedQuestion, inputQueue)}
 }
 
-func (e *engine) StatusChanged(now clock.Time) { e.queries.StatusChanged(now) }
+func (e *engine) StatusChanged(now clock.Time) {
+	e.queries.StatusChanged(now)
+	e.queries.Rested(now, e.steps.rests.latest(now))
+}
 
 func (e *engine) Leader() int { return e.host.Leader() }
 

@@ -21,7 +21,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	woken := make([]chan struct{}, min(1+runtime.GOMAXPROCS(0)/4, 8))
 	for i := range woken {
 		woken[i] = make(chan struct{}, 1)
-		loops = append(loops, func() { coordinate(ctx, woken[i], func() bool { return e.front.Turn(i) }) })
+		loops = append(loops, func() { coordinate(ctx, woken[i], &e.steps.rests, func() bool { return e.front.Turn(i) }) })
 	}
 	// A message can arrive before Typed has returned the means to answer it.
 	opened := make(chan struct{})
@@ -43,7 +43,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	return loops
 }
 
-func coordinate(ctx context.Context, woken <-chan struct{}, turn func() (busy bool)) {
+func coordinate(ctx context.Context, woken <-chan struct{}, rests *rests, turn func() (busy bool)) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -51,9 +51,14 @@ func coordinate(ctx context.Context, woken <-chan struct{}, turn func() (busy bo
 		case <-woken:
 		}
 		for busy := true; busy && ctx.Err() == nil; {
-			began := time.Now()
+			began := clock.Now()
+			rests.work(woken, began)
 			busy = turn()
-			time.Sleep(coordinateEvery - time.Since(began))
+			spare := began.Add(coordinateEvery).Sub(clock.Now())
+			if spare > 0 || !busy {
+				rests.rest(woken)
+			}
+			time.Sleep(spare)
 		}
 	}
 }

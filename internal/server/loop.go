@@ -58,6 +58,7 @@ func (l *loop) run() {
 	defer timer.Stop()
 	defer l.end()
 	defer l.Close()
+	defer l.steps.rests.rest(l)
 	for busy := false; !l.Dropped(); {
 		select {
 		case <-l.ctx.Done():
@@ -71,9 +72,12 @@ func (l *loop) run() {
 			done = l.overtime.await(timer)
 		}
 		began := clock.Now()
+		l.steps.rests.work(l, began)
 		behind := l.steps.time(l.Turn, busy || l.overtime == nil)
 		done()
-		busy = behind || clock.Now().Sub(began) > briefTurn
+		if busy = behind || clock.Now().Sub(began) > briefTurn; !busy {
+			l.steps.rests.rest(l)
+		}
 		if !behind {
 			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))
 		}

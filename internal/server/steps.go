@@ -13,6 +13,7 @@ const stepWindow = 15 * time.Second
 
 // steps keeps the longest turn of any of a server's nodes, in this window and the last. It is safe for concurrent use.
 type steps struct {
+	rests   rests
 	mutex   sync.Mutex
 	windows [2]longestStep
 }

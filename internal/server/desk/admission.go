@@ -11,29 +11,32 @@ import (
 	"halden.example/bracket/internal/server/share"
 )
 
-// LineCost and RequestCost are what a small query costs a server, engine included, on a stream and as a request of its own.
+// LineCost and RequestCost are the least that a query costs a server, on a stream and as a request of its own.
+// They only keep some cores for the field and the other servers. What a query costs the engine is measured, at the gate.
 const LineCost, RequestCost = 15 * time.Microsecond, 60 * time.Microsecond
 
 const (
-	// wasteCost is for a query that was admitted, but that the engine had no time for. It shows that the costs above are too low just now.
-	wasteCost = 300 * time.Microsecond
+	// leastPatience is as long as a busy machine may keep any goroutine waiting.
+	leastPatience = 20 * time.Millisecond
 	// workPerMemory makes a large reply hold more of the limiter's memory, up to mostMemory, which an idle server has room for.
 	workPerMemory, mostMemory = 64 * time.Microsecond, 1 << 13
-	// firstPlanCost is for each sensor of a selection that is new. It is twice what BenchmarkNewQuestion gives for a sum with probes,
-	// since one goroutine pays it and the limiter counts several cores. Selections of up to fewSensors cost about what their query does.
-	firstPlanCost, fewSensors = 250 * time.Nanosecond, 4000
 	// A reply's text is in memory textCopies times while it is encoded and sent.
 	textCopies = 4
 	// tableCost is for each byte of a new question's own tables. It paces them, since the engine keeps each for some seconds after its last query.
 	tableCost = 10 * time.Nanosecond
-	// mostPaid is how many large selections and questions are remembered as paid for.
+	// mostPaid is how many large questions are remembered as paid for.
 	mostPaid = 1 << 14
 )
 
 // Admit charges the caller for a query, and reports false if it is over its share. That needs no look at the question.
+// One that has queued for long is shed whoever sent it, or it and those behind it would be late.
 func (d *Desk) Admit(now clock.Time, q *Query, cost time.Duration, memory int) bool {
-	q.work = share.Work{Caller: q.Caller(), Cost: cost, Memory: memory}
-	q.startAt = q.Sent
+	q.place, q.startAt = share.Place{Caller: q.Caller(), New: q.New}, q.Sent
+	if q.work = (share.Work{Caller: q.Caller()}); q.Queued > max(leastPatience, milliseconds(q.Request.DeadlineMs)/8) || !d.gateAccepts(now, q) {
+		d.shed.Add(1)
+		return false
+	}
+	q.work.Cost, q.work.Memory = cost, memory
 	return d.reserve(now, q, &q.work)
 }
 
@@ -51,17 +54,13 @@ func (d *Desk) reserve(now clock.Time, q *Query, work *share.Work) bool {
 // Shed counts the queries whose callers were over their share.
 func (d *Desk) Shed() uint64 { return d.shed.Load() }
 
-// Finish is for a query whose Outcome has been sent. If the engine had no time for it, the caller's next queries are
-// shed on arrival, which is ten times cheaper, until those that are admitted get an answer again.
+// Finish frees what a query was admitted with, once its Outcome has been sent, or if it is to have none.
 func (d *Desk) Finish(now clock.Time, q *Query) {
-	if q.hadTurn && WasShed(q.reply) {
-		d.limiter.Admit(now, &share.Work{Caller: q.work.Caller, Cost: wasteCost}, q.times.Deadline)
+	if q.ticket == 0 { // Otherwise it left the gate before it was settled.
+		d.mutex.Lock()
+		d.gate.Leave(now, &q.place)
+		d.mutex.Unlock()
 	}
-	d.Release(q)
-}
-
-// Release frees the memory that a query was admitted with. It is for one that gets no reply, in place of Finish.
-func (d *Desk) Release(q *Query) {
 	for _, work := range [...]*share.Work{&q.work, &q.replyWork} {
 		if work.Memory > 0 {
 			d.limiter.Release(work)
@@ -84,26 +83,22 @@ func (d *Desk) admitQuestion(now clock.Time, q *Query) bool {
 			return false
 		}
 	}
-	sensors := 0
-	for _, set := range q.question.Sets {
-		sensors += set.Size()
-	}
 	// A selection is known by its first set, which the questions about it share.
 	size, selection := q.question.Size, q.question.Sets[0]
 	return d.hold(now, q, selection, size.SelectionBytes) && d.hold(now, q, q.question, size.OwnBytes+bytesPerGroup*len(q.question.Sets)) &&
-		(sensors <= fewSensors || d.payOnce(now, q, weak.Make(selection), time.Duration(sensors)*firstPlanCost)) &&
-		(size.OwnBytes <= fewBytes || d.payOnce(now, q, weak.Make(q.question), time.Duration(size.OwnBytes)*tableCost))
+		(size.OwnBytes <= fewBytes || d.payForTables(now, q))
 }
 
-// payOnce charges for what a weak pointer names, unless some query has paid for that.
-func (d *Desk) payOnce(now clock.Time, q *Query, what any, cost time.Duration) bool {
-	if _, paid := d.paid.Get(what); paid {
+// payForTables charges for a question's own, unless some query has paid for those.
+func (d *Desk) payForTables(now clock.Time, q *Query) bool {
+	question := weak.Make(q.question)
+	if _, paid := d.paid.Get(question); paid {
 		return true
 	}
-	if !d.reserve(now, q, &share.Work{Caller: q.work.Caller, Cost: cost, Kind: share.FirstPlan}) {
+	if !d.reserve(now, q, &share.Work{Caller: q.work.Caller, Cost: time.Duration(q.question.Size.OwnBytes) * tableCost, Kind: share.Tables}) {
 		return false
 	}
-	d.paid.Add(what, struct{}{})
+	d.paid.Add(question, struct{}{})
 	return true
 }
 

@@ -2,8 +2,8 @@
 // and has a true refusal ready in time, whatever the engine does.
 //
 // It has no I/O, goroutine or clock, and is told the time. So the simulation runs the same code as a real server.
-// A query goes through Admit and Begin, is settled, and then goes through Outcome and Finish.
-// Its host passes on what the engine says with Reply, Fallback and StatusChanged, and calls Look when asked to.
+// A query goes through Admit, Enter and Begin, is settled, and then goes through Outcome and Finish.
+// Its host passes on what the engine says with Reply, Fallback, StatusChanged and Rested, and calls Look when asked to.
 package desk
 
 import (
@@ -56,6 +56,10 @@ type Desk struct {
 	// atBarrier has the tickets of those that wait for one, and of some that have been settled since.
 	atBarrier []uint64
 	crowd     timetable.Crowd
+	gate      share.Gate
+	// placed is when each ticket that may still hold a place there went to the engine.
+	placed   []clock.Due[uint64]
+	restedAt clock.Time
 	// looks is when each ticket is next to be advanced, soonest first. A look outlasts a query that is settled sooner.
 	looks clock.Queue[uint64]
 	// looking says that Look is about to be called again, so nobody need be woken.
@@ -64,10 +68,10 @@ type Desk struct {
 
 // New returns a desk that charges its callers' work to limiter.
 func New(host Host, limiter *share.Limiter) *Desk {
-	return &Desk{host: host, limiter: limiter, paid: newReceipts(), holdings: holdings{all: map[any]*holding{}}, unsettled: map[uint64]*Query{}}
+	return &Desk{host: host, limiter: limiter, paid: newReceipts(), holdings: holdings{all: map[any]*holding{}}, unsettled: map[uint64]*Query{}, restedAt: -clock.Never}
 }
 
-// Unsettled is the number of queries that wait for their turn, the engine or a barrier.
+// Unsettled is the number of queries that wait for a place, their turn, the engine or a barrier.
 func (d *Desk) Unsettled() int {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -98,7 +102,9 @@ func (d *Desk) Look(now clock.Time) bool {
 			d.host.WakeAt(first.At)
 			break
 		}
-		if heap.Pop(&d.looks); q != nil {
+		if heap.Pop(&d.looks); q != nil && q.stage == awaitsPlace {
+			d.turnAway(now, q)
+		} else if q != nil {
 			d.looking = true
 			d.advanceAndUnlock(now, q)
 			return true
@@ -109,8 +115,8 @@ func (d *Desk) Look(now clock.Time) bool {
 	return false
 }
 
-func (d *Desk) lookAt(at clock.Time, q *Query) {
-	if heap.Push(&d.looks, clock.Due[uint64]{At: at, Value: q.ticket}); d.looks[0].Value == q.ticket && !d.looking {
+func (d *Desk) lookAt(at clock.Time, ticket uint64) {
+	if heap.Push(&d.looks, clock.Due[uint64]{At: at, Value: ticket}); d.looks[0].Value == ticket && !d.looking {
 		d.host.WakeAt(d.looks[0].At)
 	}
 }
@@ -121,8 +127,10 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 	var ask node.Ask
 	next := q.startAt
 	if q.stage == awaitsTurn && now >= next {
-		if ask, q.stage, q.hadTurn = q.ask(now, sooner, d.host.Status().Apart), awaitsEngine, true; ask.Left <= 0 {
+		if ask, q.stage = q.ask(now, sooner, d.host.Status().Apart), awaitsEngine; ask.Left <= 0 {
 			q.stage = declined
+		} else if q.place.Inside() {
+			d.placed = append(d.placed, clock.Due[uint64]{At: now, Value: q.ticket})
 		}
 	}
 	if q.stage == awaitsEngine {
@@ -131,20 +139,21 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 		}
 	}
 	if q.stage == declined || q.stage == awaitsBarrier {
+		d.gate.Done(now, &q.place, now, backlogTarget)
 		next = d.awaitBarrier(now, q)
 	} else if q.wantsInterim(now, d.host.Lag()) {
 		q.Interim(q.dated(now, d.interim(now, q)))
 		q.Interim = nil
 	}
 	if now >= next {
-		d.settleAndUnlock(q)
+		d.settleAndUnlock(now, q)
 		return
 	}
-	d.lookAt(next, q)
+	d.lookAt(next, q.ticket)
 	ticket, asking := q.ticket, q.stage == awaitsEngine && ask.Left > 0
 	d.mutex.Unlock()
 	if asking && !d.host.Ask(ticket, ask) {
-		d.Reply(ticket, nil)
+		d.Reply(now, ticket, nil)
 	}
 }
 
@@ -160,13 +169,17 @@ func (d *Desk) awaitBarrier(now clock.Time, q *Query) (until clock.Time) {
 	return d.BarrierBy(q)
 }
 
-func (d *Desk) settleAndUnlock(q *Query) {
+func (d *Desk) settleAndUnlock(now clock.Time, q *Query) {
+	d.gate.Done(now, &q.place, now, backlogTarget)
 	if delete(d.unsettled, q.ticket); q.reply != nil {
 		d.crowd.Leave(q.FirstSent(), q.times)
 	}
 	// An engine that is stuck has no new status, which would otherwise clear these.
 	for len(d.atBarrier) > 0 && d.unsettled[d.atBarrier[0]] == nil {
 		d.atBarrier = d.atBarrier[1:]
+	}
+	for len(d.placed) > 0 && d.unsettled[d.placed[0].Value] == nil {
+		d.placed = d.placed[1:]
 	}
 	d.mutex.Unlock()
 	q.Settled()
@@ -180,7 +193,7 @@ func (d *Desk) StatusChanged(now clock.Time) {
 	d.atBarrier = slices.DeleteFunc(d.atBarrier, func(ticket uint64) bool {
 		q := d.unsettled[ticket]
 		if q != nil && passed > q.Received {
-			d.lookAt(now, q)
+			d.lookAt(now, q.ticket)
 		}
 		return q == nil || passed > q.Received
 	})
@@ -190,18 +203,19 @@ func (d *Desk) StatusChanged(now clock.Time) {
 }
 
 // Reply takes the engine's, or nil if none will come. Only the first for a ticket counts.
-func (d *Desk) Reply(ticket uint64, reply *api.Reply) {
+func (d *Desk) Reply(now clock.Time, ticket uint64, reply *api.Reply) {
 	d.mutex.Lock()
 	switch q := d.unsettled[ticket]; {
 	case q == nil:
 	case reply != nil && !WasShed(reply):
 		q.reply = reply
 		tally.Defer(reply, reply.Reason == api.TooSlow && d.host.Status().Vague)
-		d.settleAndUnlock(q)
+		d.settleAndUnlock(now, q)
 		return
 	case q.stage == awaitsEngine:
 		q.stage = declined
-		d.lookAt(q.Received, q)
+		d.gate.Wasted(now, &q.place)
+		d.lookAt(q.Received, q.ticket)
 	}
 	d.mutex.Unlock()
 }
@@ -212,16 +226,17 @@ func (d *Desk) Fallback(now clock.Time, ticket uint64, refusal *api.Reply) {
 	defer d.mutex.Unlock()
 	if q := d.unsettled[ticket]; q != nil {
 		q.fallback, q.fallbackAt = refusal, now
+		d.gate.Done(now, &q.place, now, backlogTarget)
 	}
 }
 
 // Abandon settles a query whose caller has gone, unless it is settled already.
-func (d *Desk) Abandon(q *Query) {
+func (d *Desk) Abandon(now clock.Time, q *Query) {
 	if d.mutex.Lock(); d.unsettled[q.ticket] == nil {
 		d.mutex.Unlock()
 		return
 	}
-	d.settleAndUnlock(q)
+	d.settleAndUnlock(now, q)
 }
 
 // Outcome is the reply to a query that has been settled.

@@ -76,12 +76,13 @@ func TestWhatIsSaidWithoutEvidence(t *testing.T) {
 
 // The engine replies, sheds, leaves a fallback, stalls, fills up or loses its majority at random. Look is called only when the desk has asked for it.
 func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
-	outcomes := map[string]int{}
+	outcomes, waited := map[string]int{}, map[bool]int{}
 	for seed := range uint64(200) {
 		random, limiter := rand.New(rand.NewPCG(seed, 0)), share.NewLimiter(0.02, 64)
 		host, question := soundHost()
 		d, now, unsettled := New(host, limiter), clock.Time(1), map[*Query]bool{}
 		begun := map[uint64]bool{}
+		var entered []*Query
 		settled := func(q *Query) {
 			reply := d.Outcome(now, q)
 			outcomes[fmt.Sprint(reply.Status, reply.Reason, reply.Version, reply.Unbounded())]++
@@ -111,8 +112,10 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 						told = true
 					}
 				}
-				d.Admit(now, q, RequestCost, 1)
-				d.Begin(now, q, question)
+				q.New = random.IntN(2) == 0
+				if !d.Admit(now, q, RequestCost, 1) || d.Enter(now, q, func() { entered = append(entered, q) }) {
+					d.Begin(now, q, question)
+				}
 			}
 			if random.IntN(300) == 0 {
 				stuck, host.full, host.lag = random.IntN(2) == 0, random.IntN(4) == 0, time.Duration(random.IntN(30))*ms
@@ -121,9 +124,9 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 			if !stuck && len(host.asked) > 0 {
 				switch ticket := host.asked[max(0, len(host.asked)-1-random.IntN(30))]; random.IntN(8) {
 				case 0:
-					d.Reply(ticket, &api.Reply{Status: api.Answer, Version: 1})
+					d.Reply(now, ticket, &api.Reply{Status: api.Answer, Version: 1})
 				case 1:
-					d.Reply(ticket, &api.Reply{Status: api.Refusal, Reason: api.Overloaded})
+					d.Reply(now, ticket, &api.Reply{Status: api.Refusal, Reason: api.Overloaded})
 				case 2:
 					begun[ticket] = true
 					d.Fallback(now, ticket, &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1})
@@ -134,17 +137,22 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 					host.status.BarrierAt, host.wanted = now.Add(-2*ms), false
 				}
 				d.StatusChanged(now)
+				d.Rested(now, now.Add(-time.Duration(random.IntN(100))*ms))
 			}
 			for more := now >= host.wakeAt; more; more = d.Look(now) {
 				host.wakeAt = clock.Never
 			}
+			for ; len(entered) > 0; entered = entered[1:] {
+				waited[entered[0].Admitted()]++
+				d.Begin(now, entered[0], question)
+			}
 		}
-		if len(unsettled)+d.Unsettled()+len(d.atBarrier)+limiter.Held() > 0 {
+		if len(unsettled)+d.Unsettled()+len(d.atBarrier)+len(d.placed)+limiter.Held() > 0 {
 			t.Fatalf("seed %d: %d queries are unsettled, and hold %d", seed, len(unsettled), limiter.Held())
 		}
 	}
-	if len(outcomes) != 7 {
-		t.Errorf("the search did not reach each kind of outcome: %v", outcomes)
+	if len(outcomes) != 7 || len(waited) != 2 {
+		t.Errorf("the search did not reach each kind of outcome: %v, %v", outcomes, waited)
 	}
 }
 
@@ -171,7 +179,7 @@ func TestFallbackAgesUntilItIsSent(t *testing.T) {
 		d.Admit(1, q, LineCost, 1)
 		d.Begin(1, q, question)
 		d.Fallback(clock.Time(100*ms), q.Ticket(), &api.Reply{Status: api.Refusal, Version: 1, SampleAgeMs: ageMs})
-		d.Abandon(q)
+		d.Abandon(1, q)
 		if got := d.Outcome(clock.Time(800*ms), q).SampleAgeMs; got != want {
 			t.Errorf("an age of %d ms was %d ms after 700 more, want %d", ageMs, got, want)
 		}
@@ -236,7 +244,7 @@ func TestNoQuorumRefusalBlamesNoSensor(t *testing.T) {
 		host.status.Vague, host.status.Answering = true, false
 		refusal := &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1, Blockers: []string{"a"}, Reachable: new(api.Reachable)}
 		if d.Fallback(1, q.Ticket(), refusal); final {
-			d.Reply(q.Ticket(), refusal)
+			d.Reply(1, q.Ticket(), refusal)
 		}
 		if got := d.Outcome(1, q); got.Reason != api.NoQuorum || got.Blockers != nil || got.Reachable != nil {
 			t.Errorf("got %+v", got)

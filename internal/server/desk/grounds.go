@@ -56,6 +56,15 @@ func (g Grounds) AfterBarrier() Grounds {
 	return g
 }
 
+// Unread is the refusal of a request whose text there is no time to read. Only a decision has no accuracy.
+func (g Grounds) Unread(request *api.Request) *api.Reply {
+	question := &query.Question{InventoryVersion: g.Catalog.Version}
+	if !request.Accuracy.Given {
+		question.Decision = new(query.Comparison)
+	}
+	return g.Refusal(question)
+}
+
 // Refusal is the reply to a query that the engine has not begun on.
 func (g Grounds) Refusal(question *query.Question) *api.Reply {
 	switch {

@@ -48,7 +48,7 @@ func TestWaitingQuestionsAreChargedOnceByTheirBytes(t *testing.T) {
 			t.Errorf("%s: %d were admitted, and then %d of another caller's", form, admitted, len(host.asked)-admitted)
 		}
 		for _, q := range all {
-			d.Release(q)
+			d.Finish(now, q)
 		}
 		if limiter.Held() != 0 {
 			t.Errorf("%s: %d units of memory are never released", form, limiter.Held())

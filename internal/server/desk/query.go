@@ -21,7 +21,8 @@ const starvedLag = 2 * time.Millisecond
 type stage uint8
 
 const (
-	awaitsTurn stage = iota
+	awaitsPlace stage = iota
+	awaitsTurn
 	awaitsEngine
 	// A query is declined once it is known that the engine will not reply in time.
 	declined
@@ -38,6 +39,9 @@ type Query struct {
 	Budget float64
 	// Sent is an estimate of when this try left its client. The server had all of it at Received.
 	Sent, Received clock.Time
+	// Queued is how long it may have waited behind others on its connection. New says that the catalog does not remember its text.
+	Queued time.Duration
+	New    bool
 	// Settled is called once, in time for the deadline. It must not wait.
 	Settled func()
 	// Interim, unless it is nil, takes the refusal so far when the deadline is near.
@@ -46,6 +50,7 @@ type Query struct {
 
 	// Work that holds memory was admitted. The query may go to the engine at startAt.
 	work, replyWork share.Work
+	place           share.Place
 	holdings        []*holding
 	startAt         clock.Time
 
@@ -53,7 +58,6 @@ type Query struct {
 	times    timetable.Timetable
 	ticket   uint64
 	stage    stage
-	hadTurn  bool
 	// fallback is the engine's latest refusal, for if its reply does not come in time.
 	reply, fallback *api.Reply
 	fallbackAt      clock.Time

@@ -57,7 +57,11 @@ func (qs *Queries) ask(ctx context.Context, q *activeQuery, deliver func([]byte)
 func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 	settled := make(chan struct{})
 	q.gone, q.Settled = ctx.Done(), func() { close(settled) }
-	qs.desk.Admit(clock.Now(), &q.Query, desk.RequestCost, 1)
+	q.New = !qs.Engine.Status().Catalog.Remembers(q.Request.Query, q.Request.SkipOutOfService)
+	now, entered := clock.Now(), make(chan struct{})
+	if qs.desk.Admit(now, &q.Query, desk.RequestCost, 1) && !qs.desk.Enter(now, &q.Query, func() { close(entered) }) {
+		<-entered
+	}
 	if err := qs.begin(q); err != nil {
 		return err
 	}
@@ -65,9 +69,9 @@ func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 	case <-settled:
 		return nil
 	case <-ctx.Done():
-		qs.desk.Abandon(&q.Query)
+		qs.desk.Abandon(clock.Now(), &q.Query)
 		<-settled
-		qs.desk.Release(&q.Query)
+		qs.desk.Finish(clock.Now(), &q.Query)
 		// The client has gone, as the loser of a hedged pair does. That is not a refusal.
 		return rpc.Unavailable("the client closed the connection")
 	}
@@ -84,7 +88,7 @@ func (qs *Queries) begin(q *activeQuery) error {
 		err = q.vet(question, &q.Request)
 	}
 	if err != nil {
-		qs.desk.Release(&q.Query)
+		qs.desk.Finish(clock.Now(), &q.Query)
 		return err
 	}
 	admitted := q.Admitted()

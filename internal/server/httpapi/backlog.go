@@ -14,11 +14,7 @@ import (
 	"halden.example/bracket/internal/transport/tagged"
 )
 
-const (
-	chunkBytes, backlogChunks = 16 << 10, 64
-	// leastPatience is as long as a busy machine may keep any goroutine waiting.
-	leastPatience = 20 * time.Millisecond
-)
+const chunkBytes, backlogChunks = 16 << 10, 64
 
 // backlog is the lines of a stream that have been read and not yet taken up.
 // Left in the socket, they would wait where nobody can see for how long.
@@ -91,11 +87,6 @@ func wholeLines(data []byte, atEOF bool) (int, []byte, error) {
 		return 0, nil, nil
 	}
 	return end, data[:end], nil
-}
-
-// overdue reports whether a line has queued so long that answering it, and those behind it, would make them late.
-func overdue(queued time.Duration, deadlineMs int) bool {
-	return queued > max(leastPatience, time.Duration(deadlineMs)*time.Millisecond/8)
 }
 
 // patientReader gives each read the idle timeout, until it is stopped.

@@ -323,3 +323,7 @@ func (e *stallingEngine) Status() *node.Status {
 	status.Answering = e.looks.Add(1) > 5
 	return &status
 }
+
+func (soloCluster) InTurn(ctx context.Context, propose func(context.Context) error) error {
+	return propose(ctx)
+}

@@ -29,7 +29,7 @@ func newQueries(c *Config, m *metrics) *Queries {
 }
 
 // Reply takes the engine's, or nil if none will come. It never waits.
-func (qs *Queries) Reply(ticket uint64, reply *api.Reply) { qs.desk.Reply(ticket, reply) }
+func (qs *Queries) Reply(ticket uint64, reply *api.Reply) { qs.desk.Reply(clock.Now(), ticket, reply) }
 
 // Fallback takes the refusal to send if the engine's reply does not come in time. It never waits.
 func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) {
@@ -44,6 +44,9 @@ func (qs *Queries) Lag() time.Duration { return qs.lag.estimate() }
 
 // StatusChanged is to follow each change of the engine's Status. It never waits.
 func (qs *Queries) StatusChanged(now clock.Time) { qs.desk.StatusChanged(now) }
+
+// Rested is as for a desk. It never waits.
+func (qs *Queries) Rested(now, restedAt clock.Time) { qs.desk.Rested(now, restedAt) }
 
 // deskHost implements desk.Host.
 type deskHost struct {

@@ -9,8 +9,28 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/server/share"
 )
+
+// planningEngine takes 8 ms over each new selector, one at a time, and answers all else at once.
+type planningEngine struct {
+	*stuckEngine
+	queries  *Queries
+	planning chan struct{}
+}
+
+func (e *planningEngine) Ask(ticket uint64, ask node.Ask) bool {
+	go func() {
+		if strings.Contains(ask.Request.Query, "!=") {
+			e.planning <- struct{}{}
+			time.Sleep(8 * ms)
+			<-e.planning
+		}
+		e.queries.Reply(ticket, &api.Reply{Status: api.Answer})
+	}()
+	return true
+}
 
 func TestHeavyClientIsShedAndOthersAreNot(t *testing.T) {
 	var fleet strings.Builder
@@ -26,9 +46,9 @@ func TestHeavyClientIsShedAndOthersAreNot(t *testing.T) {
 		"the desk's own explanations": {"/v1/query", fmt.Sprintf(ask, "desk", `,"explain":true`)},
 	} {
 		h, engine := newHandlerOf(t, nil, fleet.String())
-		h.limitBy(share.NewLimiter(1, 1<<16))
-		engine.asked = func(ticket uint64) { h.Queries.Reply(ticket, &api.Reply{Status: api.Answer}) }
 		inVirtualTime(t, func(t *testing.T) {
+			h.Engine = &planningEngine{engine, h.Queries, make(chan struct{}, 1)}
+			h.limitBy(share.NewLimiter(1, 1<<16))
 			serve(t.Context(), h, http.MethodPost, "/v1/query", fmt.Sprintf(ask, "desk", ""))
 			var clients sync.WaitGroup
 			heavyReplies := make([]string, 100)
@@ -51,5 +71,28 @@ func TestHeavyClientIsShedAndOthersAreNot(t *testing.T) {
 				t.Errorf("after %s had ended, the overload went on", name)
 			}
 		})
+	}
+}
+
+func TestFloodOfNewTextsIsShedUnread(t *testing.T) {
+	const lines, read = 1000, int(examineBurst/examineEvery) + 1
+	h, engine := newHandler(t, nil)
+	h.limitBy(share.NewLimiter(1, 0))
+	var body strings.Builder
+	for i := range lines {
+		fmt.Fprintf(&body, `1 0 {"query":"count(load > 0.%d1)","accuracy":1,"deadline_ms":200}`+"\n", i)
+	}
+	body.WriteString(`2 0 {"query":"sum(load) > 5","deadline_ms":200}` + "\n")
+	inVirtualTime(t, func(t *testing.T) {
+		said := serve(t.Context(), h, http.MethodPost, "/v1/stream", body.String())
+		if limits, widest := strings.Count(said, `"overloaded","low":0,"high":2,`), strings.Count(said, `"high":1.79`); limits != read || widest != lines+1-read {
+			t.Errorf("%d had the limits, and %d no bounds", limits, widest)
+		}
+		if strings.Count(said, `"verdict":"unknown"`) != 1 || engine.catalog.Remembers(fmt.Sprintf("count(load > 0.%d1)", lines-1), false) {
+			t.Error("the decision has no verdict, or the last count was read")
+		}
+	})
+	if kept, _ := h.Record.Since(t.Context(), 0); kept.Refusals.Refusals != lines+1 {
+		t.Errorf("the record has %+v", kept)
 	}
 }

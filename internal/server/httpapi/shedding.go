@@ -20,8 +20,18 @@ const refusalCacheBytes = 1 << 20
 type refusalCache struct {
 	grounds   desk.Grounds
 	byRequest map[string]*cachedRefusal
-	bytes     int
+	// byCaller is for the requests whose texts are not read.
+	byCaller map[unreadKey]*cachedRefusal
+	bytes    int
 }
+
+type unreadKey struct {
+	client  string
+	decides bool
+}
+
+// unreadText stands in the record for the texts of those.
+const unreadText = "(not read)"
 
 type cachedRefusal struct {
 	request api.Request
@@ -29,8 +39,6 @@ type cachedRefusal struct {
 	// refusal is the reply as JSON, with no id and no closing brace.
 	refusal   []byte
 	unbounded *cachedRefusal
-	// unresolved says that its sensors had not been found, so that a later one can do better.
-	unresolved bool
 }
 
 func newCachedRefusal(request api.Request, reply *api.Reply) (*cachedRefusal, error) {
@@ -58,29 +66,41 @@ func (s *stream) awaitBarrier(q *activeQuery) desk.Grounds {
 
 func (s *refusalCache) find(grounds desk.Grounds, body []byte) *cachedRefusal {
 	if s.grounds != grounds || s.bytes > refusalCacheBytes {
-		*s = refusalCache{grounds: grounds, byRequest: map[string]*cachedRefusal{}}
+		*s = refusalCache{grounds: grounds, byRequest: map[string]*cachedRefusal{}, byCaller: map[unreadKey]*cachedRefusal{}}
 	}
-	known := s.byRequest[string(body)]
-	if known != nil && known.unresolved && grounds.Catalog.Remembers(known.request.Query, known.request.SkipOutOfService) {
-		return nil
-	}
-	return known
+	return s.byRequest[string(body)]
 }
 
-// cacheRefusal makes the refusal for a request that is to be shed. It never waits to look a selector up.
-func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error) {
-	question, err := s.Queries.check(&q, q.Received, q.Received)
-	if err != nil {
-		return nil, err
+// unread also takes the text out of the query, whose record stands for all of its caller's that are shed with it.
+func (s *refusalCache) unread(q *activeQuery) (_ *cachedRefusal, err error) {
+	key := unreadKey{q.Request.Client, !q.Request.Accuracy.Given}
+	if s.byCaller[key] == nil {
+		s.byCaller[key], err = newCachedRefusal(api.Request{}, s.grounds.Unread(&q.Request))
+		s.bytes += 2 * (len(key.client) + len(s.byCaller[key].refusal))
 	}
-	made, err := newCachedRefusal(q.Request, s.refusalCache.grounds.Refusal(question))
-	if err != nil {
-		return nil, err
+	q.Request = api.Request{Query: unreadText, Client: key.client, DeadlineMs: q.Request.DeadlineMs}
+	return s.byCaller[key], err
+}
+
+// refusalOf is for a request whose text the catalog remembers. known is nil unless it has been shed before.
+func (s *stream) refusalOf(q *activeQuery, grounds desk.Grounds, known *cachedRefusal, body []byte) (*cachedRefusal, error) {
+	cached := s.refusalCache.grounds
+	if known == nil {
+		checked := *q // Only this copy goes to the heap.
+		question, err := s.Queries.check(&checked, q.Received, q.Received)
+		if err != nil {
+			return nil, err
+		}
+		if known, err = newCachedRefusal(q.Request, cached.Refusal(question)); err != nil {
+			return nil, err
+		}
+		s.refusalCache.byRequest[string(body)] = known
+		s.refusalCache.bytes += 2 * (len(body) + len(known.refusal))
 	}
-	made.unresolved = !question.Resolved()
-	s.refusalCache.byRequest[string(body)] = made
-	s.refusalCache.bytes += 2 * (len(body) + len(made.refusal))
-	return made, nil
+	if grounds != cached && s.awaitBarrier(q) != cached {
+		return known.withoutBounds()
+	}
+	return known, nil
 }
 
 // shedLines is the refusals of the chunks that waited together, which are written and counted as one.

@@ -8,12 +8,10 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/base/mailbox"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/transport/tagged"
@@ -22,8 +20,6 @@ import (
 const (
 	// maxUnwritten keeps a client that reads slowly from holding the memory that others need.
 	maxUnwritten = 4096
-	// maxSearches bounds the new selectors that are looked up at once for lines that were not admitted.
-	maxSearches = 256
 )
 
 // stream is one POST /v1/stream. One goroutine reads, one begins each line's query and a third writes the responses,
@@ -34,12 +30,13 @@ type stream struct {
 	control *http.ResponseController
 	// owed counts the lines not yet answered, and unwritten is the weight of the responses that are ready.
 	owed, unwritten atomic.Int64
-	searches        atomic.Int64
 	written         chan struct{}
 	responses       *mailbox.Box[*response]
 
-	backlog              *backlog
-	refusalCache         refusalCache
+	backlog      *backlog
+	refusalCache refusalCache
+	// examining paces the new texts that are read only to be refused.
+	examining            clock.Pace
 	conn                 *connection
 	delays               transit
 	warned, wantsInterim bool
@@ -53,6 +50,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
 		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r), revoked: h.revocationOf(r),
 		gone: r.Context().Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
+		examining: clock.Rested,
 	}
 	s.wantsInterim = r.Header[api.InterimHeader] != nil
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
@@ -148,68 +146,4 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 		}
 	}
 	return nil
-}
-
-// arrival is when a line was sent and read, and how long it has been in the backlog.
-type arrival struct {
-	sent, read clock.Time
-	queued     time.Duration
-}
-
-// take begins a line's query or sheds it. It sheds one that has queued for long whoever sent it, so as to catch up.
-func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed *shedLines) (err error) {
-	now := clock.Now()
-	grounds := s.Queries.desk.Grounds(now, came.read)
-	cached := grounds.AfterBarrier()
-	known := s.refusalCache.find(cached, line.Body)
-	var request api.Request
-	if known != nil {
-		request = known.request
-	} else if request, err = decodeRequest(line.Body); err != nil {
-		return err
-	}
-	q := newQuery(who, s.conn, request, came.sent, came.read)
-	q.gone, q.revoked = s.gone, s.revoked
-	admitted := !overdue(came.queued, request.DeadlineMs) && s.Queries.desk.Admit(now, &q.Query, desk.LineCost, 1)
-	// A new selector can take milliseconds, which the lines behind it must not wait for, even if it is only to be refused.
-	isNew := (admitted || known == nil) && !grounds.Catalog.Remembers(request.Query, request.SkipOutOfService)
-	if !admitted && (!isNew || s.searches.Load() >= maxSearches) {
-		if known == nil {
-			if known, err = s.cacheRefusal(q, line.Body); err != nil {
-				return err
-			}
-		}
-		if grounds != cached && s.awaitBarrier(&q) != cached {
-			if known, err = known.withoutBounds(); err != nil {
-				return err
-			}
-		}
-		s.shed(shed, &q, line.Tag, known)
-		return nil
-	}
-	if shed.count > 0 && clock.Now().Sub(shed.since) > leastPatience/2 {
-		s.oweShed(shed) // Beginning queries is slow just now, and those refusals must not wait for it.
-	}
-	s.owed.Add(1)
-	p := &response{tag: line.Tag, activeQuery: q}
-	if p.Settled = func() { s.ready(p) }; s.wantsInterim {
-		p.Interim = func(refusal *api.Reply) { s.oweInterim(p.tag, refusal) }
-	}
-	if !isNew {
-		s.beginLine(p)
-		return nil
-	}
-	s.searches.Add(1)
-	go func() {
-		defer s.searches.Add(-1)
-		s.beginLine(p)
-	}()
-	return nil
-}
-
-func (s *stream) beginLine(p *response) {
-	if err := s.Queries.begin(&p.activeQuery); err != nil {
-		p.err = err
-		s.ready(p)
-	}
 }

@@ -50,13 +50,11 @@ func TestShedLinesLoseTheirBoundsWithTheMajority(t *testing.T) {
 	h, engine := newHandler(t, nil)
 	s := &stream{Handler: h}
 	shed := func() string {
-		known := s.refusalCache.find(h.Queries.desk.Grounds(clock.Now(), 0), []byte(goodQuery))
-		if known == nil {
-			q := newQuery(local, new(connection), api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 20}, clock.Now(), clock.Now())
-			var err error
-			if known, err = s.cacheRefusal(q, []byte(goodQuery)); err != nil {
-				t.Fatal(err)
-			}
+		grounds := h.Queries.desk.Grounds(clock.Now(), 0)
+		q := newQuery(local, new(connection), api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 20}, clock.Now(), clock.Now())
+		known, err := s.refusalOf(&q, grounds, s.refusalCache.find(grounds, []byte(goodQuery)), []byte(goodQuery))
+		if err != nil {
+			t.Fatal(err)
 		}
 		return string(known.refusal)
 	}

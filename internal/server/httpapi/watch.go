@@ -48,7 +48,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	if !h.Queries.desk.Admit(clock.Now(), &open, 0, watchMemory) {
 		return rpc.Unavailable("this server has no room for another watcher")
 	}
-	defer h.Queries.desk.Release(&open)
+	defer func() { h.Queries.desk.Finish(clock.Now(), &open) }()
 
 	forbidBuffering(w)
 	writeHeader(w, http.StatusOK, "text/event-stream")

@@ -28,6 +28,8 @@ type Caller struct {
 	share.Caller
 	// Gone is closed when nobody waits for the reply any more. It may be nil.
 	Gone <-chan struct{}
+	// Shed says that the query will be refused, so no lengthy search is made for it.
+	Shed bool
 }
 
 // Resolver is safe for concurrent use. A selector that is known, or has few sensors, never waits for it.
@@ -70,6 +72,9 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 	}
 	// The cost is counted and not timed. A clock would charge a stall of the server to whoever it caught.
 	return catalog.CheckPausing(request, func(cost time.Duration) error {
+		if caller.Shed {
+			return ErrBusy
+		}
 		// A pattern must have its own try, which alone can show that it is too slow.
 		if done == nil && !query.HasPattern(request.Query) {
 			done = r.follow(search{catalog, request.Query, request.SkipOutOfService}, caller.Gone, giveUp)

@@ -42,9 +42,9 @@ type Kind int
 const (
 	Brief Kind = iota
 	LongReply
-	// Search is finding a selector's sensors, and FirstPlan is preparing to answer about them.
+	// Search is finding a selector's sensors, and Tables is making a question's own.
 	Search
-	FirstPlan
+	Tables
 )
 
 // Work is one request for the server's time and memory.

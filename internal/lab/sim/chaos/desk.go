@@ -41,7 +41,7 @@ func (l *life) receive(c *call, q *desk.Query, replied func(*api.Reply)) {
 	q.Sent = l.now().Add(-2 * l.world.Centres.fromCaller(c.client.Name, l.number))
 	arrive := func(now clock.Time) {
 		q.Received = now
-		l.cpu.read(c.client.Name, func() { l.begin(c, q, replied) })
+		l.cpu.read(c.client.Name, func() { l.admit(c, q, replied) })
 	}
 	if l.running() {
 		arrive(l.now())
@@ -50,13 +50,41 @@ func (l *life) receive(c *call, q *desk.Query, replied func(*api.Reply)) {
 	}
 }
 
+func (l *life) admit(c *call, q *desk.Query, replied func(*api.Reply)) {
+	now := l.now()
+	if q.New = !l.known[q.Request.Query]; l.cpu != nil {
+		q.Queued = now.Sub(q.Received)
+	}
+	begin := func() { l.begin(c, q, replied) }
+	admitted := l.desk.Admit(now, q, desk.LineCost, 1)
+	if admitted || q.New {
+		l.cpu.spend(perRequest)
+	}
+	switch {
+	case !admitted && l.cpu != nil: // A stream makes one refusal for many lines.
+		replied(l.desk.Grounds(now, q.Received).Unread(&q.Request))
+	case !admitted || l.desk.Enter(now, q, func() { l.unread = append(l.unread, func(clock.Time) { l.cpu.search(c.client.Name, begin) }) }):
+		if q.New {
+			l.cpu.search(c.client.Name, begin)
+		} else {
+			begin()
+		}
+	}
+}
+
 func (l *life) begin(c *call, q *desk.Query, replied func(*api.Reply)) {
 	// A real server would call it a mistake if it did not fit the inventory here. The checker knows no such reply, so it is refused instead.
 	question, _ := l.Status().Catalog.Resolve(c.request.Query, c.request.SkipOutOfService)
 	question = cmp.Or(question, c.question)
 	q.Settled = func() { l.cpu.write(c.client.Name, func() { replied(l.outcome(c, q, question)) }) }
-	l.desk.Admit(l.now(), q, desk.LineCost, 1)
-	l.cpu.resolve(q, question)
+	if !l.known[q.Request.Query] {
+		l.cpu.spend(perText)
+	}
+	if q.Admitted() && !l.known[question.Sets[0]] {
+		l.cpu.spend(question.Size.Work)
+		l.known[question.Sets[0]] = true
+	}
+	l.known[q.Request.Query] = l.known[question.Sets[0]]
 	l.desk.Begin(l.now(), q, question)
 }
 

@@ -34,6 +34,8 @@ type life struct {
 	desk   *desk.Desk
 	wakeAt clock.Time
 	unread []func(now clock.Time)
+	// known has the texts and selections that have been resolved here. The servers share one catalog, which cannot tell.
+	known map[any]bool
 	// unanswered has the tickets that the node owes a reply, and fallbacks its latest for each.
 	unanswered map[uint64]bool
 	fallbacks  map[uint64]*api.Reply
@@ -88,7 +90,7 @@ func newLife(s *server) (*life, error) {
 	}
 	l.recall()
 	l.openFront()
-	l.desk = l.newDesk()
+	l.desk, l.known = l.newDesk(), map[any]bool{}
 	servers := map[int]string{s.number: ""}
 	for n := 1; n <= w.Servers; n++ {
 		servers[n] = ""
@@ -166,8 +168,11 @@ type nodeLoop struct {
 	thread thread
 }
 
-func (l *nodeLoop) Feed(input host.Input)        { l.inbox = append(l.inbox, input) }
-func (l *nodeLoop) StatusChanged(now clock.Time) { l.desk.StatusChanged(now) }
+func (l *nodeLoop) Feed(input host.Input) { l.inbox = append(l.inbox, input) }
+func (l *nodeLoop) StatusChanged(now clock.Time) {
+	l.desk.StatusChanged(now)
+	l.desk.Rested(now, now.Add(-l.cpu.unrested()))
+}
 
 func (l *nodeLoop) Take(n *node.Node) {
 	inputs, now := l.inbox, l.now()
@@ -184,7 +189,7 @@ type nodeOutputs struct{ *life }
 func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) {
 	l.cpu.spend(perOutcome)
 	delete(l.unanswered, ticket)
-	l.desk.Reply(ticket, r)
+	l.desk.Reply(l.now(), ticket, r)
 }
 
 func (l nodeOutputs) Fallback(ticket uint64, r *api.Reply) {

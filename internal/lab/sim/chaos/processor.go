@@ -11,8 +11,6 @@ import (
 	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/query"
-	"halden.example/bracket/internal/server/desk"
 )
 
 // CPU is what each server has to work with.
@@ -33,12 +31,17 @@ const (
 	perTurn, perPending = 3 * time.Microsecond, 50 * time.Nanosecond
 	// A node takes inputs, and sends messages. An outcome is a reply or a fallback, with the rest of its round.
 	perInput, perMessage, perOutcome = 3 * time.Microsecond, 3 * time.Microsecond, 15 * time.Microsecond
-	// Each request is decoded, and each response encoded. A text that is new is parsed, and a selection that is new has its own Work.
-	perRequest, perResponse, perText = 3 * time.Microsecond, 5 * time.Microsecond, 20 * time.Microsecond
+	// Each line of a stream is read. It is decoded and has its response encoded, unless it is shed and an equal one has been.
+	perLine, perRequest, perResponse = 700 * time.Nanosecond, 1600 * time.Nanosecond, 7 * time.Microsecond
+	// A text that is new is parsed, and a selection that is new has its own Work.
+	perText = 20 * time.Microsecond
 )
 
 // As in a real server, a goroutine is taken from its core after timeSlice, and the lag is sampled each lagEvery.
 const timeSlice, lagEvery = 10 * time.Millisecond, 5 * time.Millisecond
+
+// A real stream is not read while it has over maxUnwritten responses to write. Here that stands for the time that they take.
+const maxUnwritten = 4096
 
 // processor runs one server's goroutines on its cores, first come first served, as Go does.
 // Work has its effects as it begins, and keeps its core and its goroutine until it has been paid for.
@@ -54,10 +57,9 @@ type processor struct {
 
 	timer, coordinator, sampler thread
 	meanLag                     time.Duration
-	// Each caller has a stream, with a goroutine for each direction.
-	readers, writers map[string]*thread
-	// known has the texts and selections that have been resolved here. The servers share one catalog, which cannot tell.
-	known map[any]bool
+	// Each caller has a stream, with a goroutine for each direction, and one for its new texts.
+	readers, writers, searchers map[string]*thread
+	busySince                   map[*thread]time.Duration
 }
 
 // thread is a goroutine.
@@ -75,7 +77,8 @@ type runnable struct {
 
 func newProcessor(l *life) *processor {
 	return &processor{
-		life: l, freeAt: make([]time.Duration, l.world.CPU.Cores), readers: map[string]*thread{}, writers: map[string]*thread{}, known: map[any]bool{},
+		life: l, freeAt: make([]time.Duration, l.world.CPU.Cores), readers: map[string]*thread{}, writers: map[string]*thread{}, searchers: map[string]*thread{},
+		busySince: map[*thread]time.Duration{},
 	}
 }
 
@@ -101,12 +104,20 @@ func (p *processor) lag() time.Duration {
 	return p.meanLag
 }
 
-// read and write queue work for a caller's stream.
+// read, search and write queue work for a caller's stream.
 func (p *processor) read(caller string, job func()) {
 	if p == nil {
 		job()
 	} else {
-		p.queue(p.readers, caller, perRequest, job)
+		p.queue(p.readers, caller, perLine, job)
+	}
+}
+
+func (p *processor) search(caller string, job func()) {
+	if p == nil {
+		job()
+	} else {
+		p.queue(p.searchers, caller, 0, job)
 	}
 }
 
@@ -128,15 +139,14 @@ func (p *processor) queue(threads map[string]*thread, caller string, price time.
 	})
 }
 
-// resolve charges for finding a query's question. Only one that was admitted has its sensors looked for.
-func (p *processor) resolve(q *desk.Query, question *query.Question) {
-	if p == nil || p.known[q.Request.Query] {
-		return
+// unrested is how long the busiest loop has had no rest.
+func (p *processor) unrested() (longest time.Duration) {
+	if p != nil {
+		for _, since := range p.busySince {
+			longest = max(longest, p.world.Now()-since)
+		}
 	}
-	if p.spend(perText); q.Admitted() && !p.known[question.Sets[0]] {
-		p.spend(question.Size.Work)
-	}
-	p.known[q.Request.Query], p.known[question.Sets[0]] = true, true
+	return longest
 }
 
 // run fills the cores until the next step.
@@ -167,23 +177,31 @@ func (p *processor) runnables() []runnable {
 		{&p.sampler, func() time.Duration { return lagEvery }},
 		{&p.timer, func() time.Duration { p.look(p.now()); return 0 }},
 	}
-	p.loops = slices.DeleteFunc(p.loops, func(loop *nodeLoop) bool { return loop.runner.Dropped() })
+	p.loops = slices.DeleteFunc(p.loops, func(loop *nodeLoop) bool {
+		if loop.runner.Dropped() {
+			delete(p.busySince, &loop.thread)
+		}
+		return loop.runner.Dropped()
+	})
 	for _, loop := range slices.Concat([]*nodeLoop{p.siteLoop}, p.loops) {
 		if loop.stalled == 0 {
-			all = append(all, runnable{&loop.thread, func() time.Duration { return p.turn(cmp.Or(loop.runner, p.Runner)) }})
+			all = append(all, p.loop(&loop.thread, restAfter, func() bool { return p.turn(cmp.Or(loop.runner, p.Runner)) }))
 		}
 	}
 	if p.coordinatorStalled == 0 {
-		all = append(all, runnable{&p.coordinator, func() time.Duration {
+		all = append(all, p.loop(&p.coordinator, restAfter/2, func() bool {
 			if p.front.Turn(0) {
 				p.spend(perTurn + time.Duration(p.desk.Unsettled())*perPending)
 			}
-			return 0
-		}})
+			return false
+		}))
 	}
-	for _, threads := range []map[string]*thread{p.readers, p.writers} {
+	for i, threads := range []map[string]*thread{p.readers, p.searchers, p.writers} {
 		maps.DeleteFunc(threads, func(_ string, t *thread) bool { return len(t.jobs) == 0 && t.owes == 0 && t.readyAt <= p.world.Now() })
 		for _, caller := range slices.Sorted(maps.Keys(threads)) {
+			if out := p.writers[caller]; i == 0 && out != nil && float64(len(out.jobs))*p.world.CPU.Slowness > maxUnwritten {
+				continue
+			}
 			all = append(all, runnable{threads[caller], func() time.Duration { p.doJobs(threads[caller]); return 0 }})
 		}
 	}
@@ -196,21 +214,36 @@ func (p *processor) runnables() []runnable {
 }
 
 func (p *processor) doJobs(t *thread) {
-	for until := p.used + p.world.stepLength(); len(t.jobs) > 0 && p.used < until; t.jobs = t.jobs[1:] {
+	for until := p.used + timeSlice; len(t.jobs) > 0 && p.used < until; t.jobs = t.jobs[1:] {
 		t.jobs[0]()
 	}
 }
 
-func (p *processor) turn(r *host.Runner) (rest time.Duration) {
+// loop takes a turn at most once in each period, unless it is behind.
+func (p *processor) loop(t *thread, period time.Duration, turn func() (behind bool)) runnable {
+	return runnable{t, func() time.Duration {
+		before := p.used
+		if _, busy := p.busySince[t]; !busy {
+			p.busySince[t] = p.world.Now()
+		}
+		if turn() {
+			return 0
+		}
+		if p.used-before < period {
+			delete(p.busySince, t)
+		}
+		return period
+	}}
+}
+
+func (p *processor) turn(r *host.Runner) (behind bool) {
 	if p.inTurn, p.counted = r, (node.Work{}); r.Node != nil {
 		p.counted = r.Node.Work()
 	}
-	if !r.Turn() {
-		rest = restAfter
-	}
+	behind = r.Turn()
 	p.stopwatch()
 	p.inTurn = nil
 	p.spend(perTurn + time.Duration(r.Node.Pending())*perPending)
 	p.checkClocks(p.now(), r.Node)
-	return rest
+	return behind
 }

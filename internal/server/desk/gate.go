@@ -1,0 +1,72 @@
+package desk
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+)
+
+// A query holds a place at the gate from before its sensors are looked for until the engine has begun on it.
+
+const (
+	// That should take at most backlogTarget, however long its deadline, since another caller's short one may have to wait behind it.
+	backlogTarget = 50 * time.Millisecond
+	// On its way a query waits for a core up to turnsToBegin times.
+	turnsToBegin = 8
+	// A server is pressed once some loop of it has had no rest for pressedAfter.
+	pressedAfter = 20 * time.Millisecond
+)
+
+// patience is how long it may wait outside the gate.
+func (q *Query) patience(now clock.Time) time.Duration {
+	return max(0, q.Due().Sub(now)-api.WayBack(milliseconds(q.Request.DeadlineMs))) / 2
+}
+
+func (d *Desk) gateAccepts(now clock.Time, q *Query) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.gate.Accepts(now, &q.place, q.patience(now), d.restedAt < now.Add(-pressedAfter))
+}
+
+// Enter is for a query that has been admitted, and reports whether it may go on to Begin at once. Otherwise proceed is called when it may,
+// and must neither wait nor call the desk. The query is no longer Admitted then, if it has waited too long.
+func (d *Desk) Enter(now clock.Time, q *Query, proceed func()) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.gate.Enter(now, &q.place); q.place.Inside() {
+		return true
+	}
+	d.lastTicket++
+	ticket := d.lastTicket
+	d.unsettled[ticket], q.stage = q, awaitsPlace
+	q.place.Opened = func() {
+		delete(d.unsettled, ticket)
+		proceed()
+	}
+	d.lookAt(now.Add(q.patience(now)), ticket)
+	return false
+}
+
+// turnAway sheds a query that has waited too long for a place.
+func (d *Desk) turnAway(now clock.Time, q *Query) {
+	d.gate.Leave(now, &q.place)
+	d.limiter.Release(&q.work)
+	d.shed.Add(1)
+	q.work.Memory = 0
+	q.place.Opened()
+}
+
+// Rested says that each of this server's loops has had nothing to do at some time since restedAt. A query that the engine has had for
+// long enough before then is waiting for something other than a core, such as the field or another server, and so gives up its place.
+func (d *Desk) Rested(now, restedAt clock.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.restedAt = restedAt
+	before := restedAt.Add(-BarrierWait - 2*d.host.Status().Trip - turnsToBegin*d.host.Lag())
+	for ; len(d.placed) > 0 && d.placed[0].At < before; d.placed = d.placed[1:] {
+		if q := d.unsettled[d.placed[0].Value]; q != nil {
+			d.gate.Done(now, &q.place, d.placed[0].At, backlogTarget)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package desk
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/share"
+)
+
+// The engine begins on nothing, as when every query waits for a fresh sample.
+func TestOnlyQueriesThatWaitForACoreKeepOthersOut(t *testing.T) {
+	const sent = 500
+	for _, c := range []struct {
+		rests bool
+		lag   time.Duration
+		all   bool
+	}{{true, 0, true}, {false, 0, false}, {true, 30 * ms, false}} {
+		host, question := soundHost()
+		d, now := New(host, share.NewLimiter(1, 1<<16)), clock.Time(1)
+		var entered []*Query
+		host.lag = c.lag
+		d.Rested(now, now)
+		for range sent {
+			q := &Query{Request: api.Request{DeadlineMs: 1000}, New: true, Sent: now, Received: now, Settled: func() {}}
+			if enter := func() { entered = append(entered, q) }; d.Admit(now, q, LineCost, 1) && d.Enter(now, q, enter) {
+				enter()
+			}
+		}
+		for ; now < clock.Time(100*ms); now = now.Add(2 * ms) {
+			for ; len(entered) > 0; entered = entered[1:] {
+				d.Begin(now, entered[0], question)
+			}
+			if c.rests {
+				d.Rested(now, now)
+			}
+		}
+		if asked := len(host.asked); c.all && asked != sent || !c.all && asked > sent/10 {
+			t.Errorf("%+v: the engine was given %d", c, asked)
+		}
+	}
+}

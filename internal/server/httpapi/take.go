@@ -1,0 +1,78 @@
+package httpapi
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/desk"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/transport/tagged"
+)
+
+const (
+	// Reading a new text costs nearly as much as answering it. So of those that a stream sheds, it reads one in each examineEvery,
+	// and examineBurst's worth at once. The others' refusals have no bounds.
+	examineEvery, examineBurst = 20 * time.Millisecond, 2 * time.Second
+	// Refusals wait up to shedWait for others to be written with.
+	shedWait = 10 * time.Millisecond
+)
+
+// arrival is when a line was sent and read, and how long it has been in the backlog.
+type arrival struct {
+	sent, read clock.Time
+	queued     time.Duration
+}
+
+// take begins a line's query or sheds it.
+func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed *shedLines) (err error) {
+	now := clock.Now()
+	grounds := s.Queries.desk.Grounds(now, came.read)
+	known := s.refusalCache.find(grounds.AfterBarrier(), line.Body)
+	var request api.Request
+	if known != nil {
+		request = known.request
+	} else if request, err = decodeRequest(line.Body); err != nil {
+		return err
+	}
+	q := newQuery(who, s.conn, request, came.sent, came.read)
+	q.gone, q.revoked = s.gone, s.revoked
+	q.Queued, q.New = came.queued, known == nil && !grounds.Catalog.Remembers(request.Query, request.SkipOutOfService)
+	if s.Queries.desk.Admit(now, &q.Query, desk.LineCost, 1) || q.New && s.examining.Allow(now, examineEvery, examineBurst) {
+		if shed.count > 0 && now.Sub(shed.since) > shedWait {
+			s.oweShed(shed) // Beginning queries is slow just now, and those refusals must not wait for it.
+		}
+		s.enter(now, &response{tag: line.Tag, activeQuery: q})
+		return nil
+	}
+	if q.New {
+		known, err = s.refusalCache.unread(&q)
+	} else {
+		known, err = s.refusalOf(&q, grounds, known, line.Body)
+	}
+	if err == nil {
+		s.shed(shed, &q, line.Tag, known)
+	}
+	return err
+}
+
+func (s *stream) enter(now clock.Time, p *response) {
+	s.owed.Add(1)
+	if p.Settled = func() { s.ready(p) }; s.wantsInterim {
+		p.Interim = func(refusal *api.Reply) { s.oweInterim(p.tag, refusal) }
+	}
+	switch {
+	case p.Admitted() && !s.Queries.desk.Enter(now, &p.Query, func() { go s.beginLine(p) }):
+	case p.New: // Its selector can take milliseconds, which the lines behind it must not wait for.
+		go s.beginLine(p)
+	default:
+		s.beginLine(p)
+	}
+}
+
+func (s *stream) beginLine(p *response) {
+	if err := s.Queries.begin(&p.activeQuery); err != nil {
+		p.err = err
+		s.ready(p)
+	}
+}

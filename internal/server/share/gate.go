@@ -1,0 +1,224 @@
+package share
+
+import (
+	"container/list"
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+const (
+	// Many names of one owner may together hold up to manyNames windows, so there is room beside one that floods.
+	manyNames = 8
+	// For troubleLasts after a query was slow, a window grows at one part in caution of its usual pace.
+	// After one was turned away, its queue is as much shorter, since a queue that never drains only uses up the time of those that pass.
+	troubleLasts, caution = 500 * time.Millisecond, 8
+	// Each time that is measured counts for one part in tookMemory of the mean.
+	tookMemory = 8
+)
+
+// The first window lets a crowd through. A new question may cost a thousand times as much as a known one, whose queries share their rounds.
+var (
+	knownWindows = windows{first: 256, least: 64}
+	newWindows   = windows{first: 32, least: 2}
+)
+
+type windows struct{ first, least float64 }
+
+// Gate bounds the queries that each owner has inside a server, and that the server has yet to begin on. The rest wait outside, where they cost nothing.
+//
+// It has no price for work. Each query that leaves tells how long it took, whether in the scheduler, in the search for its sensors or in the engine's queue.
+// The owner's window moves towards the number that would have taken the query's target (Little's law). So it follows what the work really costs.
+//
+// The zero value is ready. It is not safe for concurrent use.
+type Gate struct {
+	entrances map[entranceKey]*entrance
+	sweepAt   clock.Time
+}
+
+// Place is one query's at a Gate. Its caller fills in the exported fields.
+type Place struct {
+	Caller
+	// New says that the query's text has not been seen lately. Those have their own window, so they do not hold up even their caller's others.
+	New bool
+	// Opened is called when a query that had to wait is inside. It must not call the gate.
+	Opened func()
+
+	// entrance is nil until it has entered. party is nil unless it is inside, or else is queued.
+	entrance  *entrance
+	party     *party
+	queued    *list.Element
+	enteredAt clock.Time
+}
+
+// Inside reports whether it holds a part of the window.
+func (p *Place) Inside() bool { return p.party != nil && p.queued == nil }
+
+type entranceKey struct {
+	owner string
+	isNew bool
+}
+
+// entrance is one owner's, for one kind of query.
+type entrance struct {
+	windows
+	window         float64
+	inside, queued int
+	parties        map[string]*party
+	// turns is the parties that have a queue, in their order.
+	turns []*party
+	// took is the mean time inside.
+	took                   time.Duration
+	usedAt, slowAt, shedAt clock.Time
+}
+
+// party is a name's queries.
+type party struct {
+	name   string
+	inside int
+	queue  list.List
+}
+
+func (e *entrance) hasRoom(ofName int) bool {
+	return float64((manyNames-1)*ofName+e.inside) < manyNames*e.window
+}
+
+func lately(at, now clock.Time) bool { return now < at.Add(troubleLasts) }
+
+// Accepts reports whether a query could be inside within its patience. Unless the server is pressed, the pace so far says little of that.
+func (g *Gate) Accepts(now clock.Time, p *Place, patience time.Duration, pressed bool) bool {
+	e := g.entrances[entranceKey{p.Owner, p.New}]
+	if e == nil {
+		return true
+	}
+	inside, queued := 0, 0
+	if own := e.parties[p.Name]; own != nil {
+		inside, queued = own.inside, own.queue.Len()
+	}
+	if lately(e.shedAt, now) {
+		patience /= caution
+	} else if !pressed && !lately(e.slowAt, now) {
+		return true
+	}
+	ahead := min(queued*len(e.turns), e.queued)
+	if e.hasRoom(inside) || time.Duration(ahead)*e.took <= time.Duration(e.inside)*patience {
+		return true
+	}
+	e.shedAt = now
+	return false
+}
+
+// Enter lets a query in, or queues it. Leave must follow either.
+func (g *Gate) Enter(now clock.Time, p *Place) {
+	e := g.entrance(now, entranceKey{p.Owner, p.New})
+	if p.entrance, p.party = e, e.parties[p.Name]; p.party == nil {
+		p.party = &party{name: p.Name}
+		e.parties[p.Name] = p.party
+	}
+	if p.party.queue.Len() == 0 && e.hasRoom(p.party.inside) {
+		e.letIn(now, p)
+		return
+	}
+	if p.queued, e.queued = p.party.queue.PushBack(p), e.queued+1; p.party.queue.Len() == 1 {
+		e.turns = append(e.turns, p.party)
+	}
+}
+
+func (g *Gate) entrance(now clock.Time, key entranceKey) *entrance {
+	if g.entrances == nil {
+		g.entrances, g.sweepAt = map[entranceKey]*entrance{}, now
+	} else if now >= g.sweepAt {
+		g.sweepAt = now.Add(troubleLasts)
+		maps.DeleteFunc(g.entrances, func(_ entranceKey, e *entrance) bool { return len(e.parties) == 0 && !lately(e.usedAt, now) })
+	}
+	e := g.entrances[key]
+	if e == nil {
+		e = &entrance{windows: knownWindows, parties: map[string]*party{}, slowAt: -clock.Never, shedAt: -clock.Never}
+		if key.isNew {
+			e.windows = newWindows
+		}
+		e.window, g.entrances[key] = e.first, e
+	}
+	e.usedAt = now
+	return e
+}
+
+func (e *entrance) letIn(now clock.Time, p *Place) {
+	p.queued, p.enteredAt = nil, now
+	p.party.inside++
+	e.inside++
+}
+
+// Done is Leave for a query that no longer needed a core from the given time on. It should have taken no longer than target.
+func (g *Gate) Done(now clock.Time, p *Place, at clock.Time, target time.Duration) {
+	if !p.Inside() {
+		return
+	}
+	e, took := p.entrance, max(1, at.Sub(p.enteredAt))
+	e.took += (now.Sub(p.enteredAt) - e.took) / tookMemory
+	change := min(float64(target)/float64(took)-1, 1)
+	switch {
+	case change < 0:
+		e.slowAt = now
+	case e.queued == 0 && e.window >= e.first:
+		change = 0
+	case lately(e.slowAt, now):
+		change /= caution
+	}
+	e.resize(change)
+	g.Leave(now, p)
+}
+
+// Wasted is Leave for a query that was let in, but that the engine had no time for. It may have left already.
+func (g *Gate) Wasted(now clock.Time, p *Place) {
+	if e := p.entrance; e != nil {
+		e.slowAt = now
+		e.resize(-1)
+	}
+	g.Leave(now, p)
+}
+
+// resize has one query's effect, which is less where many names hold more than one window.
+func (e *entrance) resize(change float64) {
+	e.window = max(e.least, e.window+change*e.window/max(e.window, float64(e.inside)))
+}
+
+// Leave takes a query out of the gate, if it is there, and lets others in.
+func (g *Gate) Leave(now clock.Time, p *Place) {
+	own := p.party
+	if own == nil {
+		return
+	}
+	e := p.entrance
+	if p.queued == nil {
+		own.inside--
+		e.inside--
+	} else if own.queue.Remove(p.queued); own.queue.Len() == 0 {
+		e.turns = slices.DeleteFunc(e.turns, func(other *party) bool { return other == own })
+	}
+	if p.queued != nil {
+		e.queued, e.shedAt = e.queued-1, now
+	}
+	if p.party, p.queued = nil, nil; own.inside+own.queue.Len() == 0 {
+		delete(e.parties, own.name)
+	}
+	e.open(now)
+}
+
+// open serves the names in turn.
+func (e *entrance) open(now clock.Time) {
+	for passed := 0; passed < len(e.turns) && e.hasRoom(0); {
+		next := e.turns[0]
+		if e.turns, passed = e.turns[1:], passed+1; e.hasRoom(next.inside) {
+			p := next.queue.Remove(next.queue.Front()).(*Place)
+			e.queued, passed = e.queued-1, 0
+			e.letIn(now, p)
+			p.Opened()
+		}
+		if next.queue.Len() > 0 {
+			e.turns = append(e.turns, next)
+		}
+	}
+}

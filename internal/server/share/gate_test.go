@@ -1,0 +1,110 @@
+package share
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+// counter is a gate before one core, which serves in the order of entry and never rests.
+type counter struct {
+	Gate
+	now, freeAt clock.Time
+	cost        time.Duration
+	inside      []*Place
+	waiting     []clock.Due[*Place]
+	served      map[string]int
+	longest     time.Duration
+}
+
+const (
+	gateTarget   = 50 * time.Millisecond
+	gatePatience = 500 * time.Millisecond
+)
+
+func (c *counter) ask(name string) {
+	p := &Place{Caller: Caller{Name: name}, New: true}
+	if p.Opened = func() { c.inside = append(c.inside, p) }; !c.Accepts(c.now, p, gatePatience, true) {
+		return
+	}
+	if c.Enter(c.now, p); p.Inside() {
+		p.Opened()
+	} else {
+		c.waiting = append(c.waiting, clock.Due[*Place]{At: c.now.Add(gatePatience), Value: p})
+	}
+}
+
+// run takes a millisecond at a time, and counts afresh.
+func (c *counter) run(length time.Duration, ask func()) {
+	c.served, c.longest = map[string]int{}, 0
+	for end := c.now.Add(length); c.now < end; c.now = c.now.Add(time.Millisecond) {
+		for ask(); len(c.inside) > 0 && max(c.freeAt, c.inside[0].enteredAt).Add(c.cost) <= c.now; c.inside = c.inside[1:] {
+			p := c.inside[0]
+			c.freeAt, c.longest = max(c.freeAt, p.enteredAt).Add(c.cost), max(c.longest, c.now.Sub(p.enteredAt))
+			c.served[p.Name]++
+			c.Done(c.now, p, c.now, gateTarget)
+		}
+		for ; len(c.waiting) > 0 && c.waiting[0].At <= c.now; c.waiting = c.waiting[1:] {
+			if p := c.waiting[0].Value; !p.Inside() {
+				c.Leave(c.now, p)
+			}
+		}
+	}
+}
+
+func TestGateKeepsTheCoreFullAndItsQueueShortAtAnyCost(t *testing.T) {
+	for seed := range uint64(20) {
+		random, c := rand.New(rand.NewPCG(seed, 0)), new(counter)
+		times, names, owed := 2+8*random.Float64(), 1+random.IntN(2)*random.IntN(1000), 0.0
+		flood := func() {
+			for owed += times * float64(time.Millisecond) / float64(c.cost); owed >= 1; owed-- {
+				c.ask(fmt.Sprint(random.IntN(names)))
+			}
+		}
+		for range 2 { // The cost changes under it.
+			c.cost = 200 * time.Microsecond << random.IntN(5)
+			c.run(4*time.Second, flood)
+			c.run(time.Second, flood)
+			served := 0
+			for _, count := range c.served {
+				served += count
+			}
+			if time.Duration(served)*c.cost < 950*time.Millisecond || c.longest > 2*gateTarget {
+				t.Errorf("seed %d, with %d names at a cost of %v: %d were served, and one took %v", seed, names, c.cost, served, c.longest)
+			}
+		}
+		if c.run(time.Second, func() {}); len(c.entrances[entranceKey{isNew: true}].parties) > 0 {
+			t.Errorf("seed %d: some are still at the gate", seed)
+		}
+	}
+}
+
+func TestNameThatFloodsLeavesRoomForItsOwnersOthers(t *testing.T) {
+	c := &counter{cost: time.Millisecond}
+	c.run(3*time.Second, func() {
+		for range 10 {
+			c.ask("flood")
+		}
+		if c.now%clock.Time(10*time.Millisecond) == 0 && c.now < clock.Time(2*time.Second) {
+			if c.ask("quiet"); c.inside[len(c.inside)-1].Name != "quiet" {
+				t.Fatalf("at %v, it had to wait", time.Duration(c.now))
+			}
+		}
+	})
+}
+
+func TestBurstThatFitsItsPatienceIsAllServed(t *testing.T) {
+	const burst = 400
+	c := &counter{cost: time.Millisecond}
+	c.run(time.Second, func() {
+		for i := 0; i < burst/20 && c.now < clock.Time(20*time.Millisecond); i++ {
+			c.ask("script")
+		}
+	})
+	if c.served["script"] != burst {
+		t.Errorf("%d were served", c.served["script"])
+	}
+}
