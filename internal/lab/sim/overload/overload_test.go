@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 var (
-	// The floods, which are the first six of each twelve seeds, do not all pass yet.
-	first  = flag.Uint64("first", 6, "seed of the first overload")
-	seeds  = flag.Uint64("seeds", 6, "number of overloads to search")
-	curves = flag.Bool("curves", false, "play each flood at several rates")
+	first  = flag.Uint64("first", 0, "seed of the first overload")
+	seeds  = flag.Uint64("seeds", 12, "number of overloads to search; any twelve in a row have each kind, divided and not")
+	curves = flag.Bool("curves", false, "also play the curves that do not hold yet")
 )
 
 // noise is how much less may be answered than before, since each share is of a few hundred queries.
@@ -43,11 +44,11 @@ func TestSearchOfOverloads(t *testing.T) {
 }
 
 func TestAnswersLevelOffAsAFloodGrows(t *testing.T) {
-	if !*curves {
-		t.Skip("it needs -curves")
-	}
 	for _, kind := range []kind{counts, sums, repeats} {
 		for _, partitions := range []int{1, 4} {
+			if holds := kind == sums || kind == counts && partitions == 1; !holds && !*curves || !testtool.Sampled(kind, partitions) {
+				continue
+			}
 			t.Run(fmt.Sprint(kind, " in ", partitions), func(t *testing.T) {
 				t.Parallel()
 				best := 0.0
