@@ -72,6 +72,10 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	defer context.AfterFunc(ctx, changed.raise)()
 	closing := time.NewTimer(r.allowed)
 	defer closing.Stop()
+	var stalls stallWatch
+	if r.pool.interims {
+		stalls = newStallWatch(r.allowed, r.overdue()+r.afterInterim()/2)
+	}
 	for ctx.Err() == nil {
 		changed.holder.Store(nil)
 		r.hasten()
@@ -83,7 +87,10 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			return r.best, nil
 		}
 		margin, overdue := r.margin(holder), r.overdueAt()
-		closing.Reset(time.Until(r.deadline) - max(margin, overdue))
+		if overdue == 0 {
+			stalls.nextLook = 0
+		}
+		closing.Reset(time.Until(r.deadline) - max(margin, overdue, stalls.nextLook))
 		select {
 		case o := <-r.outcomes:
 			if r.settles(o) {
@@ -92,6 +99,10 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		case <-changed.signal:
 		case <-closing.C:
 			switch hasInterim := r.interim.Load() != nil; {
+			case stalls.nextLook > margin && stalls.nextLook >= overdue:
+				if stalls.look(r.readyHolder(), time.Until(r.deadline)) && r.another() >= 0 {
+					r.askAnother()
+				}
 			case overdue <= margin || hasInterim && overdue <= r.overdue():
 				return r.lastLook()
 			case !hasInterim:
@@ -140,7 +151,7 @@ func (r *race) overdueAt() time.Duration {
 	if r.askedAnother || r.best != nil {
 		return 0
 	}
-	afterInterim := min(r.allowed/6, longestMargin)
+	afterInterim := r.afterInterim()
 	switch another := r.another(); {
 	case another < 0 || r.interim.Load() != nil:
 	// A server in another centre is asked as soon as the interim refusal is overdue. If this centre is lost, that one is both far and busy.
@@ -153,11 +164,13 @@ func (r *race) overdueAt() time.Duration {
 	return r.overdue()
 }
 
+// afterInterim is how long before a reply is overdue its interim refusal is.
+func (r *race) afterInterim() time.Duration { return min(r.allowed/6, longestMargin) }
+
 // overdue gives a reply that left at the last moment a fifth of the way back to arrive.
 func (r *race) overdue() time.Duration { return api.WayBack(r.allowed) * 4 / 5 }
 
-// askAnother covers a server that has sent no interim refusal, and stalls at the last moment too briefly to seem silent.
-// Another refuses at once, with true bounds.
+// askAnother covers a server that stalls at the last moment, too briefly to seem silent. Another gives at least true bounds.
 func (r *race) askAnother() {
 	r.askedAnother = true
 	if another := r.another(); another >= 0 && len(r.outcomes) == 0 {
@@ -266,11 +279,16 @@ func (r *race) settles(o outcome) bool {
 			return true
 		}
 		r.standing[o.server] = overloaded
-	} else if o.reply.Reason != api.NoQuorum {
+	} else if o.reply.Reason != api.NoQuorum && !r.mayBeBettered(o.reply) {
 		return true
 	}
 	r.keep(o.reply)
 	return false
+}
+
+// mayBeBettered holds while one of two servers that have the query at the last moment has yet to reply.
+func (r *race) mayBeBettered(reply *api.Reply) bool {
+	return r.askedAnother && reply.Reason == api.TooSlow && slices.Contains(r.standing, running)
 }
 
 func (r *race) keep(refusal *api.Reply) {
