@@ -81,6 +81,7 @@ func (d *Desk) Unsettled() int {
 // Begin takes a query that has been through Admit, with or without success, and sees to it that it is settled.
 func (d *Desk) Begin(now clock.Time, q *Query, question *query.Question) {
 	q.question, q.times = question, timetable.For(&q.Request, question)
+	q.covered = q.Interim != nil && len(question.Sets) <= timetable.MostInterimGroups
 	admitted := q.Admitted() && !d.Withdrawn() && question.Resolved() && d.admitQuestion(now, q)
 	d.mutex.Lock()
 	d.lastTicket++

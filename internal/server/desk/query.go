@@ -58,6 +58,8 @@ type Query struct {
 	times    timetable.Timetable
 	ticket   uint64
 	stage    stage
+	// covered says that its caller gets an interim refusal, so that a lag cannot make it late.
+	covered bool
 	// fallback is the engine's latest refusal, for if its reply does not come in time.
 	reply, fallback *api.Reply
 	fallbackAt      clock.Time
@@ -115,7 +117,7 @@ func (q *Query) TooLateToEncode(now clock.Time) bool { return q.Due().Sub(now) <
 func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 	ask := node.Ask{Request: q.Request, Left: q.FirstSent().Add(q.times.Engine - sooner).Sub(now), Client: q.Owner, Priority: q.Rank, Budget: q.Budget}
 	if q.Interim != nil {
-		ask.Left, ask.Overtime = timetable.BeginInOvertime(ask.Left, q.times.Overtime())
+		ask.Left, ask.Overtime = timetable.BeginInOvertime(ask.Left, q.times.Overtime()+sooner)
 	} else if apart {
 		ask.Overtime = q.times.SafeOvertime()
 	}
@@ -123,13 +125,16 @@ func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 }
 
 func (q *Query) wantsInterim(now clock.Time, lag time.Duration) bool {
-	return q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag)) && len(q.question.Sets) <= timetable.MostInterimGroups
+	return q.covered && q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag))
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that or its interim refusal forward.
 func (q *Query) nextLook(now clock.Time, sooner time.Duration) clock.Time {
 	if soonest := q.FirstSent().Add(q.times.Interim(true)); q.Interim != nil && now < soonest {
 		return soonest
+	}
+	if q.covered {
+		sooner = 0
 	}
 	earliest := q.FirstSent().Add(q.times.GiveUpStarved)
 	if now < earliest {
