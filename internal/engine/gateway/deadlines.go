@@ -11,6 +11,8 @@ const (
 	// A deadline counts for briefMemory after it was seen, or for longMemory once it has recurred over habitSpan.
 	// A caller that retries with a shortened deadline, and not with spent_ms, must not set the pace for long.
 	briefMemory, longMemory, habitSpan = time.Second, 15 * time.Second, 8 * time.Second
+	// A deadline under leastHabit is what a held-up server has left of a longer one. That says nothing of what callers will ask.
+	leastHabit = 160 * time.Millisecond
 	// There are two classes of deadline to each doubling from 16 ms. The last takes all the longest.
 	deadlineClasses = 14
 )
@@ -47,7 +49,7 @@ func (d *deadlines) shortest(now clock.Time) (latest time.Duration) {
 	latestAt := -clock.Never
 	for seen := d.seen; seen != 0; seen &= seen - 1 {
 		c := &d.classes[bits.TrailingZeros16(seen)]
-		if idle := now.Sub(c.last); idle < briefMemory || idle < longMemory && c.last.Sub(c.first) > habitSpan {
+		if idle := now.Sub(c.last); idle < briefMemory || idle < longMemory && c.deadline >= leastHabit && c.last.Sub(c.first) > habitSpan {
 			return c.deadline
 		}
 		if c.last > latestAt {

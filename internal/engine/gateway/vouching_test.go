@@ -40,6 +40,21 @@ func TestStandingOrderIsTheOneThatWouldLatelyHaveCostLeast(t *testing.T) {
 	}
 }
 
+func TestTimeThatServersLostSetsThePaceOnlyWhileItIsLost(t *testing.T) {
+	const usual = 180 * time.Millisecond
+	for _, left := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 140 * time.Millisecond} {
+		var d deadlines
+		for k := range int64(30) {
+			d.note(clock.StartOf(k, time.Second), usual)
+			d.note(clock.StartOf(k, time.Second), left)
+		}
+		during, after := d.shortest(clock.StartOf(29, time.Second)), clock.StartOf(31, time.Second)
+		if d.note(after, usual); during != left || d.shortest(after) != usual {
+			t.Errorf("with %v left the pace was %v, and 2 s later %v", left, during, d.shortest(after))
+		}
+	}
+}
+
 func TestShortDeadlineSetsThePaceForLongOnlyIfItRecurs(t *testing.T) {
 	const short, long = 200 * time.Millisecond, time.Second
 	for times, want := range map[int64]time.Duration{2: long, 10: short} {
