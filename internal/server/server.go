@@ -36,6 +36,7 @@ import (
 	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/transport/fieldlink"
 	"halden.example/bracket/internal/transport/peer"
+	"halden.example/bracket/internal/transport/shortcut"
 	"halden.example/bracket/internal/transport/socket"
 )
 
@@ -80,7 +81,7 @@ type server struct {
 	peers    *peers
 	hub      *fieldlink.Hub
 	handler  *httpapi.Handler
-	web      *http.Server
+	web      *shortcut.Server
 	alarms   chan alarm
 	// coordinators are the loops of the front.
 	coordinators []func()

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -71,7 +72,8 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 	}
 	var body []byte
 	var err error
-	if r.ContentLength > maxBodyBytes { // Growing a buffer to this size takes copies that the runtime cannot interrupt.
+	// Growing a buffer to a large size takes copies that the runtime cannot interrupt.
+	if r.ContentLength > maxBodyBytes || 0 < r.ContentLength && r.ContentLength < bytes.MinRead {
 		body = make([]byte, r.ContentLength)
 		_, err = io.ReadFull(r.Body, body)
 	} else {

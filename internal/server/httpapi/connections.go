@@ -13,10 +13,12 @@ import (
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/transport/shortcut"
 	"halden.example/bracket/internal/transport/socket"
 )
 
 const (
+	queryPath = "/v1/query"
 	// maxStreams is all that a Java program may have in flight, since its client keeps one connection and fails the rest.
 	// It is no higher because HTTP/2 looks through a connection's open streams for each frame that it writes.
 	maxStreams = 2000
@@ -25,12 +27,12 @@ const (
 )
 
 // Server returns what serves h to the connections of a listener.
-func (h *Handler) Server() *http.Server {
+func (h *Handler) Server() *shortcut.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
+	return shortcut.Add(&http.Server{
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		Handler:           h,
@@ -40,7 +42,7 @@ func (h *Handler) Server() *http.Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          handshakeLog(slog.Default()),
-	}
+	}, queryPath)
 }
 
 // connection is what its requests share.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -77,4 +78,29 @@ func TestOneHTTP2ConnectionTakesAThousandQueriesAtOnce(t *testing.T) {
 	if most, _ := testtool.MustGet(frames.ReadFrame()).(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams); most < 1000 {
 		t.Errorf("it takes %d", most)
 	}
+}
+
+func TestConnectionOnTheShortcutIsCountedAndCheckedLikeAnyOther(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	engine.asked = func(ticket uint64) { h.Queries.Reply(ticket, &api.Reply{Status: api.Answer}) }
+	const query = `{"query":"sum(load)","accuracy":1,"deadline_ms":60000}`
+	conn := listen(t, h)()
+	open := func() int {
+		h.connections.mu.Lock()
+		defer h.connections.mu.Unlock()
+		return len(h.connections.open)
+	}
+	for _, c := range []struct{ header, want string }{
+		{"A: b", `"answer"`}, {"A: b", `"answer"`}, {"Origin: http://evil.example", "cross_origin"}, {"A: b", `"answer"`}, {"Upgrade: x", `"answer"`}, {"A: b", `"answer"`}, {"A: b", `"answer"`},
+	} {
+		post(conn, query, c.header)
+		if got := responseOn(t, conn); !strings.Contains(got, c.want) || open() != 1 {
+			t.Errorf("with %s it got %s, and %d connections are counted", c.header, got, open())
+		}
+	}
+	if stacks := make([]byte, 1<<22); !strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "shortcut.(*conn).serve") {
+		t.Error("the connection is not on the shortcut")
+	}
+	_ = conn.Close()
+	testtool.Within(t, time.Minute, "it is no longer counted", func() bool { return open() == 0 })
 }

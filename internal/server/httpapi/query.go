@@ -26,7 +26,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	conn, received := connectionOf(r), clock.Now()
-	told, _ := strconv.ParseUint(r.Header.Get(api.RoundTripHeader), 10, 16) // Without one, it is zero.
+	told, _ := strconv.ParseUint(cmp.Or(r.Header.Get(api.RoundTripHeader), "0"), 10, 16) // A bad one is zero.
 	sent := began.Add(-max(conn.age(began), time.Duration(told)*time.Millisecond))
 	request, err := decodeRequest(body)
 	if err != nil {

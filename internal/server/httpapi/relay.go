@@ -38,7 +38,7 @@ func (relay Relay) serve(w http.ResponseWriter, r *http.Request) error {
 	case r.URL.Path == "/healthz":
 		fmt.Fprintln(w, "alive")
 		return nil
-	case r.URL.Path != "/v1/query":
+	case r.URL.Path != queryPath:
 		return rpc.Fail(http.StatusNotFound, "not_found", "this proxy serves only POST /v1/query; ask a server for %.100q", r.URL.Path)
 	case r.Method != http.MethodPost:
 		w.Header().Set("Allow", http.MethodPost)

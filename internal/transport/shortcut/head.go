@@ -1,0 +1,72 @@
+package shortcut
+
+import (
+	"bufio"
+	"bytes"
+	"net/http"
+	"regexp"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// longestBody leaves room for a head in net/http's buffer of 4 kB.
+const longestBody = 2000
+
+// head is the last that a connection has parsed. Its text was before, the length of a body, and after.
+type head struct {
+	request       *http.Request
+	before, after []byte
+}
+
+// match reports whether data begins with the same head, but for the length.
+func (h *head) match(data []byte) (headBytes, bodyBytes int, ok bool) {
+	rest, ok := bytes.CutPrefix(data, h.before)
+	digits := 0
+	for ; digits < len(rest) && '0' <= rest[digits] && rest[digits] <= '9' && bodyBytes <= longestBody; digits++ {
+		bodyBytes = 10*bodyBytes + int(rest[digits]-'0')
+	}
+	ok = ok && h.request != nil && 0 < bodyBytes && bodyBytes <= longestBody && bytes.HasPrefix(rest[digits:], h.after)
+	return len(h.before) + digits + len(h.after), bodyBytes, ok
+}
+
+// lengthLine finds the value of a Content-Length.
+var lengthLine = regexp.MustCompile(`\r\n(?i:content-length): *([0-9]+)\r\n`)
+
+// parse reports false if data cannot begin a request that suits the shortcut. headBytes is zero if it may, but its head is not whole yet.
+func (c *conn) parse(data []byte) (headBytes, bodyBytes int, ok bool) {
+	line := c.server.line
+	if common := min(len(data), len(line)); !bytes.Equal(data[:common], line[:common]) {
+		return 0, 0, false
+	}
+	end := bytes.Index(data, []byte("\r\n\r\n"))
+	if end < 0 {
+		return 0, 0, true
+	}
+	text := data[:end+len("\r\n\r\n")]
+	source := bytes.NewReader(text)
+	in := bufio.NewReaderSize(source, len(text))
+	r, err := http.ReadRequest(in)
+	// A head may also end with bare newlines, and may give its length twice.
+	lengths := bytes.Count(bytes.ToLower(text), []byte("content-length"))
+	at := lengthLine.FindSubmatchIndex(text)
+	if err != nil || in.Buffered()+source.Len() > 0 || lengths != 1 || at == nil || !c.server.suits(r) || !wellFormed(r) {
+		return 0, 0, false
+	}
+	text = bytes.Clone(text)
+	r.RemoteAddr, r.TLS = c.first.RemoteAddr, c.first.TLS
+	r.Header.Del("Content-Length") // It would be that of one request alone.
+	c.head = head{request: r.WithContext(c.ctx), before: text[:at[2]], after: text[at[3]:]}
+	return len(text), int(r.ContentLength), true
+}
+
+// wellFormed makes the checks that http.Server adds to those of http.ReadRequest.
+func wellFormed(r *http.Request) bool {
+	for name, values := range r.Header {
+		for _, value := range values {
+			if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+				return false
+			}
+		}
+	}
+	return r.Host != "" && httpguts.ValidHostHeader(r.Host)
+}
