@@ -12,8 +12,8 @@ import (
 const (
 	// That should take at most backlogTarget, however long its deadline, since another caller's short one may have to wait behind it.
 	backlogTarget = 50 * time.Millisecond
-	// On its way a query waits for a core up to turnsToBegin times.
-	turnsToBegin = 8
+	// On its way a query waits for a core up to about turnsToBegin times, which a loop that rests between short turns does not show.
+	turnsToBegin = 16
 	// A server is pressed once some loop of it has had no rest for pressedAfter.
 	pressedAfter = 20 * time.Millisecond
 )
@@ -63,10 +63,11 @@ func (d *Desk) Rested(now, restedAt clock.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.restedAt = restedAt
-	before := restedAt.Add(-BarrierWait - 2*d.host.Status().Trip - turnsToBegin*d.host.Lag())
+	scheduled := turnsToBegin * d.host.Lag()
+	before := restedAt.Add(-BarrierWait - 2*d.host.Status().Trip - scheduled)
 	for ; len(d.placed) > 0 && d.placed[0].At < before; d.placed = d.placed[1:] {
 		if q := d.unsettled[d.placed[0].Value]; q != nil {
-			d.gate.Done(now, &q.place, d.placed[0].At, backlogTarget)
+			d.gate.Done(now, &q.place, d.placed[0].At.Add(scheduled), backlogTarget)
 		}
 	}
 }

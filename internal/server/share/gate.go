@@ -11,10 +11,12 @@ import (
 
 const (
 	// Many names of one owner may together hold up to manyNames windows, so there is room beside one that floods.
-	manyNames = 8
+	manyNames = 32
 	// For troubleLasts after a query was slow, a window grows at one part in caution of its usual pace.
 	// After one was turned away, its queue is as much shorter, since a queue that never drains only uses up the time of those that pass.
 	troubleLasts, caution = 500 * time.Millisecond, 8
+	// Slowness that has had no break of slowBreak for troubleLasts is a flood. Until then it may be a crowd, which holding back would only delay.
+	slowBreak = 100 * time.Millisecond
 	// Each time that is measured counts for one part in tookMemory of the mean.
 	tookMemory = 8
 )
@@ -70,8 +72,9 @@ type entrance struct {
 	// turns is the parties that have a queue, in their order.
 	turns []*party
 	// took is the mean time inside.
-	took                   time.Duration
-	usedAt, slowAt, shedAt clock.Time
+	took              time.Duration
+	usedAt, shedAt    clock.Time
+	slowSince, slowAt clock.Time
 }
 
 // party is a name's queries.
@@ -83,6 +86,10 @@ type party struct {
 
 func (e *entrance) hasRoom(ofName int) bool {
 	return float64((manyNames-1)*ofName+e.inside) < manyNames*e.window
+}
+
+func (e *entrance) flooded(now clock.Time) bool {
+	return lately(e.slowAt, now) && !lately(e.slowSince, e.slowAt)
 }
 
 func lately(at, now clock.Time) bool { return now < at.Add(troubleLasts) }
@@ -102,7 +109,10 @@ func (g *Gate) Accepts(now clock.Time, p *Place, patience time.Duration, pressed
 	} else if !pressed && !lately(e.slowAt, now) {
 		return true
 	}
-	ahead := min(queued*len(e.turns), e.queued)
+	ahead := queued
+	if e.flooded(now) {
+		ahead = min((queued+1)*len(e.turns), e.queued)
+	}
 	if e.hasRoom(inside) || time.Duration(ahead)*e.took <= time.Duration(e.inside)*patience {
 		return true
 	}
@@ -135,7 +145,7 @@ func (g *Gate) entrance(now clock.Time, key entranceKey) *entrance {
 	}
 	e := g.entrances[key]
 	if e == nil {
-		e = &entrance{windows: knownWindows, parties: map[string]*party{}, slowAt: -clock.Never, shedAt: -clock.Never}
+		e = &entrance{windows: knownWindows, parties: map[string]*party{}, slowSince: -clock.Never, slowAt: -clock.Never, shedAt: -clock.Never}
 		if key.isNew {
 			e.windows = newWindows
 		}
@@ -161,7 +171,7 @@ func (g *Gate) Done(now clock.Time, p *Place, at clock.Time, target time.Duratio
 	change := min(float64(target)/float64(took)-1, 1)
 	switch {
 	case change < 0:
-		e.slowAt = now
+		change *= e.blame(now, p)
 	case e.queued == 0 && e.window >= e.first:
 		change = 0
 	case lately(e.slowAt, now):
@@ -174,10 +184,20 @@ func (g *Gate) Done(now clock.Time, p *Place, at clock.Time, target time.Duratio
 // Wasted is Leave for a query that was let in, but that the engine had no time for. It may have left already.
 func (g *Gate) Wasted(now clock.Time, p *Place) {
 	if e := p.entrance; e != nil {
-		e.slowAt = now
-		e.resize(-1)
+		e.resize(-e.blame(now, p))
 	}
 	g.Leave(now, p)
+}
+
+// blame notes a slow query, and returns 1 if the window is to shrink for that, or else 0. One name that fills it is no crowd.
+func (e *entrance) blame(now clock.Time, p *Place) float64 {
+	if now > e.slowAt.Add(slowBreak) && !e.flooded(now) {
+		e.slowSince = now
+	}
+	if e.slowAt = now; e.flooded(now) || p.party != nil && float64(p.party.inside) > e.window/2 {
+		return 1
+	}
+	return 0
 }
 
 // resize has one query's effect, which is less where many names hold more than one window.

@@ -72,7 +72,7 @@ func TestGateKeepsTheCoreFullAndItsQueueShortAtAnyCost(t *testing.T) {
 			for _, count := range c.served {
 				served += count
 			}
-			if time.Duration(served)*c.cost < 950*time.Millisecond || c.longest > 2*gateTarget {
+			if time.Duration(served)*c.cost < 950*time.Millisecond || c.longest > max(2*gateTarget, time.Duration(min(names, manyNames)*2+1)*c.cost) {
 				t.Errorf("seed %d, with %d names at a cost of %v: %d were served, and one took %v", seed, names, c.cost, served, c.longest)
 			}
 		}
@@ -106,5 +106,20 @@ func TestBurstThatFitsItsPatienceIsAllServed(t *testing.T) {
 	})
 	if c.served["script"] != burst {
 		t.Errorf("%d were served", c.served["script"])
+	}
+}
+
+func TestCrowdOfManyNamesIsLetInHoweverSlowlyItIsServed(t *testing.T) {
+	const names, each = 200, 4
+	c := &counter{cost: 500 * time.Microsecond}
+	c.run(time.Second, func() {
+		for i := 0; i < names*each/200 && c.now < clock.Time(200*time.Millisecond); i++ {
+			if c.ask(fmt.Sprint((int(c.now.Sample(time.Millisecond))*each + i) % names)); len(c.waiting) > 0 {
+				t.Fatalf("at %v, one had to wait", time.Duration(c.now))
+			}
+		}
+	})
+	if len(c.served) != names || c.longest < 3*gateTarget {
+		t.Errorf("%d names were served, and the slowest query took %v", len(c.served), c.longest)
 	}
 }
