@@ -1,6 +1,7 @@
 package fieldlink
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -8,6 +9,8 @@ import (
 const (
 	// stallAfter is how long a write may take before it is put down to a full socket.
 	stallAfter = 5 * time.Millisecond
+	// A writer gives way after yieldAfter. Go would let it keep a core for 10 ms at a time, and a reply waits for one several times.
+	yieldAfter = 250 * time.Microsecond
 	// streamsPerWriter may wait before another goroutine starts. Waking a thread costs more than several writes.
 	streamsPerWriter = 16
 )
@@ -32,7 +35,12 @@ func (w *writers) schedule(s *stream) {
 }
 
 func (w *writers) work() {
+	began := time.Now()
 	for s := w.next(); s != nil; s = w.next() {
+		if time.Since(began) > yieldAfter {
+			runtime.Gosched()
+			began = time.Now()
+		}
 		relief := time.AfterFunc(stallAfter, w.work)
 		s.flush()
 		if !relief.Stop() {
