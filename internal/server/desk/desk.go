@@ -34,6 +34,8 @@ type Host interface {
 	Withdrawn() bool
 	// Lag is how long work waits for a core just now.
 	Lag() time.Duration
+	// LongestLag is the longest that it has lately waited.
+	LongestLag(now clock.Time) time.Duration
 	// WakeAt asks for a call of Look at that time, in place of any that was asked for before. Its calls never overlap.
 	WakeAt(at clock.Time)
 }
@@ -125,6 +127,9 @@ func (d *Desk) lookAt(at clock.Time, ticket uint64) {
 // advanceAndUnlock takes q through every stage that has ended. It unlocks first where it calls out, since that may take long.
 func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 	sooner := q.times.Sooner(d.host.Lag())
+	if !q.covered { // One stall would make it late, and the mean hides those.
+		sooner = max(sooner, q.times.Sooner(d.host.LongestLag(now)*3/4))
+	}
 	var ask node.Ask
 	next := q.startAt
 	if q.stage == awaitsTurn && now >= next {

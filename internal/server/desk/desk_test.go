@@ -33,6 +33,8 @@ func (h *stubHost) Withdrawn() bool      { return h.withdrawn }
 func (h *stubHost) Lag() time.Duration   { return h.lag }
 func (h *stubHost) WakeAt(at clock.Time) { h.wakeAt = at }
 
+func (h *stubHost) LongestLag(clock.Time) time.Duration { return h.lag }
+
 func (h *stubHost) Ask(ticket uint64, _ node.Ask) bool {
 	if !h.full {
 		h.asked = append(h.asked, ticket)

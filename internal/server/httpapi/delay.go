@@ -22,6 +22,7 @@ const (
 	transitMemory, driftShare = 500 * time.Millisecond, 1000
 	// Each sample of the lag counts for a quarter, and for no more than longestLag, so that one hiccup changes little.
 	lagEvery, longestLag = 5 * time.Millisecond, 50 * time.Millisecond
+	peakHalfLife         = time.Second
 )
 
 // age is how much of its deadline a request that has just been read has lost: in the socket, and to trips
@@ -73,11 +74,21 @@ func (t *transit) noteNewest(c chunk) {
 
 // lag estimates how long a goroutine waits for a core, from how late a timer fires.
 type lag struct {
-	mean     atomic.Int64
-	sampling atomic.Bool
+	mean atomic.Int64
+	// peak is the longest wait, as it had faded by the latest sample at sampledAt.
+	peak, sampledAt atomic.Int64
+	sampling        atomic.Bool
 }
 
 func (l *lag) estimate() time.Duration { return time.Duration(l.mean.Load()) }
+
+// longest is what the next stall is likely to be, on a machine that has them now and then.
+func (l *lag) longest(now clock.Time) time.Duration {
+	if now.Sub(clock.Time(l.sampledAt.Load())) > peakHalfLife {
+		return 0
+	}
+	return time.Duration(l.peak.Load())
+}
 
 // sampleWhile starts sampling, unless that is going on already.
 func (l *lag) sampleWhile(busy func() bool) {
@@ -89,7 +100,9 @@ func (l *lag) sampleWhile(busy func() bool) {
 			due := clock.Now().Add(lagEvery)
 			time.Sleep(lagEvery)
 			runtime.Gosched() // A timer's goroutine goes first. A socket's waits behind all the others.
-			l.note(clock.Now().Sub(due))
+			now := clock.Now()
+			l.note(now.Sub(due))
+			l.notePeak(now, now.Sub(due))
 		}
 		l.mean.Store(0)
 		l.sampling.Store(false)
@@ -97,3 +110,8 @@ func (l *lag) sampleWhile(busy func() bool) {
 }
 
 func (l *lag) note(late time.Duration) { l.mean.Add(int64(min(late, longestLag)-l.estimate()) / 4) }
+
+func (l *lag) notePeak(now clock.Time, late time.Duration) {
+	age := now.Sub(clock.Time(l.sampledAt.Swap(int64(now))))
+	l.peak.Store(int64(max(min(late, longestLag), clock.Faded(time.Duration(l.peak.Load()), age.Abs(), peakHalfLife))))
+}

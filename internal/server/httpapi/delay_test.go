@@ -37,14 +37,15 @@ func inVirtualTime(t *testing.T, test func(t *testing.T)) {
 func TestUnseenDelayComesOffTheDeadline(t *testing.T) {
 	const query = `{"query":"sum(load)","accuracy":1,"deadline_ms":200}`
 	for name, c := range map[string]struct {
-		asked, lag, refusedAfter time.Duration
-		checked                  bool
+		asked, lag, stall, refusedAfter time.Duration
+		checked                         bool
 	}{
 		"a handshake":                     {asked: 30 * ms, refusedAfter: 145 * ms},
 		"a connection made ahead of need": {asked: 101 * ms, refusedAfter: 175 * ms},
 		"a connection's second request":   {asked: 30 * ms, checked: true, refusedAfter: 175 * ms},
 		"a little lag":                    {lag: 6 * ms, refusedAfter: 175 * ms},
 		"more lag":                        {lag: 10 * ms, refusedAfter: 160 * ms},
+		"one stall a moment ago":          {stall: 20 * ms, refusedAfter: 140 * ms},
 		"a starved server":                {lag: 40 * ms, refusedAfter: 135 * ms},
 	} {
 		for path, body := range map[string]string{"/v1/query": query, "/v1/stream": "1 0 " + query + "\n"} {
@@ -52,6 +53,7 @@ func TestUnseenDelayComesOffTheDeadline(t *testing.T) {
 			h.Queries.lag.sampling.Store(true)
 			h.Queries.lag.mean.Store(int64(c.lag))
 			inVirtualTime(t, func(t *testing.T) {
+				h.Queries.lag.notePeak(clock.Now(), c.stall)
 				connection := h.connections.accept(t.Context(), nil)
 				if c.checked {
 					serve(connection, h, http.MethodGet, "/healthz", "")

@@ -57,6 +57,8 @@ type deskHost struct {
 func (h deskHost) Withdrawn() bool    { return h.queries.Cluster.Status().Withdrawn() }
 func (h deskHost) Lag() time.Duration { return h.queries.lag.estimate() }
 
+func (h deskHost) LongestLag(now clock.Time) time.Duration { return h.queries.lag.longest(now) }
+
 func (h deskHost) WakeAt(at clock.Time) {
 	if qs, wait := h.queries, at.Sub(clock.Now()); qs.timer == nil {
 		qs.timer = time.AfterFunc(wait, qs.look)
