@@ -37,7 +37,7 @@ type Record struct {
 
 	// SharedCost is the reply's part of the pushes and vouches that its question caused. It is set when the record is written.
 	SharedCost float64 `json:"shared_cost"`
-	// Repeats counts the further replies that had the same id. Equal queries that are shed together get one reply.
+	// Repeats counts the further replies that had the same id. Queries that are shed together get one reply, if they are equal or were not read.
 	Repeats int `json:"repeats,omitempty"`
 	// Abridged says that the reply had an explanation, or longer lists.
 	Abridged bool `json:"abridged,omitempty"`
