@@ -87,6 +87,7 @@ Three changes outdated many entries, which are marked:
 - [Partitions on real processes](planning/partitions-on-real-processes.md)
 - [Why a million sensors were refused or late](planning/what-a-million-sensors-refused.md)
 - [Bounding a caller's rounds](planning/bounding-a-callers-rounds.md)
+- [A round, written once](planning/a-round-written-once.md)
 
 ## The field
 
@@ -151,6 +152,7 @@ Three changes outdated many entries, which are marked:
 - [Single sign-on, and the company's certificate](operating/single-sign-on.md)
 - [Stating facts about sources, on a site that can still go back](operating/stating-facts.md)
 - [Shortening the manual](operating/shortening-the-manual.md)
+- [Stations in the registry](operating/stations-in-the-registry.md)
 
 ## Checking and measuring
 
@@ -193,6 +195,7 @@ Three changes outdated many entries, which are marked:
 - [Testing the closed kinds on real processes](checking/testing-the-closed-kinds.md)
 - [Testing crowds, alarms and outlets on real processes](checking/testing-crowds-alarms-and-outlets.md)
 - [Where the round on pressure stands](checking/where-the-round-on-pressure-stands.md)
+- [A limit on CPU in the simulation](checking/a-limit-on-cpu-in-the-simulation.md)
 
 ## Bugs
 
