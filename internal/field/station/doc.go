@@ -71,8 +71,8 @@
 //   - A server greets a new link for partition 0. The process then pings it for each other partition that it needs.
 //   - A server that does not hold a partition says so in its answer. If it later comes to hold that partition, it greets the link for
 //     it.
-//   - A hello or a frame from a station of another partition is answered with a redirection. The station drops its sensors, and says
-//     hello there.
+//   - A hello or a frame from a station of another partition is answered with a redirection. The station says hello there. It first
+//     drops its sensors, unless they are simulated.
 //   - If no server serves a partition, and one says that the site no longer has it, its stations go back to partition 0.
 //
 // # Witnesses

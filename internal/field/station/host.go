@@ -199,7 +199,10 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 	s := &h.stations[index]
 	switch {
 	case o.Unlisted:
-		h.Driver.Enrol(index, nil, s.enrol(&wire.SensorList{}, sampling, false))
+		// Sensors that have the same samples for every process keep their promises through a move, which then costs only a snapshot.
+		if !o.Redirected || s.local || s.readsDevices() {
+			h.Driver.Enrol(index, nil, s.enrol(&wire.SensorList{}, sampling, false))
+		}
 		if s.welcomed, s.knockAt = false, sampling.Add(unlistedKnock); o.Redirected {
 			h.redirect(now, index, o.Home, sampling)
 		}

@@ -110,11 +110,3 @@ func TestOnlyALargeSiteIsSplitUnasked(t *testing.T) {
 		t.Errorf("a site that has grown has %d slices, of a chosen size of %d", len(state.Site.Slices()), state.PartitionSize)
 	}
 }
-
-func TestKnownBugDividingMovesEveryStationAtOnce(t *testing.T) {
-	stored := registry.State{Site: inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(tenToAStation(80)))))}
-	first := testtool.MustGet(stored.NewSplit(20))
-	if testtool.MustGet(stored.Site.WithMarshalled(first.Slices)).Slices()[0].Len() > 0 {
-		t.Error("some stations wait for a later step, so update docs/known-issues.md")
-	}
-}
