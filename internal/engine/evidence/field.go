@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/engine/flow"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -24,7 +25,9 @@ type Field struct {
 	byteRate  float64
 	countedAt clock.Time
 
-	queue sharedQueue
+	inFlight probeCount
+	// Flow is told of every probe and frame.
+	Flow flow.Control
 
 	byName map[string]*Cursor
 	byKey  map[uint64]*Process
@@ -74,9 +77,7 @@ type Process struct {
 	Stations int
 	// backlog is about how many probes it has yet to answer.
 	backlog probeCount
-	// waited is how much longer its last frame took than its link needs. That was applied at waitedAt, and none since lateSince has been prompt.
-	waited              time.Duration
-	waitedAt, lateSince clock.Time
+	Gauge   flow.Gauge
 }
 
 // OverdueAt is when the process counts as silent, unless it is heard again.
@@ -108,7 +109,7 @@ func (f *Field) noteGap(gateway int, gap time.Duration) {
 func (s *Store) Open(now clock.Time) {
 	f := &Field{byName: make(map[string]*Cursor, len(s.stations)), byKey: map[uint64]*Process{}, RelatedAt: -clock.Never, WidenedAt: -clock.Never, absent: -clock.Never}
 	f.losses = clock.Losses{{At: -clock.Never + 1, Most: clock.AnyLoss}} // for the frames that have no date
-	f.queue = sharedQueue{newest: -clock.Never, appliedAt: -clock.Never}
+	f.Flow = flow.NewControl(now)
 	for i := range f.stalled {
 		f.stalled[i] = -clock.Never
 	}
@@ -117,6 +118,7 @@ func (s *Store) Open(now clock.Time) {
 
 func (s *Store) bind(now clock.Time, f *Field) {
 	s.Field, s.now = f, now
+	f.Flow.SetSize(s.NumSensors())
 	for _, c := range f.Cursors {
 		c.station, c.Synced = -1, false
 	}

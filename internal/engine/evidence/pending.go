@@ -116,7 +116,7 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 		return false
 	}
 	if !p.InFlight {
-		s.queue.inFlight.add(asked, 1)
+		s.inFlight.add(asked, 1)
 	}
 	*p = Probe{
 		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
@@ -124,8 +124,8 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	}
 	if s.noteProbe(r.Sensor); process != nil {
 		process.backlog.add(asked, 1)
+		s.Flow.Sent(asked, &process.Gauge, 1+int(r.Copies), r.Wait > 0)
 	}
-	s.queue.asked.add(asked, float64(1+r.Copies))
 	s.reviseOne(s.StationOf(r.Sensor), r.Sensor)
 	s.Totals.Probes += 1 + uint64(r.Copies)
 	s.Totals.SensorCost += sensor.Cost * float64(1+r.Copies)
@@ -139,9 +139,6 @@ func (s *Store) RecordVouchRequest(at clock.Time, station int32, due clock.Time)
 	s.revise(station)
 	s.spendAtStation(station, 1)
 	state := &s.stations[station]
-	if state.Process.ownQueue(at) > 0 {
-		s.queue.asked.add(at, 1) // These alone can keep a queue going.
-	}
 	if state.OwedSince == clock.Never {
 		state.OwedSince = at
 	}
@@ -162,12 +159,17 @@ func (s *Station) heldUp(now clock.Time, left Moment, f *wire.Frame) time.Durati
 type answers struct {
 	leftAt clock.Time
 	probes float64
+	// replies and pushes count its reports. A snapshot's promises count as pushes.
+	replies, pushes int
 }
 
 func (s *Store) noteAnswers(now clock.Time, from *Process, a answers) {
-	if s.noteWait(now, a.leftAt, from); a.probes > 0 {
+	if a.leftAt > s.absent { // Otherwise it has waited for this server, and not for its link.
+		s.Flow.Came(now, &from.Gauge, now.Sub(a.leftAt), a.replies, a.pushes)
+	}
+	if a.probes > 0 {
 		from.backlog.add(now, -a.probes)
-		s.queue.inFlight.add(now, -a.probes)
+		s.inFlight.add(now, -a.probes)
 	}
 }
 
@@ -192,11 +194,16 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 	a.leftAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left))
 	if f.Snapshot {
 		s.forgetProbes(station)
+		a.pushes = len(f.Promises)
 	}
 	for i := range f.Reports {
 		r := &f.Reports[i]
 		sensor := own.First + int32(r.Sensor)
-		s.reviseOne(station, sensor)
+		if s.reviseOne(station, sensor); r.Pushed {
+			a.pushes++
+		} else {
+			a.replies++
+		}
 		if p := &s.probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
 		} else if p.InFlight && r.Sample >= p.Through-s.samplesShort(sensor, r, p.Through) && r.Sample-int64(len(r.Values)) < p.From {

@@ -177,7 +177,7 @@ func (g *Gateway) Call(now, confirmed clock.Time, serving []int) {
 	}
 	g.nextCall = now.Add(lookEvery)
 	for _, p := range g.store.Processes {
-		queued := g.store.QueueWait(now, p) // A move would send everything again, into the same queue.
+		queued := g.store.Lateness(now, p) // A move would send everything again, into the same queue.
 		served, due := slices.Contains(serving, p.Gateway), p.AnswerDue.Add(2*p.Gap+queued)
 		if served && now < due || p.Gateway == g.self || now >= p.OverdueAt() {
 			continue

@@ -31,6 +31,7 @@ func (p *besidePolicy) Work(now clock.Time, budget int) int {
 func TestPolicyWorksBesideThePlannerWhileTheNodeIsBehind(t *testing.T) {
 	const stations, asked = 60, 120
 	g := newRig(t, stations)
+	g.pass(2 * time.Second)
 	g.now = g.now.Add(time.Minute) // The first samples have all been read.
 	g.pass(time.Second)
 	s := g.servers[0]

@@ -111,7 +111,7 @@ func (n *Node) shapePromises() {
 	n.resolveWaiting()
 	for _, sensor := range n.policy.Renewals(n.now) {
 		if n.Ready(n.now) && n.gateway.Holds(n.store.StationOf(sensor)) {
-			n.planner.Prober.Renew(n.now, sensor)
+			n.planner.Prober.RenewAtLeisure(n.now, sensor)
 		}
 	}
 	n.tendBreaches()

@@ -34,6 +34,9 @@ type plan struct {
 	scouts  []int32
 	// tolerated is the chance of being late up to which a probe needs no further copy.
 	tolerated float64
+	// cut says that the field's links had no room for the rest. The probes then leave a gap apart.
+	cut bool
+	gap time.Duration
 }
 
 // chooser makes plans, and sends nothing. Its lists are room that each plan uses again.

@@ -39,9 +39,8 @@
 // Large plans are sent at a steady pace, and small ones overtake them. A probe of a simulated sensor that may well be late is sent with
 // one or two copies. It gets none if its plan is large or has enough spares, or if its client has a budget.
 //
-// If every station's frames come over 250 ms late after many probes, the field is congested. Plans then allow for that wait, no probe is
-// copied or repeated while it may be in the queue, and promises are seldom renewed. A process is not called to another server for being
-// as late as all the rest.
+// A plan sends only the probes that the field's links have room for, as package flow reckons that, and is made again for the rest.
+// On a link that is full, no probe is copied, or repeated while it may be in the queue.
 //
 // # Servers that stand apart
 //

@@ -47,6 +47,7 @@ type group struct {
 	plans   int
 	// holdUntil is how long to wait for the evidence on its way before planning again.
 	holdUntil clock.Time
+	trickle   trickle
 	// weighAgainAt is Never, or when to ask again whether the others should make up for late blockers.
 	weighAgainAt clock.Time
 	postponed    postponed

@@ -11,12 +11,8 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-const (
-	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
-	smallDoubt = 10 * time.Millisecond
-	// congestedRenewal is how often a promise may be renewed in a field that stays congested.
-	congestedRenewal = 30 * time.Second
-)
+// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
+const smallDoubt = 10 * time.Millisecond
 
 // Prober turns the wish for a sensor's value into a request, unless one is under way or none can work.
 type Prober struct {
@@ -46,10 +42,9 @@ func (pr *Prober) viewsOf(now clock.Time, instant evidence.Instant, sampleGroup 
 	return &v.current, &v.then
 }
 
-// probe asks a sensor for its samples from the instant on, outside any plan. A congested field makes do with the promises that it has.
+// probe asks a sensor for its samples from the instant on, outside any plan.
 func (pr *Prober) probe(now, instant clock.Time, sensor int32) {
-	last := pr.store.Probe(sensor)
-	if pr.store.Congested(now, sensor) && pr.store.Sensor(sensor).Promise.Live() && last.Sent && now.Sub(last.SentAt) < congestedRenewal {
+	if !pr.hasRoom(now, sensor, false) {
 		return
 	}
 	pr.views.known = false // It may be called between ticks.

@@ -67,7 +67,7 @@ func (tg *tightener) followRanking(now clock.Time, r *round, g *group) (sent boo
 	for more := true; more && now >= g.holdUntil; {
 		more = tg.pursue(now, r, g, r.waiters[0], &told.Aim) && !told.Aim.Guesses()
 	}
-	if r.waiters[0].canPay(g) {
+	if r.waiters[0].canPay(g) && !g.trickle.waits(now) {
 		g.batch = told.Batch
 	}
 	return g.plans > plans
@@ -79,13 +79,11 @@ func (tg *tightener) pursue(now clock.Time, r *round, g *group, payer *waiter, a
 	if tg.chooser.offers.HeldBack || slices.ContainsFunc(probes, tg.prober.untimed) {
 		g.holdUntil = now.Add(evidence.Slack)
 	}
-	if len(probes) == 0 {
-		return false
+	chosen := plan{probes: probes}
+	if tg.fit(now, g, payer, &chosen); chosen.cut {
+		g.holdUntil = g.trickle.nextAt
 	}
-	if !r.payForPlan(now, g, payer, tg.prober.costOf(probes)) {
-		return false
-	}
-	return tg.sendPlan(now, r, g, payer, plan{probes: probes})
+	return len(chosen.probes) > 0 && r.payForPlan(now, g, payer, tg.prober.costOf(chosen.probes)) && tg.sendPlan(now, r, g, payer, chosen)
 }
 
 // chooseRanked picks the probes for an aim. The list is good until the next plan.

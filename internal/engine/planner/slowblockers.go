@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 
 	"halden.example/bracket/internal/engine/cover"
 	"halden.example/bracket/internal/engine/prospect"
@@ -41,7 +42,7 @@ func (tg *tightener) probeSlowBlockers(now clock.Time, r *round, g *group) {
 	if payer == nil {
 		return
 	}
-	probes := tg.chooser.chooseSlowBlockers(now, r, g, allowed)
+	probes := slices.DeleteFunc(tg.chooser.chooseSlowBlockers(now, r, g, allowed), func(c cover.Candidate) bool { return !tg.prober.hasRoom(now, c.Sensor, false) })
 	for _, c := range probes {
 		tg.prober.probeAfter(now, r.instant, c.Sensor, 0, 0)
 		r.probed = append(r.probed, c.Sensor)

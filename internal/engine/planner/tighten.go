@@ -3,8 +3,10 @@ package planner
 import (
 	"math"
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/flow"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
@@ -21,6 +23,8 @@ type tightener struct {
 	mover   *mover
 	chooser *chooser
 	notes   *notes
+	// linkShares counts only the plans that the field's links may hold back.
+	linkShares flow.Shares
 }
 
 // tighten sends what a group still needs: probes, and requests for vouches.
@@ -29,7 +33,7 @@ func (tg *tightener) tighten(now clock.Time, r *round, g *group) {
 	if now >= g.weighAgainAt {
 		g.weighAgainAt, g.postponed = clock.Never, postponed{}
 	}
-	if !tg.putsOff(now, r, g) {
+	if !g.trickle.waits(now) && !tg.putsOff(now, r, g) {
 		g.holdUntil, g.scouts = r.instant.At, nil
 		sent = tg.planProbes(now, r, g)
 	}
@@ -88,6 +92,10 @@ func (tg *tightener) planProbes(now clock.Time, r *round, g *group) (sent bool) 
 				break
 			}
 		}
+		if tg.fit(now, g, payer, &chosen); chosen.cut && len(chosen.probes) == 0 {
+			g.holdUntil = g.trickle.nextAt
+			break
+		}
 		if !r.payForPlan(now, g, payer, tg.prober.costOf(chosen.probes)) {
 			continue
 		}
@@ -117,6 +125,8 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 		last := tg.store.Probe(c.Sensor)
 		was := *last
 		switch {
+		case chosen.gap > 0:
+			tg.prober.probeAfter(now, r.instant, c.Sensor, max(time.Duration(i)*chosen.gap, tg.prober.Underway.NextTurn(now, pace, i)), 0)
 		case len(probes) > urgentProbes && hurries:
 			tg.prober.probeAfter(now, r.instant, c.Sensor, 0, 0)
 		case len(probes) > urgentProbes:
@@ -143,6 +153,8 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 // nextPlanAt is later than now if what a plan's probes read will decide the next.
 func (tg *tightener) nextPlanAt(now clock.Time, r *round, g *group, payer *waiter, chosen plan) clock.Time {
 	switch {
+	case chosen.cut:
+		return g.trickle.nextAt
 	case chosen.scouts != nil:
 		return now.Add(prospect.Scaled(r.replyBy.Sub(now), scoutShare))
 	case len(chosen.probes) > 0 && (chosen.partial || payer.goal().Hopeful()):

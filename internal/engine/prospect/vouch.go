@@ -91,6 +91,8 @@ func (s *Setting) countedOnUntil(state *evidence.Sensor) clock.Time {
 		return -clock.Never
 	case s.View.Last <= s.Store.Expected(state).PushUntil || !s.mayFit(state):
 		return clock.Never
+	case s.Store.QueueWait(s.Now, s.Station.Process) > 0: // A probe's reply would wait behind the vouch.
+		return clock.Never
 	default:
 		return s.ReplyBy.Add(-BatchTime(s.RoundTrip(state)) - evidence.Slack)
 	}

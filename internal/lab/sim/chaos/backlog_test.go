@@ -9,12 +9,21 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/wire"
 )
 
-// answersAroundARestart gives the share that is answered in each 5 s. Twenty field processes share one queue,
-// which takes so long over each report. They restart after the first 5 s.
-func answersAroundARestart(t *testing.T, seed uint64, perReport time.Duration) (shares []float64) {
+func answersAroundARestart(t *testing.T, seed uint64, perReport time.Duration) []float64 {
+	return answersAround(t, seed, perReport, func(s scene) {
+		for _, m := range s.machines {
+			s.after(100*time.Millisecond, m.strike(workload.Fault{Kind: KillField}))
+		}
+	})
+}
+
+// answersAround gives the share that is answered in each 5 s. Twenty field processes share one queue,
+// which takes so long over each report. The event comes after the first 5 s.
+func answersAround(t *testing.T, seed uint64, perReport time.Duration, event func(scene)) (shares []float64) {
 	const stations, each = 80, 25
 	var meters []meter
 	for i := range stations * each {
@@ -48,9 +57,7 @@ func answersAroundARestart(t *testing.T, seed uint64, perReport time.Duration) (
 		return freeAt - s.Now()
 	}
 	shares = append(shares, ask())
-	for _, m := range s.machines {
-		s.after(100*time.Millisecond, m.strike(workload.Fault{Kind: KillField}))
-	}
+	event(s)
 	for range 5 {
 		shares = append(shares, ask())
 	}
@@ -72,10 +79,19 @@ func TestOverloadEndsSoonAfterARestartOfTheField(t *testing.T) {
 	}
 }
 
-// This shows an open bug, and is expected to fail. One report of each sensor takes 8 s, but most queries are refused for about 20.
-func TestKnownBugOverloadOutlastsARestartOfTheField(t *testing.T) {
+// One report of each sensor takes 8 s, and the site has 5 s more.
+func TestOverloadDoesNotOutlastARestartOfTheField(t *testing.T) {
 	t.Parallel()
-	if shares := answersAroundARestart(t, 1, 4*time.Millisecond); shares[0] < 0.8 || slices.Min(shares[3:]) > 0.5 {
-		t.Errorf("it no longer shows the bug: %.2f", shares)
+	if shares := answersAroundARestart(t, *firstSeed, 4*time.Millisecond); shares[0] < 0.8 || slices.Min(shares[3:]) < 0.8 {
+		t.Errorf("it answered %.2f", shares)
+	}
+}
+
+// Every station moves at once. That must not cost a report of each sensor, which would take 8 s.
+func TestDividingANearlyFullSiteCostsFewAnswers(t *testing.T) {
+	t.Parallel()
+	shares := answersAround(t, *firstSeed, 4*time.Millisecond, func(s scene) { s.publish(inventory.SiteOf(s.Inventory).Split(500)) })
+	if slices.Min(shares) < 0.8 {
+		t.Errorf("it answered %.2f", shares)
 	}
 }

@@ -19,6 +19,20 @@ type Uplink struct {
 	turns []*connection
 }
 
+// Wait is how long it would take to carry all that is queued.
+func (u *Uplink) Wait() (wait time.Duration) {
+	for _, c := range u.turns {
+		for _, m := range c.queue {
+			wait += u.timeFor(m.bytes)
+		}
+	}
+	return wait
+}
+
+func (u *Uplink) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(8*bytes) / u.KbitPerSecond * float64(time.Millisecond))
+}
+
 // queued is a message that has so many bytes yet to leave.
 type queued struct {
 	bytes int
@@ -53,7 +67,7 @@ func (w *World) sendPacket(at time.Duration) {
 	}
 	if size += headerBytes; u.KbitPerSecond > 0 {
 		u.Bytes += size
-		at += time.Duration(float64(8*size) / u.KbitPerSecond * float64(time.Millisecond))
+		at += u.timeFor(size)
 	}
 	w.at(at, func() {
 		for _, m := range c.queue[:whole] {

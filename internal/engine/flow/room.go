@@ -1,0 +1,84 @@
+package flow
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+// The lightest caller may take a turn that is longestTurn away, however short its deadline.
+const longestTurn = 5 * Step
+
+// Need is some probes that are about to be sent.
+type Need struct {
+	Probes int
+	// Patient ones give way to any queue, and the others only to one that has been too long for them.
+	Patient bool
+	// Whole says that they are few, and of use only together.
+	Whole bool
+	// Share is how much of the narrow links their caller has lately had, from 0 to 1. It is Alone if nobody else has had any.
+	Share float64
+	Alone bool
+	// Left is the longest that they could wait in a queue, and still be of use. Deadline is their query's.
+	Left, Deadline time.Duration
+}
+
+// Room is how many of a need's probes may still be sent in this step.
+type Room struct {
+	now clock.Time
+	// all is the queue that every process shares.
+	all          queue
+	patient      bool
+	open, narrow float64
+	// They keep to the narrow rate on a link whose queue has lately been over longestPeak, and then join none over longestWait.
+	longestPeak, longestWait time.Duration
+}
+
+// Limits reports whether any probe of a need may have to wait.
+func (c *Control) Limits(now clock.Time, patient bool) bool { return patient || c.anyNarrow(now) }
+
+// RoomFor changes no rate. Sent must be told of the probes that do leave.
+func (c *Control) RoomFor(now clock.Time, n Need) Room {
+	c.advance(now)
+	ahead := now.Sub(c.stepFrom) + Step
+	r := Room{
+		now: now, all: c.all, patient: n.Patient, open: math.Inf(1), narrow: c.narrow.room(ahead + n.allowance(0, max(longestTurn, n.Left)-Step)),
+		longestPeak: n.allowance(LongQueue, n.Deadline/2), longestWait: n.allowance(shortQueue, n.Left),
+	}
+	if n.Patient {
+		// Many go at least fast enough to end in time.
+		r.longestPeak, r.open = 0, max(c.open.room(ahead), float64(n.Probes-1)*float64(Step)/float64(max(n.Left, Step)))
+	}
+	if n.Patient && n.Probes > 1 {
+		c.heldAt = now
+	}
+	if n.Whole && r.narrow > 0 {
+		r.narrow = math.Inf(1)
+	}
+	return r
+}
+
+// allowance is most for a caller that has had none of the links, and least for one that has had it all. So the lighter goes first.
+func (n *Need) allowance(least, most time.Duration) time.Duration {
+	share := n.Share
+	if n.Whole && n.Alone {
+		share = 0
+	} else if n.Whole {
+		share /= 2
+	}
+	return least + time.Duration((1-share)*(1-share)*float64(max(0, most-least)))
+}
+
+// Take reports whether there is room for one more probe of a process, and if so counts it.
+func (r *Room) Take(g *Gauge) bool {
+	left, narrow := &r.open, max(g.peak(r.now), r.all.peak(r.now)) > r.longestPeak
+	if narrow {
+		left = &r.narrow
+	}
+	if *left <= 0 || (r.patient || narrow) && max(g.latest(r.now), r.all.standing(r.now)) > r.longestWait {
+		return false
+	}
+	*left--
+	return true
+}
