@@ -56,8 +56,9 @@ func TestSplitSiteRepliesAsAWholeOneDoes(t *testing.T) {
 // Only m2-6 is cut off. A sample of m3-3 ends while the query waits.
 func TestKnownBugRefusedRankNamesASoundSensor(t *testing.T) {
 	const seed = 44001710
-	named := false
-	compareWithWhole(t, seed, newSearchedSite(seed), func(_, whole *call) { named = named || slices.Contains(whole.reply.Blockers, "m3-3") })
+	named, split := false, newSearchedSite(seed)
+	split.pass(5 * time.Second)
+	compareWithWhole(t, seed, split, func(_, whole *call) { named = named || slices.Contains(whole.reply.Blockers, "m3-3") })
 	if !named {
 		t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
 	}

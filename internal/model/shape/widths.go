@@ -50,6 +50,15 @@ func (t *Widths) At(price float64) (width, exits float64) {
 	}
 }
 
+// PriceFor is the table's highest price at which the sensor would end its band in no more than that share of its samples, or else its lowest.
+func (t *Widths) PriceFor(exits float64) float64 {
+	i := 0
+	for i < prices-1 && float64(t.exits[i]) > exits*math.MaxUint8 {
+		i++
+	}
+	return math.Exp2(float64(t.top) - float64(i))
+}
+
 // WorthNarrowing reports whether a contact would pay for itself within the horizon, and before the band that is held ends.
 func WorthNarrowing(p *wire.Profile, price, held, horizon float64) bool {
 	var c curve

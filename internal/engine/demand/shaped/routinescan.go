@@ -17,6 +17,17 @@ const (
 	turns, regrowSpread = 29, 8 * time.Second
 )
 
+// guesses is a run of findings that questions rest on guesses, from since until last.
+// Those may have been made long before the first question, and are then all due at once.
+type guesses struct{ since, last clock.Time }
+
+func (g *guesses) note(now clock.Time) {
+	if g.last < now.Add(-regrowSpread) {
+		g.since = now
+	}
+	g.last = now
+}
+
 // unfit reports whether a sensor's promise was only a guess, or would lapse where no probe could follow in time.
 func (a *account) unfit(now clock.Time, state *evidence.Sensor) bool {
 	return state.Profile.Young || now < a.hurriedUntil && state.LatestSample >= state.Promise.PushUntil
@@ -31,12 +42,13 @@ func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
 		sampleGroup := p.store.SampleGroup(int32(p.nextSampleGroup))
 		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%p.store.NumSampleGroups(), seen+sampleGroup.End-sampleGroup.First
 		cheapest, promised, asked, secondCost := sampleGroup.First, int32(-1), total(0), math.Inf(1)
-		grown := int64((grownUp + regrowSpread*time.Duration(p.nextSampleGroup%turns)/turns) / sampleGroup.Period)
+		turn := regrowSpread * time.Duration(p.nextSampleGroup%turns) / turns
+		grown, early := int64((grownUp+turn)/sampleGroup.Period), now < p.guesses.since.Add(turn)
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
 			state, a := p.store.Sensor(i), &p.accounts[i]
 			a.regrow = a.regrow && a.unfit(now, state)
-			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {
-				sensors, a.regrow = append(sensors, i), false
+			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown && (!early || !state.Profile.Young) {
+				sensors = append(sensors, i)
 			}
 			if least := p.store.Sensor(cheapest).Cost; state.Cost < least {
 				cheapest, secondCost = i, least

@@ -48,6 +48,7 @@ type Policy struct {
 	// renewals is the sensors whose promises are worth a contact to change.
 	renewals        []int32
 	nextSampleGroup int
+	guesses         guesses
 	// preloaded keeps the compiler from dropping the loads of preload.
 	preloaded int64
 	// born is the first call of Work, and Never until then.
@@ -78,7 +79,7 @@ const tiny = 1e-30
 
 // New returns a policy that has seen no demand.
 func New(store *evidence.Store) *Policy {
-	return &Policy{store: store, demands: map[key]*demand{}, accounts: make([]account, store.NumSensors()), born: clock.Never}
+	return &Policy{store: store, demands: map[key]*demand{}, accounts: make([]account, store.NumSensors()), born: clock.Never, guesses: guesses{-clock.Never, -clock.Never}}
 }
 
 // Asked notes a query.
@@ -166,6 +167,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, state, period)}
 	marks, price := p.claims.marks(now, sensor, state, period)
 	if summed := a.price.float() / state.Limits.Width(); summed > 0 {
+		summed = min(summed, p.bearablePrice(now, sensor))
 		price += summed
 		beat, share := a.beat()
 		terms.Beat, terms.OnBeat = beat, wire.Fine(share*summed/price)
@@ -177,12 +179,23 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 
 	// A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is nearly
 	// free while most samples are asked about, and is needed where a lapse and a probe would not fit a deadline.
-	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil {
+	// A first promise pushes too. It is made before the questions are known, and short deadlines would probe every one that might have lapsed.
+	// That would keep an idle device on the sensor link signalling.
+	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil || state.Seq == 0 && !state.Fed() {
 		terms.PushFor = max(wanted, slowLease)
 	} else if a.asked.chance() >= pushShare {
 		terms.PushFor = max(wanted, minLease)
 	}
 	return terms
+}
+
+// bearablePrice is the most that sums may charge a sensor, if its pushes are to leave room on its link.
+// A sum that needs more has to probe, and probes wait for their caller's turn.
+func (p *Policy) bearablePrice(now clock.Time, sensor int32) float64 {
+	if share := p.store.PushShare(now, sensor); share < 1 && p.accounts[sensor].drawn {
+		return p.tables.At(sensor).PriceFor(share)
+	}
+	return math.Inf(1)
 }
 
 // PrefetchTerms asks memory for what Terms will read.

@@ -21,6 +21,8 @@ const (
 	rareWaste, frequentWaste = 0.45, 0.8
 	// A sum that is asked in renewShare of the samples renews the promises that would repay it within its age, up to mostHorizon samples.
 	renewShare, mostHorizon = 0.6, 80.0
+	// A sum has a member push at most pushesPerEpisode times for each of its episodes.
+	pushesPerEpisode = 2
 	// A survey tries no price, and trials prices around the last. Three surveys are enough for a pass.
 	trials, mostSurveys = 5, 3
 	// While passes are behind, and for a new sum, a survey looks at no more than panel members.
@@ -286,6 +288,10 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 		m := p.member(i, state, a)
 		width, _ := m.widths.At(m.others + own)
 		own *= m.kept(c.worth, width+m.ease)
+		// Nor by one that pushes far more often than the sum is asked, since a probe for each episode would cost less.
+		if most := pushesPerEpisode * v.chance; m.perCost > 0 && most < 1 {
+			own = min(own, max(0, m.widths.PriceFor(most)-m.others))
+		}
 	}
 	a.recharge(&c.charges[i], charge{float32(min(own*span, mostCharge)), v.beat})
 	live := p.store.Expected(state).Live()

@@ -252,6 +252,9 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 			a.wantedUntil = max(a.wantedUntil, wanted)
 			a.regrow = a.regrow || a.unfit(now, state) && s.expected > regrowRate && period <= grownUp/fewSamples
 		}
+		if a.regrow && state.Profile.Young {
+			p.guesses.note(now)
+		}
 		switch s.kind {
 		case query.Sum:
 			visits += p.chargeSum(from+i, state, a)

@@ -21,11 +21,13 @@ func budgetSceneIn(t *testing.T, seed uint64, centres Centres, partitions int) s
 	for i := range 180 {
 		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i/30), reads: func(second int) float64 { return float64((i + 37*second) % 100) }})
 	}
-	return sceneWith(t, seed, 3, 2, meters, func(site *Site) {
+	s := sceneWith(t, seed, 3, 2, meters, func(site *Site) {
 		if site.Centres = centres; partitions > 1 {
 			site.Split = inventory.SiteOf(site.Inventory).Split(partitions)
 		}
 	})
+	s.wait(3) // Until the first promises have ended, their pushes would answer for nothing.
+	return s
 }
 
 // askEachServer asks each at once about a station of its own.

@@ -90,11 +90,13 @@ func TestServerThatIsCutOffWhileItAwaitsNewSamplesLeavesTheQueryToAnother(t *tes
 func TestManySmallQuestionsShapeNoMoreThanOneBudgetPaysFor(t *testing.T) {
 	pushes := func(budget float64) uint64 {
 		s := sceneOf(t, 1, loneMeters(40, time.Second, func(i, second int) float64 { return 50 + 5*math.Sin(float64(i+second)/9) })...)
-		for i := 0; s.Now() < 30*time.Second; i++ {
+		s.wait(10) // Each first promise ends in a push, whatever is asked.
+		before := s.Totals()
+		for i := 0; s.Now() < 40*time.Second; i++ {
 			s.SendAs(Client{Name: "c", Budget: budget}, 1+i%3, api.Request{Query: `sum(load{station="` + s.Inventory.Stations[i%40].Name + `"})`, Accuracy: api.Within(0.5), DeadlineMs: 500})
 			s.wait(0.01)
 		}
-		return s.Totals().Pushes
+		return s.Totals().Since(before).Pushes
 	}
 	if frugal, free := pushes(2), pushes(0); frugal > free/4 || free == 0 {
 		t.Errorf("a budget of 2 caused %d pushes, and no budget %d", frugal, free)

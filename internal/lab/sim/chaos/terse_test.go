@@ -10,7 +10,7 @@ import (
 // terseScene has steady meters, so that all their frames are routine.
 func terseScene(t *testing.T) scene {
 	s := sceneWith(t, *firstSeed, 3, 12, loneMeters(12, 0, twenty), func(site *Site) { site.ManyLinks = 1 })
-	s.pester(1, 15)
+	s.pester(1, 22) // By then every first band has been renewed.
 	return s
 }
 

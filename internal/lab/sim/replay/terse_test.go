@@ -9,7 +9,7 @@ import (
 )
 
 func TestManyLinksCarryLittleMoreThanOneMessageForEachVouch(t *testing.T) {
-	w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: 0.08, Duration: 36 * time.Second, QPS: 300}))
+	w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: 0.08, Duration: 48 * time.Second, QPS: 300}))
 	measure := func(processes int) (messagesForEachVouch, cost float64) {
 		result := testtool.MustGet(Run(t.Context(), w, Options{Servers: 3, Processes: processes}))
 		if !result.Verdict.Valid {
