@@ -26,13 +26,15 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	// A message can arrive before Typed has returned the means to answer it.
 	opened := make(chan struct{})
 	defer close(opened)
+	rounds := &withheld[deal.Message]{pass: peer.Typed(s.mesh, "rounds", func(from int, m *deal.Message) {
+		<-opened
+		e.front.FromPeer(clock.Now(), from, m)
+	})}
+	s.pulse.holders = append(s.pulse.holders, rounds)
 	e.front = s.host.OpenFront(host.FrontConfig{
 		Start: rand.Uint64(), Coordinators: len(woken), Reply: s.Reply, Fallback: s.Fallback, Resolve: e.resolveLater,
-		Lag: func() time.Duration { return e.queries.Lag() },
-		Send: peer.Typed(s.mesh, "rounds", func(from int, m *deal.Message) {
-			<-opened
-			e.front.FromPeer(clock.Now(), from, m)
-		}),
+		Lag:  func() time.Duration { return e.queries.Lag() },
+		Send: rounds.send,
 		Wake: func(coordinator int) {
 			select {
 			case woken[coordinator] <- struct{}{}:

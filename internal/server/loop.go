@@ -23,7 +23,7 @@ const (
 	takeFor = replica.BeatEvery
 )
 
-// loop is the host.Loop of one node: the one goroutine that runs it. Whatever can be done elsewhere is: decoding, encoding,
+// loop is the host.Loop of one node, which one goroutine runs at a time. Whatever can be done elsewhere is: decoding, encoding,
 // TLS, resolving query text and preparing an inventory.
 type loop struct {
 	*host.Runner
@@ -34,6 +34,11 @@ type loop struct {
 	steps   *steps
 	// overtime is nil for the site's node, which waits for no other.
 	overtime overtime
+	shared   *pulse
+	// The last turn began and took so long. behind says that it left work undone, and busy that it did, or was not brief.
+	began        clock.Time
+	took         time.Duration
+	behind, busy bool
 
 	asks, inputs chan host.Input
 	// first is the input that woke the goroutine, until it is taken.
@@ -42,8 +47,8 @@ type loop struct {
 	askWait atomic.Int64
 }
 
-func newLoop(ctx context.Context, running *sync.WaitGroup, steps *steps, overtime overtime) *loop {
-	l := &loop{running: running, steps: steps, overtime: overtime, asks: make(chan host.Input, askQueue), inputs: make(chan host.Input, inputQueue)}
+func newLoop(ctx context.Context, running *sync.WaitGroup, steps *steps, overtime overtime, shared *pulse) *loop {
+	l := &loop{running: running, steps: steps, overtime: overtime, shared: shared, asks: make(chan host.Input, askQueue), inputs: make(chan host.Input, inputQueue)}
 	l.ctx, l.end = context.WithCancel(ctx)
 	return l
 }
@@ -53,40 +58,76 @@ func (l *loop) Start(r *host.Runner) {
 	l.running.Go(l.run)
 }
 
+// run goes on with whichever loop the pulse hands back, until one of those ends.
 func (l *loop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	defer l.end()
-	defer l.Close()
-	defer l.steps.rests.rest(l)
-	for busy := false; !l.Dropped(); {
+	for l.runAlone(timer) {
+		l = l.shared.join(l).(*loop)
+		l.pause(timer)
+	}
+	l.steps.rests.rest(l)
+	l.Close()
+	l.end()
+}
+
+// runAlone returns when the loop has ended, or else can join the pulse.
+func (l *loop) runAlone(timer *time.Timer) (joins bool) {
+	for !l.ended() {
 		select {
 		case <-l.ctx.Done():
-			return
+			return false
 		case <-timer.C:
 		case l.first = <-l.inputs:
 		case l.first = <-l.asks:
 		}
 		done := func() {}
-		if busy && l.overtime != nil {
+		if l.busy && l.overtime != nil {
 			done = l.overtime.await(timer)
 		}
-		began := clock.Now()
-		l.steps.rests.work(l, began)
-		behind := l.steps.time(l.Turn, busy || l.overtime == nil)
-		done()
-		if busy = behind || clock.Now().Sub(began) > briefTurn; !busy {
-			l.steps.rests.rest(l)
+		l.turn(l.busy || l.overtime == nil)
+		if done(); !l.busy && l.Crowded() {
+			return true
 		}
-		if !behind {
-			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))
-		}
-		if behind || l.Node.Pending() > 0 {
-			timer.Reset(0)
-		} else {
-			timer.Reset(replica.BeatEvery / 2)
-		}
+		l.pause(timer)
 	}
+	return false
+}
+
+func (l *loop) ended() bool { return l.Dropped() || l.ctx.Err() != nil }
+
+func (l *loop) turn(askKernel bool) {
+	l.began = clock.Now()
+	l.steps.rests.work(l, l.began)
+	l.behind = l.steps.time(l.Turn, askKernel)
+	l.took = clock.Now().Sub(l.began)
+	if l.busy = l.behind || l.took > briefTurn; !l.busy {
+		l.steps.rests.rest(l)
+	}
+}
+
+// pause lets inputs gather, and sets the timer for a turn that none may come for.
+func (l *loop) pause(timer *time.Timer) {
+	if !l.behind {
+		time.Sleep(l.began.Add(tickEvery).Sub(clock.Now()))
+	}
+	if l.behind || l.Node.Pending() > 0 {
+		timer.Reset(0)
+	} else {
+		timer.Reset(replica.BeatEvery / 2)
+	}
+}
+
+func (l *loop) due(now clock.Time) (needed bool, work time.Duration) {
+	return len(l.inputs)+len(l.asks)+l.Node.Pending() > 0 || now.Sample(replica.BeatEvery) != l.began.Sample(replica.BeatEvery), l.took
+}
+
+func (l *loop) pulse() (stays bool) {
+	if l.ended() {
+		return false
+	}
+	l.turn(l.overtime == nil)
+	return !l.busy && l.Crowded()
 }
 
 // Take empties both queues, frames first. It reads the clock for each input, because the node relies on

@@ -9,10 +9,14 @@ import (
 	"halden.example/bracket/internal/transport/peer"
 )
 
+const mostRoom = 256 << 10
+
 // messageEncoder writes a beat's runs after the rest of its message. Each peer is usually sent the same run, which is encoded once.
 type messageEncoder struct {
 	last    replica.Run
 	encoded []byte
+	// room is where each message is put together, before its length is known.
+	room []byte
 }
 
 // encode ignores errors, since appending to a slice cannot fail.
@@ -22,7 +26,7 @@ func (e *messageEncoder) encode(m *node.Message) []byte {
 		head.Beat, runs = new(*m.Beat), m.Beat.Runs
 		head.Beat.Runs = nil
 	}
-	data, _ := head.MarshalMsg(nil)
+	data, _ := head.MarshalMsg(e.room[:0])
 	for _, run := range runs {
 		if run.Stream != e.last.Stream || run.First != e.last.First || !slices.Equal(run.Entries, e.last.Entries) {
 			e.last = run
@@ -30,7 +34,12 @@ func (e *messageEncoder) encode(m *node.Message) []byte {
 		}
 		data = append(data, e.encoded...)
 	}
-	return data
+	if cap(data) > mostRoom {
+		e.room = nil
+		return data
+	}
+	e.room = data
+	return slices.Clone(data)
 }
 
 func decodeMessage(data []byte) (*node.Message, error) {

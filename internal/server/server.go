@@ -87,6 +87,7 @@ type server struct {
 	coordinators []func()
 	running      sync.WaitGroup
 	steps        steps
+	pulse        *pulse
 
 	httpListener, fieldListener net.Listener
 }
@@ -137,7 +138,7 @@ func Run(stop context.Context, c Config) error {
 }
 
 func newServer(ctx context.Context, self int) *server {
-	s := &server{alarms: make(chan alarm, alarmQueue)}
+	s := &server{alarms: make(chan alarm, alarmQueue), pulse: newPulse(clock.Now)}
 	overtime := newOvertime()
 	s.host = host.New(host.Config{
 		Now:     clock.Now,
@@ -149,12 +150,12 @@ func newServer(ctx context.Context, self int) *server {
 		Place:     func(t *placement.Table) { go s.cluster.ProposeFleeting(s.registry.State().EncodePlacement(t)) },
 		Resign:    func(epoch uint64) { s.cluster.Resign(epoch) },
 		Centre:    func(server int) string { return s.mesh.Centre(server) },
-		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps, overtime) },
+		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps, overtime, s.pulse) },
 
 		HeldUntilMs: func() int64 { return s.registry.State().Hold.UntilMs },
 		CoreTime:    func() time.Duration { return clock.ProcessTime() / time.Duration(runtime.GOMAXPROCS(0)) },
 	})
-	s.engine = newEngine(newLoop(ctx, &s.running, &s.steps, nil), self, s.host)
+	s.engine = newEngine(newLoop(ctx, &s.running, &s.steps, nil, s.pulse), self, s.host)
 	return s
 }
 
@@ -212,6 +213,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, s.fieldGuard(guards.identity)), newPeers(s.mesh, s.host)
+	s.pulse.holders = []holder{&s.peers.held, s.hub}
 	s.coordinators = s.openFront(ctx)
 	s.recalled = &recalled{path: c.recalledFile(), marks: marksIn(c.Data)}
 	preview := func(replay func(cluster.LogReader)) error {

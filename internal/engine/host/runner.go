@@ -15,6 +15,8 @@ const (
 	wallClockEvery = time.Second
 	// loadMemory is about how far back a node's load is measured.
 	loadMemory = 500 * time.Millisecond
+	// A server with up to fewNodes gains too little from their working together to pay for the waiting.
+	fewNodes = 8
 )
 
 // Input is one call of a node, made during its turn.
@@ -86,6 +88,9 @@ func (r *Runner) Close() {
 // Dropped reports whether the partition has left this server. Any goroutine may call it.
 func (r *Runner) Dropped() bool { return r.dropped.Load() }
 
+// Crowded reports whether the server has so many nodes that they should take their turns, and send their beats, together.
+func (r *Runner) Crowded() bool { return len(r.host.Runners()) > fewNodes }
+
 // Turn gives the node its inputs and the registry's news, ticks it, and publishes its status.
 // It is due as often as node.Tick is, and reports the same.
 func (r *Runner) Turn() (behind bool) {
@@ -111,7 +116,7 @@ func (r *Runner) Turn() (behind bool) {
 		r.tellMembers(now)
 		now = c.Now()
 	}
-	if r != h.site {
+	if r.Node.BeatOnGrid(r.Crowded()); r != h.site {
 		r.Node.Follow(now, site)
 		behind = r.Node.Tick(now)
 		r.passFindings()

@@ -33,6 +33,9 @@ type Members struct {
 
 // Replica lasts for one generation and one identity. It is not safe for concurrent use.
 type Replica struct {
+	// OnGrid has routine beats leave at the multiples of BeatEvery.
+	OnGrid bool
+
 	out        Outputs
 	cluster    string
 	group      uint64
@@ -168,7 +171,7 @@ func (r *Replica) Beat(now clock.Time) {
 		runs := r.runsFor(now, p)
 		// A silent peer is sent no more than it could read on waking.
 		eager := p.heardWithin(now, giveUpAfter) && (urgent || p.owed || p.told != r.news)
-		if len(runs) == 0 && !eager && now.Sub(p.sentAt) < BeatEvery {
+		if len(runs) == 0 && !eager && !r.beatIsDue(now, p) {
 			continue
 		}
 		if common == nil {
@@ -179,6 +182,10 @@ func (r *Replica) Beat(now clock.Time) {
 		p.sentAt, p.told, p.owed = now, r.news, false
 		r.out.Send(p.Server, b)
 	}
+}
+
+func (r *Replica) beatIsDue(now clock.Time, p *peer) bool {
+	return now.Sub(p.sentAt) >= BeatEvery || r.OnGrid && now.Sample(BeatEvery) > p.sentAt.Sample(BeatEvery)
 }
 
 // address gives a beat its echo of this peer's last.

@@ -22,17 +22,36 @@ type writers struct {
 	ready []*stream
 	// running counts the goroutines, apart from those that have stalled.
 	running, most int
+	// While it is held, no goroutine starts.
+	held bool
 }
 
 func (w *writers) schedule(s *stream) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ready = append(w.ready, s)
-	if w.running < w.most && len(w.ready) > w.running*streamsPerWriter {
+	w.start()
+}
+
+func (w *writers) start() {
+	for !w.held && w.running < w.most && len(w.ready) > w.running*streamsPerWriter {
 		w.running++
 		go w.work()
 	}
 }
+
+func (w *writers) hold(held bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.held = held
+	w.start()
+}
+
+// Hold lets messages gather until Release, so that those of several partitions to one link share a write.
+func (h *Hub) Hold() { h.writers.hold(true) }
+
+// Release ends a Hold.
+func (h *Hub) Release() { h.writers.hold(false) }
 
 func (w *writers) work() {
 	began := time.Now()
