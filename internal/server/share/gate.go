@@ -23,7 +23,7 @@ const (
 
 // The first window lets a crowd through. A new question may cost a thousand times as much as a known one, whose queries share their rounds.
 var (
-	knownWindows = windows{first: 256, least: 64}
+	knownWindows = windows{first: 128, least: 64}
 	newWindows   = windows{first: 32, least: 2}
 )
 
