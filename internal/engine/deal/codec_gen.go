@@ -11,6 +11,77 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Aged) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBool(o, z.Some)
+	o = msgp.AppendUint8(o, z.Stage)
+	o = msgp.AppendBool(o, z.Recurs)
+	o = msgp.AppendDuration(o, z.SinceStill)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Aged) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Some, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Some")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stage, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Recurs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recurs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SinceStill, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SinceStill")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Aged) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Aim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -115,8 +186,8 @@ func (z *Aim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	var zb0001 string
 	zb0001, err = packRequest(z.Request)
 	if err != nil {
@@ -132,6 +203,11 @@ func (z *Ask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Left)
 	o = msgp.AppendDuration(o, z.Overtime)
 	o = msgp.AppendDuration(o, z.Floor)
+	o, err = z.Aged.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Aged")
+		return
+	}
 	return
 }
 
@@ -193,6 +269,14 @@ func (z *Ask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Aged.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Aged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -210,7 +294,7 @@ func (z *Ask) Msgsize() (s int) {
 	s = 1
 	var zb0001 string
 	_ = z.Request
-	s += msgp.StringPrefixSize + len(zb0001) + z.Caller.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
+	s += msgp.StringPrefixSize + len(zb0001) + z.Caller.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + z.Aged.Msgsize()
 	return
 }
 
@@ -1460,8 +1544,8 @@ func (z Offers) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Query)
 	o = msgp.AppendBool(o, z.SkipOutOfService)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1494,6 +1578,11 @@ func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Within)
 	o = msgp.AppendFloat64(o, z.Percent)
 	o = msgp.AppendBool(o, z.Respelt)
+	o, err = z.Aged.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Aged")
+		return
+	}
 	return
 }
 
@@ -1687,6 +1776,14 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Aged.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Aged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1701,7 +1798,7 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Open) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize)) + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize
+	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize)) + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + z.Aged.Msgsize()
 	return
 }
 
@@ -1939,8 +2036,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.Aim)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1970,6 +2067,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Cold)
 	o = msgp.AppendBool(o, z.Respelt)
 	o = msgp.AppendUint64(o, z.Refuted)
+	o = msgp.AppendUint8(o, z.Stage)
+	o = msgp.AppendBool(o, z.Periodic)
+	o = msgp.AppendBool(o, z.AskedFresh)
 	return
 }
 
@@ -2160,6 +2260,30 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stage, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Periodic, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Periodic")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AskedFresh, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AskedFresh")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2182,7 +2306,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.OutOfRange {
 		s += msgp.StringPrefixSize + len(z.OutOfRange[za0002])
 	}
-	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Message Round Caller Open Dating Report Group Offer Explanation Aim Target Ranking Close Ask Reply Roll
+//msgp:vartuple Message Round Caller Open Aged Dating Report Group Offer Explanation Aim Target Ranking Close Ask Reply Roll
 //msgp:replace clock.Time with:int64
 //msgp:replace api.Why with:string
 //msgp:shim api.Request as:string using:packRequest/unpackRequest mode:convert
@@ -91,6 +91,17 @@ type Open struct {
 	Within, Percent float64
 	// Respelt is the question's. A coordinator and a replica that differ in it mean different sensors.
 	Respelt bool
+	Aged    Aged
+}
+
+// Aged is the zero value unless Some query has an age.
+type Aged struct {
+	Some bool
+	// Stage is a stills.Stage. Recurs says that the question is gathered at each still.
+	Stage  uint8
+	Recurs bool
+	// SinceStill is the age of the latest, or zero if there is none.
+	SinceStill time.Duration
 }
 
 // Dating is a past reading of the coordinator's clock, with what a replica needs to find that moment on its own.
@@ -141,6 +152,10 @@ type Report struct {
 	Respelt bool
 	// Refuted changes whenever this replica finds a limit or a rate false at one of the question's stations.
 	Refuted uint64
+	// Stage is the Open's, unless that is fresh. An older replica ignores it, and its report is then of no use.
+	// The others are as in a stills.Plight.
+	Stage                uint8
+	Periodic, AskedFresh bool
 }
 
 // Group is a partition's share of one set. The lists are empty unless they were asked for.
@@ -260,6 +275,8 @@ type Ask struct {
 	Left, Overtime time.Duration
 	// Floor is for a request with sampled_after: nothing counts that was measured longer ago than that.
 	Floor time.Duration
+	// One that is at a still only gathers, and gets no Reply.
+	Aged Aged
 }
 
 // Reply answers an Ask, or is the refusal to send if nothing Final comes in time. Its receiver owns it.

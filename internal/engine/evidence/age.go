@@ -15,7 +15,7 @@ const NoSample int64 = wire.Forever
 func (v *View) Dated(sensor int32) (interval.Interval, Basis, int64) {
 	if v.Known && v.sampleGroup.Kind == wire.Live {
 		have, _, from := v.live(sensor)
-		if v.use == Earlier {
+		if v.use != Fresh {
 			have, _, _ = v.At(sensor)
 		}
 		return have, Missing, from

@@ -87,6 +87,8 @@ type ProbeRequest struct {
 	Wait          time.Duration
 	// Copies is how many more of it leave with it, in case it is late. Only one that does not wait has any.
 	Copies uint8
+	// Past asks for nothing after Through. It needs level 2.
+	Past bool
 }
 
 // VouchRequest asks a sample group's station to speak in time for a deadline, unless it has since its frame Seq.
@@ -103,6 +105,8 @@ type Need struct {
 	SampleGroup, Stride int32
 	Sample              int64
 	Deadline            time.Duration
+	// Aged says that it would do without, if no fresh question wanted any.
+	Aged bool
 }
 
 // Lease is a standing order that a station was sent: to vouch unasked once in Every, unless that is zero.
@@ -137,6 +141,8 @@ type Asked struct {
 	Lowest   float64
 	// Age is how long the query had waited for its round, in a crowd. The policy looks for questions that come at regular times.
 	Age time.Duration
+	// AtStills says that Width is needed only at those, and Age is then that of the latest.
+	AtStills bool
 
 	// Question saves the server that made the note from looking it up.
 	Question *query.Question `msg:"-"`

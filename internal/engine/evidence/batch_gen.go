@@ -140,8 +140,8 @@ func (z *Arrival) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Asked) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Query)
 	o = msgp.AppendBool(o, z.SkipOutOfService)
 	o = msgp.AppendInt32(o, z.Set)
@@ -153,6 +153,7 @@ func (z *Asked) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Undercut)
 	o = msgp.AppendFloat64(o, z.Lowest)
 	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendBool(o, z.AtStills)
 	return
 }
 
@@ -253,6 +254,14 @@ func (z *Asked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AtStills, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtStills")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -267,7 +276,7 @@ func (z *Asked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Asked) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Int32Size + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Int32Size + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -567,12 +576,13 @@ func (z Moment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Need) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt32(o, z.SampleGroup)
 	o = msgp.AppendInt32(o, z.Stride)
 	o = msgp.AppendInt64(o, z.Sample)
 	o = msgp.AppendDuration(o, z.Deadline)
+	o = msgp.AppendBool(o, z.Aged)
 	return
 }
 
@@ -617,6 +627,14 @@ func (z *Need) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Aged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Aged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -631,7 +649,7 @@ func (z *Need) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Need) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.Int32Size + msgp.Int64Size + msgp.DurationSize
+	s = 1 + msgp.Int32Size + msgp.Int32Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -695,13 +713,14 @@ func (z *Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt32(o, z.Sensor)
 	o = msgp.AppendInt64(o, z.From)
 	o = msgp.AppendInt64(o, z.Through)
 	o = msgp.AppendDuration(o, z.Wait)
 	o = msgp.AppendUint8(o, z.Copies)
+	o = msgp.AppendBool(o, z.Past)
 	return
 }
 
@@ -754,6 +773,14 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Past, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Past")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -768,7 +795,7 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint8Size
+	s = 1 + msgp.Int32Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

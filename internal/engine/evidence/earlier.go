@@ -23,8 +23,8 @@ const (
 	Fresh Use = iota
 	// Earlier is for one that may be from before that.
 	Earlier
-	// Lasting is Fresh without the evidence that could expire before the instant does, so that it can be used as Earlier.
-	Lasting
+	// AtStill is Earlier without the evidence that could expire before the instant does.
+	AtStill
 )
 
 // For sets what At gives, to a reply that is made now.
@@ -35,9 +35,9 @@ func (v *View) atForUse(sensor int32) (interval.Interval, Basis, uint32) {
 	byRate := basis == Missing && v.sampleGroup.Kind == wire.Periodic
 	switch {
 	case seq == 0:
-	case v.use == Lasting && byRate:
+	case v.use == AtStill && byRate:
 		return v.Limits(sensor), Missing, 0
-	case v.use == Earlier:
+	default:
 		if troubled := v.store.Lag(sensor) == Unhealthy || v.now >= v.silentAt(); troubled || byRate {
 			present := v.store.View(v.store.sensors[sensor].SampleGroup, Instant{At: v.now})
 			fresh, _, freshSeq := present.proven(sensor)

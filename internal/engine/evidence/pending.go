@@ -27,6 +27,8 @@ type Probe struct {
 	SentAt         clock.Time
 	From, Through  int64
 	Sent, InFlight bool
+	// past says that it asked for nothing after Through.
+	past bool
 	// The probe before it left at EarlierAt, and asked from earlierFrom through earlierThrough, which count from From.
 	// It overtakes one that was still in flight.
 	overtakes                   bool
@@ -63,7 +65,7 @@ func (p *Probe) Skips(view *View) bool {
 
 // Covers reports whether the probe's reply speaks about an instant.
 func (p *Probe) Covers(view *View, instant clock.Time) bool {
-	return p.Sent && (p.Through >= view.Last || p.SentAt >= instant)
+	return p.Sent && (p.Through >= view.Last || p.SentAt >= instant && !p.past)
 }
 
 // join makes p cover whatever q does.
@@ -71,7 +73,7 @@ func (p *Probe) join(q *Probe) {
 	if !p.Sent {
 		*p = *q
 	}
-	p.SentAt, p.Through = max(p.SentAt, q.SentAt), max(p.Through, q.Through)
+	p.SentAt, p.Through, p.past = max(p.SentAt, q.SentAt), max(p.Through, q.Through), false
 }
 
 // Link is what a station has been asked for.
@@ -109,7 +111,7 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	}
 	p, sensor := &s.probes[r.Sensor], &s.sensors[r.Sensor]
 	process, asked := s.stations[s.StationOf(r.Sensor)].Process, at
-	if s.HoldsBackProbe(at, r.Sensor) {
+	if s.HoldsBackProbe(at, r.Sensor) || r.Past && p.Sent && p.Through > r.Through {
 		return false
 	}
 	if at = at.Add(r.Wait); p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry && p.SentAt <= at.Add(Slack) {
@@ -119,7 +121,7 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 		s.inFlight.add(asked, 1)
 	}
 	*p = Probe{
-		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
+		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true, past: r.Past,
 		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, EarlierAt: p.SentAt, earlierFrom: nearby(p.From - r.From), earlierThrough: nearby(p.Through - r.From),
 	}
 	if s.noteProbe(r.Sensor); process != nil {

@@ -103,7 +103,7 @@ func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 	if !g.Holds(station) {
 		return
 	}
-	probe := wire.Command{Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First), Probe: true, From: p.From, Through: p.Through}
+	probe := wire.Command{Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First), Probe: true, From: p.From, Through: p.Through, Past: p.Past}
 	if g.store.SampleGroup(g.store.Sensor(p.Sensor).SampleGroup).Kind == wire.Periodic {
 		probe.Terms = g.policy.Terms(now, p.Sensor, false)
 	}

@@ -55,6 +55,7 @@ type Front struct {
 	pacer        span.Pacer
 	window       span.Window
 	voices       span.Voices
+	stills       frontStills
 	replies      atomic.Uint64
 	// barrierAt is when a barrier was last asked for, or Never while the site's node has yet to hear of that.
 	barrierAt atomic.Int64
@@ -66,7 +67,8 @@ type Front struct {
 
 type siteState struct {
 	*deal.Vantage
-	budgets *node.Budgets
+	budgets   *node.Budgets
+	hasStills bool
 }
 
 // relayIndex takes the place of a coordinator's in the low byte of an id.
@@ -89,7 +91,7 @@ func NewFront(config FrontConfig) *Front {
 
 // SiteTurned is for the site's loop, after each turn of its node. The catalog is of the whole site, in the version that the node is using.
 func (f *Front) SiteTurned(now clock.Time, n *node.Node, catalog *query.Catalog) {
-	site := &siteState{n.Vantage(now), n.Budgets()}
+	site := &siteState{n.Vantage(now), n.Budgets(), n.HasStills()}
 	var last *deal.Vantage
 	if before := f.site.Load(); before != nil {
 		last = before.Vantage
@@ -100,6 +102,7 @@ func (f *Front) SiteTurned(now clock.Time, n *node.Node, catalog *query.Catalog)
 		f.relayed.startFinding(site.Vantage)
 		f.relay.Tick(now, site.Vantage)
 	})
+	f.passStill(now, site)
 }
 
 // withRelay gives the desk its replies only once the relay is free again, since that may take long.
@@ -119,6 +122,15 @@ func (f *Front) Ask(ticket uint64, ask node.Ask) bool {
 		return false
 	}
 	now := f.Now()
+	q := newQuery(now, site, ticket, ask)
+	if f.aged(now, site, q); q.Question == nil || len(q.Question.Parts) > 1 {
+		return f.coordinate(q)
+	}
+	f.withRelay(func() { f.relay.Ask(now, q) })
+	return true
+}
+
+func newQuery(now clock.Time, site *siteState, ticket uint64, ask node.Ask) *span.Query {
 	q := &span.Query{
 		Ticket: ticket, Request: ask.Request, Caller: deal.Caller{Client: ask.Client, Name: ask.Request.Client, Priority: ask.Priority, Budget: ask.Budget},
 		Arrived: now, Deadline: waiting.In(now, ask.Left, ask.Overtime), Met: site.Vantage, Floor: clock.Never,
@@ -126,15 +138,10 @@ func (f *Front) Ask(ticket uint64, ask node.Ask) bool {
 	if id := ask.Request.SampledAfter; id != "" {
 		q.Floor = min(now, site.MadeAt(id))
 	}
-	question := site.Catalog.Remembered(ask.Request.Query, ask.Request.SkipOutOfService)
-	if question != nil {
+	if question := site.Catalog.Remembered(ask.Request.Query, ask.Request.SkipOutOfService); question != nil {
 		q.Follow(site.Vantage, question, nil)
 	}
-	if question == nil || len(question.Parts) > 1 {
-		return f.coordinate(q)
-	}
-	f.withRelay(func() { f.relay.Ask(now, q) })
-	return true
+	return q
 }
 
 // coordinate keeps the last of three or more coordinators for queries with explain, since one of those can take a long turn.

@@ -14,6 +14,7 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 	if id := ask.Request.SampledAfter; id != "" {
 		sampledAfter = min(clock.NoLater(now, -ask.Waited), n.Vantage(now).MadeAt(id))
 	}
+	n.noteHabit(&ask)
 	n.planner.Ask(now, ticket, ask, sampledAfter)
 }
 

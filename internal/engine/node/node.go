@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/engine/node/keeper"
 	"halden.example/bracket/internal/engine/planner"
 	"halden.example/bracket/internal/engine/replica"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
@@ -108,6 +109,7 @@ type Node struct {
 	checkForOthers, checkForCaller clock.Time
 	gateway                        *gateway.Gateway
 	planner                        *planner.Planner
+	habits                         stills.Habits
 	// requests is this server's since its last batch.
 	requests evidence.Requests
 	// toldBytes is how many of FieldBytes its batches have told of.
@@ -352,6 +354,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if !n.Ready(now) && !r.InTouch(now, outOfTouch) {
 		touchedAt = -clock.Never
 	}
+	n.passStill()
 	n.planner.SetFramesWaiting(behind)
 	n.store.CheckCaches()
 	n.repriceBeside(func() { behind = n.planner.Tick(now, instant, touchedAt) || behind })

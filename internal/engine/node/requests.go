@@ -24,7 +24,7 @@ func (n *Node) actOnOwn() {
 	}
 	n.reprice()
 	for _, need := range n.requests.Needs {
-		n.gateway.Need(n.now, need)
+		n.need(need)
 	}
 	for i, probe := range n.requests.Probes {
 		n.prefetchProbes(n.requests.Probes[i:])
@@ -44,7 +44,7 @@ func (n *Node) actOnPeers(made evidence.Moment, r *evidence.Requests) {
 	n.takeNotes(r.Asked)
 	n.reprice()
 	for _, need := range r.Needs {
-		n.gateway.Need(n.now, need)
+		n.need(need)
 	}
 	for _, lease := range r.Leases {
 		n.store.NoteLease(at, lease)

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/budget"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
@@ -27,6 +28,8 @@ type Ask struct {
 	Budget float64
 	// Gathers says that nobody awaits the reply. Its evidence is for the queries that will look back to its instant.
 	Gathers bool
+	// Recurs says that its question is gathered at each still.
+	Recurs bool
 
 	question *query.Question
 	catalog  *query.Catalog
@@ -73,8 +76,7 @@ type waiter struct {
 	// survey takes the place of its lane's if it has a floor.
 	survey survey
 
-	// lookedBack says that the instants before it was sent have been tried.
-	lookedBack bool
+	stage stills.Stage
 
 	probed int
 	cost   float64
@@ -87,6 +89,9 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 	if !ask.inLetter {
 		ask.replies, ask.budgets = p.Out, p.Budgets
 	}
+	if ask.Gathers {
+		ask.replies = nobody{}
+	}
 	if p.pending >= maxPending || ask.Left <= 0 {
 		if p.find(&ask, p.catalog) == nil { // Otherwise the inventory has just changed, and the server's own timer replies.
 			ask.replies.Reply(ticket, ask.question.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
@@ -95,6 +100,7 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 	}
 	w := p.newWaiter(now, ask)
 	w.asker, w.ticket, w.floor = client{w}, ticket, sampledAfter
+	w.stage = stills.FirstStage(&ask.Request, ask.Gathers)
 	p.pending++
 	p.admit(now, w)
 }

@@ -71,7 +71,7 @@ func (c client) settledByLimits() bool { return c.w.question.SettledByLimits(c.w
 func (c client) decides() bool { return c.w.question.Decision != nil }
 
 func (c client) shapesDemand(r *round) bool {
-	return c.w.rounds == 0 && c.w.account.MayShape(r.instant.At, c.w.question.Key, r.lane.streamingCost)
+	return c.w.rounds == 0 && c.w.tellsDemand() && c.w.account.MayShape(r.instant.At, c.w.question.Key, r.lane.streamingCost)
 }
 
 // mayWait is false for a second try.

@@ -101,6 +101,7 @@ func (p *Planner) openDealt(now clock.Time, m Letter) {
 	if w.asker, w.dealt, w.notBefore = (coordinator{d}), d, w.arrived; open.Floored {
 		w.floor = clock.NoLater(d.instant.Latest, -open.Floor)
 	}
+	p.takeAged(w, m)
 	p.opened[m.Round] = w
 	p.pending++
 	if d.shed = p.pending > maxPending; d.shed || w.Ended(now) || d.instant.Latest < d.instant.Earliest {

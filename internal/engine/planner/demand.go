@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/model/query"
 )
 
@@ -20,6 +21,9 @@ type notes struct{ *shared }
 
 func (n *notes) note(w *waiter, g *group, asked evidence.Asked) {
 	asked.Query, asked.SkipOutOfService, asked.Set, asked.Question = w.Request.Query, w.Request.SkipOutOfService, int32(g.index), w.question
+	if asked.AtStills = w.stage == stills.AtStill; asked.AtStills && asked.Deadline > 0 {
+		asked.Age, asked.Deadline = n.tickedAt.Sub(n.still), max(asked.Deadline, stills.Deadline)
+	}
 	n.requests.Asked = append(n.requests.Asked, asked)
 }
 

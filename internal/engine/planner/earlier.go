@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
@@ -13,7 +14,7 @@ import (
 )
 
 // A query with an age first has a round that looks back. That reads a few earlier instants, answers whoever one of them meets, and
-// asks the field for nothing. The others then start again as fresh queries. It needs its barrier like any round, since it must
+// asks the field for nothing. The others then start again at their next stage. It needs its barrier like any round, since it must
 // allow for all that has been acknowledged, or used by any server.
 
 // A lane keeps the instant that last answered it for keepInstant, before it looks for a later one.
@@ -40,13 +41,11 @@ type earlierPart struct {
 
 // use is what the waiter's next round reads the evidence for.
 func (w *waiter) use() evidence.Use {
-	switch {
-	case w.dealt != nil:
-		return evidence.Fresh
-	case w.Gathers:
-		return evidence.Lasting
-	case w.Request.MaxAgeMs > 0 && !w.lookedBack:
+	switch w.stage {
+	case stills.LookingBack:
 		return evidence.Earlier
+	case stills.AtStill:
+		return evidence.AtStill
 	}
 	return evidence.Fresh
 }
@@ -65,13 +64,14 @@ func (p *Planner) lookBack(now clock.Time, r *round) {
 	for i, layout := range l.layouts {
 		layout.used, r.groups[i] = now, group{layout: layout, index: i, partLists: p.spares.take(layout)}
 	}
-	for _, w := range r.waiters {
-		w.lookedBack = true
-	}
 	if r.dealt != nil {
-		r.waiters[0].rounds++
+		r.waiters[0].rounds, r.needsNoted = 1, true
 		p.readAt(now, r, r.instant.At)
 	} else {
+		plight := p.plightIn(now, l)
+		for _, w := range r.waiters {
+			w.stage = plight.Next(now, &w.Request)
+		}
 		p.findEarlier(now, r)
 	}
 	p.advance(now, r, true)
@@ -103,6 +103,10 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 		p.readAt(now, r, best)
 	}
 	p.sendOn(now, r, func(w *waiter) bool { return most == 0 || !w.met(r) })
+	// Beside fresh queries, it depends on the bands of every sample as they do.
+	for i := 0; i < len(r.groups) && len(r.waiters) > 0 && r.waiters[0].stage <= stills.BesideFresh; i++ {
+		p.notes.noteDemand(r, &r.groups[i])
+	}
 }
 
 // oldestFor is the earliest instant that all the waiters allow.
@@ -145,7 +149,7 @@ func (p *Planner) readAt(now clock.Time, r *round, at clock.Time) (met int) {
 	return met
 }
 
-// sendOn has some of a round's waiters start again as fresh queries.
+// sendOn has some of a round's waiters start again at their next stage.
 func (p *Planner) sendOn(now clock.Time, r *round, leaves func(*waiter) bool) {
 	var leaving []*waiter
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
@@ -156,6 +160,13 @@ func (p *Planner) sendOn(now clock.Time, r *round, leaves func(*waiter) bool) {
 		return false
 	})
 	for _, w := range leaving {
+		if w.Gathers {
+			p.leaveToFallback(w)
+			continue
+		}
+		if w.stage == stills.AtStill {
+			w.notBefore = max(w.notBefore, stills.Awaited(now, p.still, w.ReplyBy.Sub(now)))
+		}
 		p.enqueue(now, w)
 	}
 	r.dropWaiters(func(*waiter) {})
@@ -163,25 +174,31 @@ func (p *Planner) sendOn(now clock.Time, r *round, leaves func(*waiter) bool) {
 
 // advanceBack is advance for a round that looks back. It ends the round, unless that awaits a check of the clock or is a coordinator's.
 func (p *Planner) advanceBack(now clock.Time, r *round, changed bool) {
-	switch replier := (replier{Planner: p, now: now, round: r}); {
+	switch {
 	case r.unchecked:
 		p.refuseUnchecked(now, r)
 	case r.dealt != nil:
 		p.settle(now, r, true)
 		p.report(now, r, changed)
 	default:
-		r.dropWaiters(func(w *waiter) {
-			if !w.met(r) {
-				return
-			}
-			if reply := replier.reply(w, false); reply != nil {
-				waiting.DateEarlier(reply, w.arrived, r.instant.At)
-				p.send(w, reply, r.instant.At)
-			}
-		})
+		p.answerMet(now, r)
 		p.sendOn(now, r, func(*waiter) bool { return true })
 	}
 	r.took, r.nextLook = p.shares.charge(p.Stopwatch(), r.payers), min(r.replyBy, now.Add(evidence.Slack))
+}
+
+func (p *Planner) answerMet(now clock.Time, r *round) {
+	replier := replier{Planner: p, now: now, round: r}
+	r.dropWaiters(func(w *waiter) {
+		if !w.met(r) {
+			return
+		}
+		if reply := replier.reply(w, false); reply != nil {
+			if p.send(w, reply, r.instant.At); r.atStill() {
+				r.lane.layouts[0].answeredAt = r.instant.At
+			}
+		}
+	})
 }
 
 // readEarlier adds a part to a round that looks back. No probe will follow, so each term counts as settled.

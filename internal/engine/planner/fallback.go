@@ -16,7 +16,7 @@ const listingWork = 5
 func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
 	replier := replier{Planner: p, now: now, round: r}
 	for _, w := range r.waiters {
-		if !w.fallbacks.Due(now, changed) || r.unchecked {
+		if !w.fallbacks.Due(now, changed) || r.unchecked || r.atStill() {
 			continue
 		}
 		var gap time.Duration

@@ -77,7 +77,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		sensor := members[bits.TrailingZeros32(unread)]
 		have, basis, held := s.View.Held(sensor)
 		sample := s.View.Last
-		if !held || r.lane.floored {
+		if !held || r.lane.withholds() {
 			have, basis, sample = s.Dated(sensor)
 		}
 		oldest = min(oldest, sample)
@@ -205,10 +205,10 @@ func (rd *reader) need(r *round, sampleGroup, stride int32, sample int64, began 
 	if r.needsNoted {
 		return
 	}
-	wanted := evidence.Need{SampleGroup: sampleGroup, Stride: stride, Sample: sample, Deadline: r.outlook().VouchDeadline(began)}
+	wanted := evidence.Need{SampleGroup: sampleGroup, Stride: stride, Sample: sample, Deadline: r.outlook().VouchDeadline(began), Aged: r.besideFresh}
 	last := &rd.needs[sampleGroup]
 	if last.Stride != 0 && wanted.Sample == last.Sample {
-		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline {
+		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline && (wanted.Aged || !last.Aged) {
 			return
 		}
 		wanted.Stride, wanted.Deadline = min(wanted.Stride, last.Stride), min(wanted.Deadline, last.Deadline)

@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/planner/ondemand"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
@@ -84,7 +85,9 @@ type shared struct {
 	requests  *evidence.Requests
 	// tickedAt is the time of this tick. The now of a step that has paused is earlier.
 	tickedAt clock.Time
-	crowd    crowd
+	// still is the latest that this server knows of.
+	still clock.Time
+	crowd crowd
 	pieces
 }
 
@@ -123,6 +126,7 @@ type Planner struct {
 	behind bool
 	// opened is the coordinators' rounds. One that has ended is kept a while, so that a repeated message does not begin it again.
 	opened map[deal.Round]*waiter
+	pins   map[pinName]pin
 	// wholes says until when each query is in hand that came whole in a Letter.
 	wholes map[deal.Round]clock.Time
 	// unfound is the waiters whose sensors are being found elsewhere.
@@ -151,7 +155,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 	if config.Stretched == nil {
 		config.Stretched = func() *query.Stretched { return nil }
 	}
-	s := &shared{tickedAt: -clock.Never, requests: config.Requests, crowd: newCrowd(config.Crowd), confirmed: evidence.Instant{At: -clock.Never}}
+	s := &shared{tickedAt: -clock.Never, still: stills.None, requests: config.Requests, crowd: newCrowd(config.Crowd), confirmed: evidence.Instant{At: -clock.Never}}
 	rd, prober := &reader{shared: s, layouts: map[string]*layout{}}, &Prober{shared: s}
 	tg := &tightener{
 		shared: s, reader: rd, prober: prober, mover: &mover{s, rd}, chooser: &chooser{shared: s, reader: rd, prober: prober},
@@ -161,7 +165,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		shared: s, reader: rd, mover: tg.mover, notes: tg.notes, Budgets: new(budget.Accounts), tightener: tg, Prober: prober, Ahead: ondemand.NewAhead(tg),
 		Config: config, catalog: catalog, findingLeft: findingTime, checked: evidence.Instant{At: clock.Never},
 		cleanups: -clock.Never, backlog: backlog{screenAllAt: -clock.Never}, edit: edit{at: -clock.Never},
-		lanes: map[laneKey]*lane{}, longest: map[string]*lane{}, opened: map[deal.Round]*waiter{}, wholes: map[deal.Round]clock.Time{}, shares: shares{used: map[caller]*share{}},
+		lanes: map[laneKey]*lane{}, longest: map[string]*lane{}, opened: map[deal.Round]*waiter{}, pins: map[pinName]pin{}, wholes: map[deal.Round]clock.Time{}, shares: shares{used: map[caller]*share{}},
 	}
 	s.endPiece, s.pieceSize = p.pauseIfDue, p.piece()
 	return p

@@ -22,6 +22,8 @@ type Prober struct {
 	// sent counts the probes. A step that has paused finds those of other rounds added.
 	sent  int
 	views probeViews
+	// atStill says that the plan being sent is for one, so that its probes may ask about that alone.
+	atStill bool
 }
 
 // probeViews is the last probe's. They serve the next of its sample group, until the next tick.
@@ -66,7 +68,9 @@ func (pr *Prober) probeAfter(now clock.Time, instant evidence.Instant, sensor in
 	}
 	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
 	// A lone server's round allows for more lost time than a barrier does, so its instant may be in a later sample still.
-	if last := pr.store.Probe(sensor); last.Sent && last.Through >= request.Through {
+	if pr.atStill && then.Last < request.Through && then.MayAskPast(sensor) {
+		request.Through, request.Past = then.Last, true
+	} else if last := pr.store.Probe(sensor); last.Sent && last.Through >= request.Through {
 		request.Through = max(current.Last, then.Last)
 	} else if current.Doubt < smallDoubt {
 		request.Through = current.Last

@@ -3,6 +3,7 @@ package planner
 import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
@@ -101,5 +102,9 @@ func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 // bounds is w's reply as far as the tallies give it.
 func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 	r := p.round
-	return waiting.Reply(max(p.now, p.tickedAt), w.goal(), r.lane.Arithmetic, over, func(set int) waiting.Result { return w.result(r, &r.groups[set]) })
+	reply := waiting.Reply(max(p.now, p.tickedAt), w.goal(), r.lane.Arithmetic, over, func(set int) waiting.Result { return w.result(r, &r.groups[set]) })
+	if r.lane.use != evidence.Fresh {
+		waiting.DateEarlier(reply, w.arrived, r.instant.At)
+	}
+	return reply
 }

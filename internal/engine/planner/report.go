@@ -52,6 +52,7 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 	}
 	report.Cold = 2*slowParts > r.lane.parts
 	report.Later, report.Strain = d.proposed.Sub(r.instant.At), d.strain+strainOf(p.Stopwatch().Sub(p.shares.charged))
+	p.reportAged(now, r, report)
 	if witness, ok := r.witness.(ReportWitness); ok {
 		witness.Reported(report)
 	}

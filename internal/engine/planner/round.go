@@ -82,6 +82,10 @@ type round struct {
 	witness    Witness
 	// leisure is how long after its instant it may wait, to save field cost.
 	leisure time.Duration
+	// patient says that its question is gathered at its instant, so that lapses will be heard of in time.
+	patient bool
+	// besideFresh says that the freshest of its waiters is at that stage.
+	besideFresh bool
 	// short says that some waiter has a short deadline.
 	short bool
 	// samplesEnd is about when the samples that are current at sampledFor begin to end.
@@ -95,7 +99,7 @@ func (r *round) outlook() prospect.Round {
 	l := r.lane
 	return prospect.Round{
 		Instant: r.instant, Deadline: l.deadline, Slowest: l.slowest, FirstReplyBy: r.replyBy, ReplyBy: r.lastReplyBy,
-		Floor: r.floor, Floored: l.floored, Use: l.use, Large: l.parts > manyParts, Paced: r.paced, Rereads: r.rereads, Resent: r.resent,
+		Floor: r.floor, Floored: l.floored, Use: l.use, Patient: r.patient, Large: l.parts > manyParts, Paced: r.paced, Rereads: r.rereads, Resent: r.resent,
 		Apart: r.apart, Overtime: r.lastWaitBy.Sub(r.lastReplyBy),
 	}
 }
@@ -133,6 +137,9 @@ func (p *Planner) firstLook(now clock.Time, r *round) {
 		return
 	}
 	p.Prober.countUnheard(now, r)
+	if p.beginAged(now, r); len(r.waiters) == 0 {
+		return
+	}
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At, retalliedAt: clock.Never, weighAgainAt: clock.Never}
@@ -224,7 +231,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 		p.advanceBack(now, r, changed)
 		return
 	}
-	if changed || now >= r.replyBy {
+	if changed || now >= r.replyBy || r.mustLeaveStill(now) {
 		p.settle(now, r, false)
 	}
 	for i := 0; changed && r.lane.floored && len(r.waiters) > 0 && i < len(r.groups); i++ {
@@ -323,6 +330,9 @@ func (r *round) waiting(now clock.Time) bool {
 func (p *Planner) settle(now clock.Time, r *round, final bool) {
 	if r.unchecked {
 		p.refuseUnchecked(now, r)
+		return
+	} else if r.atStill() {
+		p.settleAtStill(now, r, final)
 		return
 	}
 	replier := replier{Planner: p, now: now, round: r}

@@ -120,6 +120,8 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 	pace := prospect.PaceOf(len(probes), r.replyBy.Sub(now)-prospect.BatchTime(g.slowest))
 	r.paced = r.paced || pace.Overlong
 	r.probed = slices.Grow(r.probed, len(probes))
+	tg.prober.atStill = r.lane.use == evidence.AtStill
+	defer func() { tg.prober.atStill = false }()
 	hurries := tg.crowd.present && r.short && len(probes) <= hurriedProbes
 	for i, c := range probes {
 		last := tg.store.Probe(c.Sensor)

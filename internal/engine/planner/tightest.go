@@ -10,7 +10,7 @@ import (
 
 // keepTightest is for a round that is about to move. One that moves before it has gathered anything has nothing to lose.
 func (p *Planner) keepTightest(now clock.Time, r *round) {
-	if !slices.ContainsFunc(r.groups, func(g group) bool { return g.total.Spent > 0 }) {
+	if r.atStill() || !slices.ContainsFunc(r.groups, func(g group) bool { return g.total.Spent > 0 }) {
 		return
 	}
 	replier := replier{Planner: p, now: now, round: r}

@@ -3,6 +3,7 @@ package planner
 import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -22,6 +23,8 @@ func (p *Planner) askWhole(now clock.Time, m Letter) {
 	if ask.replies = (&whole{p.wholes, m.Round, m.Arrived, m.Answer}); ask.Request.SampledAfter != "" {
 		floor = min(m.Arrived, clock.NoLater(m.Arrived, -m.Ask.Floor))
 	}
+	p.takeStill(m.Arrived, m.Ask.Aged)
+	ask.Recurs, ask.Gathers = m.Ask.Aged.Recurs, stills.Stage(m.Ask.Aged.Stage) == stills.AtStill
 	p.wholes[m.Round] = now.Add(ask.Left + ask.Overtime)
 	p.Ask(now, 0, ask, floor)
 }

@@ -28,6 +28,8 @@ type Round struct {
 	Floor   clock.Time
 	Floored bool
 	Use     evidence.Use
+	// Patient says that a promise may be counted on until its vouch, though no time may then be left to probe.
+	Patient bool
 	// Large says that some slow sensor is always missing, so that few are waited for.
 	Large bool
 	// Paced says that it has sent a plan too large to leave in time.

@@ -89,7 +89,7 @@ func (s *Setting) countedOnUntil(state *evidence.Sensor) clock.Time {
 	switch {
 	case !s.View.Known:
 		return -clock.Never
-	case s.View.Last <= s.Store.Expected(state).PushUntil || !s.mayFit(state):
+	case s.Patient || s.View.Last <= s.Store.Expected(state).PushUntil || !s.mayFit(state):
 		return clock.Never
 	case s.Store.QueueWait(s.Now, s.Station.Process) > 0: // A probe's reply would wait behind the vouch.
 		return clock.Never

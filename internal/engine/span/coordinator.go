@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
 )
@@ -37,6 +38,8 @@ type Coordinator struct {
 	warm map[uint64]bool
 	// full has the callers for whom the window has had no room in this tick.
 	full map[deal.Caller]bool
+	// answered has the instant that last answered each question that is asked with an age.
+	answered map[string]clock.Time
 	// selections lasts until the next cleanup.
 	selections *selections
 }
@@ -45,7 +48,7 @@ type Coordinator struct {
 func New(id uint64, self int, server Server, pacer *Pacer) *Coordinator {
 	return &Coordinator{
 		Window: new(Window), full: map[deal.Caller]bool{}, server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
-		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never, warm: map[uint64]bool{}, selections: newSelections(),
+		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, answered: map[string]clock.Time{}, cleanup: -clock.Never, warm: map[uint64]bool{}, selections: newSelections(),
 	}
 }
 
@@ -117,6 +120,7 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 	if now >= c.cleanup {
 		c.cleanup, c.selections = now.Add(time.Second), newSelections()
 		c.Window.forget(now)
+		maps.DeleteFunc(c.answered, func(_ string, at clock.Time) bool { return now.Sub(at) > keptFor })
 		maps.DeleteFunc(c.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	}
 }
@@ -163,7 +167,7 @@ func (c *Coordinator) openLane(now clock.Time, l *lane) {
 		case !c.site.InTouch || now >= q.LastBy || !admitted && q.ReplyBy.Sub(now) < q.deadline()/2:
 			c.giveUp(now, q)
 		// Only a barrier shows how much of a query's age this clock may have missed.
-		case !admitted || c.site.Confirmed.At == -clock.Never || q.age() > 0 && !confirmed:
+		case !admitted || c.site.Confirmed.At == -clock.Never || (q.age() > 0 || !q.Stage.Fresh()) && !confirmed:
 			return false
 		default:
 			if waiters = append(waiters, q); c.instantFor(now, l, q) > instant {
@@ -183,6 +187,9 @@ func (c *Coordinator) openLane(now clock.Time, l *lane) {
 
 // instantFor is the earliest that suits a query, since slow sensors have had the longest to tell of that.
 func (c *Coordinator) instantFor(now clock.Time, l *lane, q *Query) clock.Time {
+	if !q.Stage.Fresh() {
+		return c.earlierFor(now, q)
+	}
 	at := min(q.Arrived, clock.NoLater(q.Arrived, c.site.Confirmed.Hidden-q.age()))
 	if q.Floor != clock.Never {
 		if at = q.Arrived; l.sampledAt(q) < q.ReplyBy {
@@ -221,6 +228,9 @@ func (c *Coordinator) close(r *round) {
 
 // giveUp is for a query that can have no further round.
 func (c *Coordinator) giveUp(now clock.Time, q *Query) {
+	if q.Gathers {
+		return
+	}
 	if q.earlier.Reply == nil {
 		c.server.Reply(q, nil, clock.Never)
 	} else {
@@ -262,10 +272,14 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 	if r.joined && r.passed && changed || now >= r.replyBy || !c.site.InTouch {
 		c.settle(now, r, !c.site.InTouch)
 	}
-	if len(r.waiters) > 0 && r.joined && (changed || now >= r.nextDeal) {
+	if len(r.waiters) > 0 && r.joined && (changed || now >= r.nextDeal) && r.lane.stage != stills.LookingBack {
 		moved = c.proceed(now, r)
 	}
-	c.leaveFallbacks(now, r, changed)
+	if r.lane.stage.Fresh() {
+		c.leaveFallbacks(now, r, changed)
+	} else {
+		c.leaveEarlier(now, r)
+	}
 	for i := 0; i < len(r.shares) && len(r.waiters) > 0 && !r.overdrawn; i++ {
 		r.shares[i].speak(now, r, c)
 	}
@@ -285,7 +299,7 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 		return nil
 	}
 	r.bill()
-	for i := 0; i < len(r.waiters) && r.passed; i++ {
+	for i := 0; i < len(r.waiters) && r.passed && r.lane.stage.Fresh(); i++ {
 		c.keepTightest(now, r, r.waiters[i])
 	}
 	moved = c.open(now, r.lane, r.waiters, next, r.dating)
@@ -298,6 +312,10 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 
 // settle replies to every waiter that is met or out of time, and with final to all the others too.
 func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
+	if !r.lane.stage.Fresh() {
+		c.settleEarlier(now, r, final)
+		return
+	}
 	r.dropWaiters(func(q *Query) bool {
 		over, spare := now >= q.ReplyBy, now < q.LastBy && c.site.InTouch
 		switch {
@@ -307,6 +325,9 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 			return true
 		case over || final || r.meets(q):
 			reply, instant := c.tightest(now, r, q)
+			if reply.Status == api.Answer {
+				c.noteAnswer(r)
+			}
 			if reply.Status == api.Answer || final || !spare || r.gathered() && r.narrowest == nil {
 				q.send(c.site, c.server, reply, instant)
 				return true

@@ -35,12 +35,13 @@ type laneKey struct {
 	floor clock.Time
 	// A round that limits would settle waits for sensors that were never heard, and a verdict waits longer. Other queries need not.
 	settledByLimits, verdict bool
+	agedKey
 }
 
 func keyOf(q *Query) laneKey {
 	key := laneKey{
 		question: q.Question.Key, catalog: q.Catalog, deadlineMs: q.Request.DeadlineMs, ageClass: int(8 * q.age() / q.deadline()),
-		explain: q.Request.Explain, list: q.Request.List, floor: q.Floor, settledByLimits: q.Question.SettledByLimits(q.Request.Accuracy),
+		explain: q.Request.Explain, list: q.Request.List, floor: q.Floor, settledByLimits: q.Question.SettledByLimits(q.Request.Accuracy), agedKey: q.agedKey(),
 	}
 	if key.verdict = key.settledByLimits && q.Question.Decision != nil; q.detailed() || q.Caller.Budget > 0 {
 		key.caller = q.Caller
@@ -51,6 +52,7 @@ func keyOf(q *Query) laneKey {
 // lane is the queries that ask one question with one deadline. Those that wait together share a round.
 type lane struct {
 	tally.Arithmetic
+	agedKey
 	// placeOf has each partition's place in parts.
 	parts   []lanePart
 	placeOf map[uint64]int
@@ -85,7 +87,7 @@ type place struct{ part, group int }
 
 func newLane(now clock.Time, q *Query) *lane {
 	l := &lane{
-		Arithmetic: tally.ArithmeticOf(q.Question), placeOf: map[uint64]int{},
+		Arithmetic: tally.ArithmeticOf(q.Question), agedKey: q.agedKey(), placeOf: map[uint64]int{},
 		places: make([][]place, len(q.Question.Sets)), nextRound: now, probedAt: -clock.Never,
 	}
 	for i, p := range q.parts() {

@@ -46,6 +46,7 @@ type Query struct {
 	waiting.Deadline
 	// Floor is Never, or else nothing that was measured before it may be used.
 	Floor clock.Time
+	Aged
 
 	// Question is resolved in Catalog, which is of the whole site. Both are nil until Follow has been called.
 	Catalog  *query.Catalog

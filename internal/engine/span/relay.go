@@ -77,7 +77,7 @@ func (r *Relay) Ask(now clock.Time, q *Query) {
 		return
 	}
 	to := servers[0]
-	ask := &deal.Ask{Request: q.Request, Caller: q.Caller, Left: q.ReplyBy.Sub(now), Overtime: q.LastBy.Sub(q.ReplyBy)}
+	ask := &deal.Ask{Request: q.Request, Caller: q.Caller, Left: q.ReplyBy.Sub(now), Overtime: q.LastBy.Sub(q.ReplyBy), Aged: q.told(now)}
 	if to != r.self {
 		ask.Left -= r.trip(to) + handOver
 	}

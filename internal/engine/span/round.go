@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
@@ -90,7 +91,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 		Query: first.Request.Query, SkipOutOfService: first.Request.SkipOutOfService, InventoryVersion: r.Question.InventoryVersion,
 		Caller: first.Caller, Deadline: first.deadline(), Within: deal.NoAccuracy, Percent: deal.NoAccuracy,
 		Explain: first.Request.Explain, List: first.Request.List, SettledByLimits: first.Question.SettledByLimits(first.Request.Accuracy),
-		Respelt: first.Question.Respelt,
+		Respelt: first.Question.Respelt, Aged: r.told(now),
 	}
 	if now < l.probedAt.Add(idleLife) {
 		r.open.OffersFor = 1
@@ -113,7 +114,7 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 	}
 	r.shares, r.groups, r.payer = make([]share, len(l.parts)), make([]group, len(l.places)), first
 	for i := range r.shares {
-		r.shares[i] = share{lanePart: &l.parts[i], respelt: r.open.Respelt}
+		r.shares[i] = share{lanePart: &l.parts[i], respelt: r.open.Respelt, stage: uint8(l.stage)}
 		r.shares[i].begin(now, ro, server.Servers(l.parts[i].Partition), r.open.FirstTarget())
 	}
 }
@@ -206,7 +207,7 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 		r.joinDecimals(i)
 		r.groups[i].reachable = r.joinReachable(i)
 	}
-	if !r.joined {
+	if !r.joined && r.lane.stage != stills.LookingBack {
 		r.shareDemand(server)
 	}
 	r.joined, r.changed, r.blame = true, false, nil

@@ -10,8 +10,9 @@ import (
 // share is a round's talk with one partition.
 type share struct {
 	*lanePart
-	// respelt is that of the round's Open.
+	// respelt and stage are what a report must echo of the round's Open.
 	respelt bool
+	stage   uint8
 	// report is the latest, or nil. source is the replica that gave it, and present the one that is being asked.
 	report          *deal.Report
 	replicas        []replica
@@ -81,7 +82,7 @@ func (s *share) take(now clock.Time, server int, m *deal.Message) bool {
 		return false
 	}
 	sameSensors := report.InventoryVersion == s.Question.InventoryVersion && report.Respelt == s.respelt && len(report.Groups) == len(s.Groups)
-	if from.void = report.Void || !sameSensors; from.void {
+	if from.void = report.Void || !sameSensors || report.Stage != s.stage; from.void {
 		from.number, s.shed = report.Number, s.shed || report.Shed && from == s.present
 		return false
 	}

@@ -159,7 +159,7 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 	}
 	m.unsampled.withholdEarlier(r)
 	if m.seq = r.Seq; !m.carried() {
-		m.promise, m.offer, m.through, m.told = r.Promise, wire.Promise{}, r.Sample, r.Sample
+		m.promise, m.offer, m.through, m.told = r.Promise, wire.Promise{}, r.Sample+r.HeldFor, r.Sample
 		m.follow(m.newest)
 	}
 	r.Promise, m.promiseChanged = m.promise, false

@@ -140,6 +140,11 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 			if !c.Probe || !s.wantsRead(m, &c, sampling) {
 				continue
 			}
+		case c.Probe && c.Past && c.Through < sampling.Sample(m.period) && !m.linked && !m.carried():
+			if m.repeats(&c, sampling) && probed != int(c.Sensor) {
+				continue
+			}
+			probed = int(c.Sensor)
 		case c.Probe:
 			current := sampling.Sample(m.period)
 			if c.From > current+1 {

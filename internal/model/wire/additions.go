@@ -11,7 +11,7 @@ var (
 	upAdditions    = additions[Up]{upPartition}
 	downAdditions  = additions[Down]{downPartition, terseness, sharedClock}
 	frameAdditions = additions[Frame]{excusedJumps, measuredTimes, readMargins}
-	orderAdditions = additions[Order]{redirection, firstSpeaker}
+	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes}
 )
 
 var sharedClock = addition[Down]{
@@ -26,6 +26,18 @@ var firstSpeaker = addition[Order]{
 	isIn: func(o Order) bool { return o.First },
 	code: func(c *coder, o Order) Order {
 		o.First = c.bit(o.First)
+		return o
+	},
+}
+
+var pastProbes = addition[Order]{
+	isIn: func(o Order) bool { return slices.ContainsFunc(o.Commands, func(c Command) bool { return c.Past }) },
+	code: func(c *coder, o Order) Order {
+		for i := range o.Commands {
+			if past := c.bit(o.Commands[i].Past); c.reading {
+				o.Commands[i].Past = past
+			}
+		}
 		return o
 	},
 }

@@ -103,7 +103,7 @@ func dropUnused(message any) {
 			m.From, m.Through = 0, 0
 		}
 	case *Report:
-		m.Skipped = 0 // No value here is NaN.
+		m.Skipped, m.HeldFor = 0, 0 // No value here is NaN, and a station passes on no HeldFor.
 	case *Terms:
 		if m.Rule == Unchanged {
 			*m = Terms{Rule: Unchanged}

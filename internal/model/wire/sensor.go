@@ -26,6 +26,8 @@ type Report struct {
 	RateBroken bool
 	// Margin is how many samples early a Live sensor's Sample is, only so that its rate widens the value enough.
 	Margin uint64
+	// HeldFor is how many samples after Sample the promise has held. It is only for the station, in the reply to a Past probe.
+	HeldFor int64
 }
 
 // Command is the server's half of a contact: a probe, or the acknowledgement of a push.
@@ -34,7 +36,9 @@ type Command struct {
 	// Probe asks for samples From to Through, and any later ones that have been taken.
 	Probe         bool
 	From, Through int64
-	Terms         Terms
+	// Past asks for nothing after Through. A station or a sensor may ignore that.
+	Past  bool
+	Terms Terms
 	// Offer, in an acknowledgement, replaces the promise of the push that it acknowledges.
 	Offer Promise
 }

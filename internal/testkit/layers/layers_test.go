@@ -22,7 +22,7 @@ var (
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
 		"internal/model/breach", "internal/model/interval", "internal/model/query", "internal/model/rank", "internal/model/shape", "internal/base/chores", "internal/base/prefetch", "internal/base/sparse",
-		"internal/engine/evidence", "internal/engine/flow", "internal/engine/cover", "internal/engine/tally", "internal/engine/deal", "internal/engine/span", "internal/engine/waiting", "internal/engine/prospect", "internal/engine/budget", "internal/engine/replica", "internal/engine/demand", "internal/engine/gateway", "internal/engine/planner",
+		"internal/engine/evidence", "internal/engine/flow", "internal/engine/cover", "internal/engine/tally", "internal/engine/deal", "internal/engine/span", "internal/engine/waiting", "internal/engine/stills", "internal/engine/prospect", "internal/engine/budget", "internal/engine/replica", "internal/engine/demand", "internal/engine/gateway", "internal/engine/planner",
 		"internal/engine/node", "internal/engine/host", "internal/engine/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/mqtt", "internal/field/hub", "internal/model/sensorwire", "internal/field/station", "internal/field/device/ledger", "internal/server/publish/board",
 	}
 	vocabulary = []string{"api", "internal/model/clock", "internal/base/contain", "internal/model/wire", "internal/model/inventory"}
@@ -106,16 +106,17 @@ var layers = map[string][]string{
 	"internal/engine/cover":            nil,
 	"internal/engine/tally":            nil,
 	"internal/engine/deal":             {"internal/engine/tally"},
-	"internal/engine/span":             {"internal/engine/deal", "internal/engine/tally"},
+	"internal/engine/stills":           {"internal/engine/deal", "internal/engine/tally"},
+	"internal/engine/span":             {"internal/engine/deal", "internal/engine/stills", "internal/engine/tally"},
 	"internal/engine/replica":          {"internal/engine/evidence"},
 	"internal/engine/prospect":         {"internal/engine/evidence"},
 	"internal/engine/budget":           {"internal/engine/evidence"},
 	"internal/engine/demand":           {"internal/engine/evidence", "internal/engine/prospect"},
 	"internal/engine/gateway":          {"internal/engine/evidence", "internal/engine/prospect", "internal/engine/demand"},
-	"internal/engine/planner":          {"internal/engine/budget", "internal/engine/deal", "internal/engine/evidence", "internal/engine/cover", "internal/engine/tally", "internal/engine/prospect"},
+	"internal/engine/planner":          {"internal/engine/budget", "internal/engine/deal", "internal/engine/stills", "internal/engine/evidence", "internal/engine/cover", "internal/engine/tally", "internal/engine/prospect"},
 	"internal/engine/planner/ondemand": {"internal/engine/evidence", "internal/engine/cover", "internal/engine/tally", "internal/engine/prospect"},
-	"internal/engine/node":             {"internal/engine/budget", "internal/engine/deal", "internal/engine/evidence", "internal/engine/replica", "internal/engine/demand", "internal/engine/gateway", "internal/engine/planner"},
-	"internal/engine/host":             {"internal/engine/budget", "internal/engine/deal", "internal/engine/span", "internal/engine/replica", "internal/engine/node", "internal/cluster"},
+	"internal/engine/node":             {"internal/engine/budget", "internal/engine/deal", "internal/engine/stills", "internal/engine/evidence", "internal/engine/replica", "internal/engine/demand", "internal/engine/gateway", "internal/engine/planner"},
+	"internal/engine/host":             {"internal/engine/budget", "internal/engine/deal", "internal/engine/stills", "internal/engine/span", "internal/engine/replica", "internal/engine/node", "internal/cluster"},
 	"internal/cluster":                 nil,
 	"internal/field":                   nil,
 }

@@ -49,8 +49,8 @@ type account struct {
 	drawn bool
 	// regrow says that a frequent question rests on a promise that was only a guess.
 	regrow bool
-	// asked is the hazard of a question in a sample.
-	asked total
+	// asked is the hazard of a question in a sample, and askedAtStills the part of that which no push would serve.
+	asked, askedAtStills total
 	// The demands are expected to last until wantedUntil, and those that could not wait for a probe until hurriedUntil.
 	wantedUntil, hurriedUntil clock.Time
 	// surcharge is what a push adds to the cost of its station's vouch, which then cannot be priced by this sensor.

@@ -64,6 +64,8 @@ type key struct {
 	// ranks says that a min or a max stands for a question with this rank.
 	ranks bool
 	rank  query.Rank
+	// atStills says that all such demands are asked together, and nothing is heard of their members in between.
+	atStills bool
 }
 
 func keyOf(q *query.Question, set *query.Set, width float64) key {
@@ -90,7 +92,11 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 	}
 	if q.Aggregate != query.Count {
 		// Thresholds must be noted in order, so only other demand is dated by its query's arrival.
-		p.note(now.Add(-min(max(asked.Age, 0), asked.Deadline)), keyOf(q, set, width), asked)
+		age := max(asked.Age, 0)
+		if !asked.AtStills {
+			age = min(age, asked.Deadline)
+		}
+		p.note(now.Add(-age), keyOf(q, set, width), asked)
 		return
 	}
 	eachTest(q, set, func(k key, test query.Comparison, own *query.OwnTest) {
@@ -113,6 +119,7 @@ func (p *Policy) noteThreshold(now clock.Time, t *thresholds, test query.Compari
 // note returns the demand that it has entered a query in, or nil if there is no room for that.
 func (p *Policy) note(now clock.Time, k key, asked *evidence.Asked) *demand {
 	q, width := asked.Question, asked.Width
+	k.atStills = asked.AtStills
 	d := p.admit(k, q.Sets[asked.Set].Members)
 	if d == nil {
 		return nil
@@ -145,12 +152,15 @@ func (p *Policy) thresholdsOf(now clock.Time, d *demand, own *query.OwnTest, lim
 func (p *Policy) Probed(_ clock.Time, asked *evidence.Asked) {
 	q, set, dearest := asked.Question, asked.Question.Sets[asked.Set], asked.Dearest
 	if q.Aggregate != query.Count {
-		if d := p.demands[keyOf(q, set, asked.Width)]; d != nil {
+		k := keyOf(q, set, asked.Width)
+		k.atStills = asked.AtStills
+		if d := p.demands[k]; d != nil {
 			d.price.dearest = max(d.price.dearest, dearest)
 		}
 		return
 	}
 	eachTest(q, set, func(k key, test query.Comparison, _ *query.OwnTest) {
+		k.atStills = asked.AtStills
 		if d := p.demands[k]; d != nil {
 			d.thresholds.probed(test, dearest)
 		}
@@ -183,7 +193,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	// That would keep an idle device on the sensor link signalling.
 	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil || state.Seq == 0 && !state.Fed() {
 		terms.PushFor = max(wanted, slowLease)
-	} else if a.asked.chance() >= pushShare {
+	} else if (a.asked - a.askedAtStills).chance() >= pushShare {
 		terms.PushFor = max(wanted, minLease)
 	}
 	return terms

@@ -240,7 +240,9 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 	hurried := now.Add(max(time.Duration((chargeEvery+2)*s.gap*float64(time.Second)), familiarFor))
 	for i, sensor := range s.members[from:to] {
 		state, a := p.store.Sensor(sensor), &p.accounts[sensor]
-		a.asked += s.hazard - s.charged
+		if a.asked += s.hazard - s.charged; s.atStills {
+			a.askedAtStills += s.hazard - s.charged
+		}
 		period := p.store.SampleGroup(state.SampleGroup).Period
 		s.period = min(s.period, period)
 		// A question that has come again is soon owed an answer, however rare it is.

@@ -6,15 +6,17 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // inEachLayout plays a scene with two meters.
 func inEachLayout(t *testing.T, first func(int) float64, play func(s scene)) {
 	for name, change := range map[string]func(*Site){
 		"whole": func(*Site) {},
+		"split": func(site *Site) { site.Split = inventory.SiteOf(site.Inventory).Split(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := sceneWith(t, *firstSeed, 3, 2, []meter{{id: "a", station: "s", reads: first}, {id: "b", station: "t", reads: steady(10)}}, change)
+			s := sceneWith(t, *firstSeed, 3, 2, []meter{{id: "a", station: "s", reads: first, declare: func(s *inventory.Sensor) { s.MaxRate = 10 }}, {id: "b", station: "t", reads: steady(10)}}, change)
 			s.RunUntil(10300 * time.Millisecond)
 			play(s)
 		})
@@ -68,10 +70,10 @@ func TestNoAgeHidesALostSensor(t *testing.T) {
 		s.askEverywhere()
 		s.strike(30, workload.Fault{Kind: workload.Cut, Stations: []string{"s"}})
 		for range 20 {
-			s.askAged(0, api.MostAgeMs)
+			s.askAged(95, api.MostAgeMs)
 			s.wait(0.4)
 		}
-		r := s.askAged(0, api.MostAgeMs)
+		r := s.askAged(95, api.MostAgeMs)
 		if s.expectAtLimits(r, "a"); r.Status != api.Refusal {
 			s.t.Errorf("got %+v", r)
 		}

@@ -29,7 +29,7 @@ func (s *server) withHealing(config host.Config) host.Config {
 }
 
 func (s *server) knownLevel() uint32 {
-	if s.world.Healing.Patience != (placement.Patience{}) {
+	if s.world.Quick || s.world.Raised || s.world.Seed >= AgedSeeds && s.world.Seed%4 != 0 || s.world.Healing.Patience != (placement.Patience{}) {
 		return wire.Level2
 	}
 	return 1 + uint32(s.world.Seed+uint64(s.number))%wire.Level2 // Servers learn of a raise at different times.

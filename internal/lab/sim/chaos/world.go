@@ -54,6 +54,8 @@ type Site struct {
 	LoggedEdits bool
 	// Quick is for large sites. Messages are not encoded and take one step, work takes no time, and only replies are checked.
 	Quick bool
+	// Raised has every server at level 2 from the start.
+	Raised bool
 	// These are as in node.Config.
 	Piece, Crowd, ManyLinks int
 	// CPUTime, unless it is zero, makes each turn of a node last so many times the CPU time that it takes. Runs then differ.

@@ -23,7 +23,7 @@ var agedBugs = []bug{
 	{
 		"a rate stands in for a silent sensor for as long again as the age",
 		[]edit{{earlierEvidence, "troubled || byRate {", "false && (troubled || byRate) {"}},
-		aged("dropped:|contradicted:.*bad reading"),
+		catcher{"lab/sim/chaos", "NoAgeHidesALostSensor", "dropped:|got"},
 	},
 	{
 		"an instant may be older than the evidence is kept for",
@@ -48,7 +48,32 @@ var agedBugs = []bug{
 	{
 		"a round that looks back needs no barrier",
 		[]edit{{"engine/planner/ask.go", "func (p *Planner) admit(now clock.Time, w *waiter) {", "func (p *Planner) admit(now clock.Time, w *waiter) {\nif w.Request.MaxAgeMs > 0 {\nw.arrived, w.notBefore = now.Add(-time.Second), now.Add(-time.Second)\n}"}},
+		catcher{"lab/sim/chaos", "CutOffServerHasNoEarlierAnswerEither", "got"},
+	},
+	{
+		"a coordinator's round that looks back is read as a fresh one",
+		[]edit{{earlierRounds, "switch w.stage {", "if w.dealt != nil {\nreturn evidence.Fresh\n}\nswitch w.stage {"}},
+		aged("stale:|backwards:|contradicted:"),
+	},
+	{
+		"a coordinator's instant may be older than its query allows",
+		[]edit{{"engine/span/aged.go", "case known && answered >= oldest:", "case known:"}},
+		aged("no instant|wrong:"),
+	},
+	{
+		"a report about a still makes the later vouches older than itself",
+		[]edit{{"engine/evidence/apply.go", "s.renumberLater(sensor, r)", ""}},
 		aged("stale:|backwards:"),
+	},
+	{
+		"a sensor's promise at a still ignores its later samples",
+		[]edit{{"field/sensor/past.go", "ok && s.holds(&promise)", "ok"}},
+		aged("wrong:|false"),
+	},
+	{
+		"a refusal may be about a still",
+		[]edit{{"engine/planner/still.go", "return r.lane.use == evidence.AtStill && r.dealt == nil }", "return r.lane.use == evidence.AtStill && r.dealt == nil && r.groups[0].layout == nil }"}},
+		aged("no instant|wrong:"),
 	},
 	{
 		"a part that was read for an earlier instant is kept whatever has come since",

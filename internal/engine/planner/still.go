@@ -1,0 +1,89 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/stills"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/model/clock"
+)
+
+// If looking back does not meet a query whose age stills serve, it next has a round at the latest still.
+// That ends with an answer, or else sends the query on to a fresh round as soon as it can tell that none will come.
+
+// SetStill gives the latest.
+func (p *Planner) SetStill(at clock.Time) { p.still = at }
+
+func (p *Planner) plightIn(now clock.Time, l *lane) stills.Plight {
+	return stills.Plight{Still: p.still, Periodic: slices.ContainsFunc(l.layouts, func(set *layout) bool { return set.periodic }), AskedFresh: p.askedFresh(now, l)}
+}
+
+// askedFresh reports whether fresh queries keep bringing later evidence of much of a lane.
+func (p *Planner) askedFresh(now clock.Time, l *lane) bool {
+	const looks = 32
+	fresh, all := 0, 0
+	for _, set := range l.layouts {
+		for i := 0; i < len(set.parts); i, all = i+1+l.parts/looks, all+1 {
+			if p.store.SampleGroup(set.parts[i].sampleGroup).AskedFresh(now) {
+				fresh++
+			}
+		}
+	}
+	return stills.MuchOf(fresh, all)
+}
+
+// atStill is false for a coordinator's round, which is given its instant and makes no replies.
+func (r *round) atStill() bool { return r.lane.use == evidence.AtStill && r.dealt == nil }
+
+// beginAged comes before a round's first read.
+func (p *Planner) beginAged(now clock.Time, r *round) {
+	freshest := slices.MinFunc(r.waiters, func(a, b *waiter) int { return cmp.Compare(a.stage, b.stage) }).stage
+	if r.atStill() {
+		r.instant.At = min(max(p.still, p.oldestFor(now, r.waiters)), p.confirmed.At)
+		if r.nextInstant, r.leisure = r.instant.At, 0; p.askedFresh(now, r.lane) {
+			p.sendOn(now, r, func(w *waiter) bool { return w.Gathers })
+		}
+	}
+	r.patient = r.lane.use == evidence.AtStill && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Recurs || w.Gathers })
+	r.needsNoted, r.besideFresh = freshest > stills.BesideFresh, freshest == stills.BesideFresh
+}
+
+// settleAtStill answers the waiters that are met, and sends on those that will not be. With final, that is all the others.
+func (p *Planner) settleAtStill(now clock.Time, r *round, final bool) {
+	p.answerMet(now, r)
+	p.sendOn(now, r, func(w *waiter) bool {
+		attempt := r.attemptOf(w)
+		next, ends := attempt.Judge(now, r.lane.Arithmetic, len(r.groups), func(set int) *tally.Total { return &r.groups[set].total })
+		if !ends && !final && !w.overdrawn && now < attempt.LeaveBy() {
+			return false
+		}
+		if w.stage = next; next == stills.AsFresh {
+			w.rounds = 0 // Its demand counts again.
+		}
+		return true
+	})
+}
+
+// mustLeaveStill reports whether some waiter has no more time for one.
+func (r *round) mustLeaveStill(now clock.Time) bool {
+	return r.atStill() && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return now >= r.attemptOf(w).LeaveBy() })
+}
+
+func (r *round) attemptOf(w *waiter) *stills.Attempt {
+	return &stills.Attempt{Request: &w.Request, Goal: w.goal(), Gathers: w.Gathers, Instant: r.instant.At, ReplyBy: w.ReplyBy, Batch: prospect.BatchTime(r.lane.slowest)}
+}
+
+// tellsDemand is false where a gathering has told the policy, or where it should not hear.
+func (w *waiter) tellsDemand() bool {
+	return w.Gathers || w.stage != stills.Quietly && (w.stage != stills.AtStill || !w.Recurs)
+}
+
+// nobody awaits the reply to a query that gathers.
+type nobody struct{}
+
+func (nobody) Reply(uint64, *api.Reply, clock.Time)    {}
+func (nobody) Fallback(uint64, *api.Reply, clock.Time) {}
