@@ -50,7 +50,7 @@ All real runs had five servers, the field and the sender on four cores of a shar
 
 A million sensors on real processes has not been run.
 
-The search passed 2,000 new seeds at 624d6a07's engine, and 160 more with older instants, terse links and crowds. Of twelve sampled seeds, nine rebuilt a partition. Without the fence in beats, 4 seeds of 150 give a stale report.
+The search passed 2,000 new seeds at 624d6a07's engine, and 160 more with older instants, terse links and crowds. Of twelve sampled seeds, eight rebuilt a partition. Without the fence in beats, 4 seeds of 150 give a stale report.
 An earlier 1,550 seeds failed once, by the trial's own mistake: it killed two servers for good while a third had yet to store anything, so the registry had no majority.
 
 ## A wrong guess
