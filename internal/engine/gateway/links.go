@@ -177,9 +177,12 @@ func (g *Gateway) Call(now, confirmed clock.Time, serving []int) {
 	}
 	g.nextCall = now.Add(lookEvery)
 	for _, p := range g.store.Processes {
-		queued := g.store.Lateness(now, p) // A move would send everything again, into the same queue.
-		served, due := slices.Contains(serving, p.Gateway), p.AnswerDue.Add(2*p.Gap+queued)
-		if served && now < due || p.Gateway == g.self || now >= p.OverdueAt() {
+		served := slices.Contains(serving, p.Gateway)
+		if served && now < p.AnswerDue || p.Gateway == g.self {
+			continue
+		}
+		due := p.AnswerDue.Add(2*p.Gap + g.store.Lateness(now, p)) // A move would send everything again, into the same queue.
+		if served && now < due || now >= p.OverdueAt() {
 			continue
 		}
 		next := !slices.ContainsFunc(serving, func(server int) bool {

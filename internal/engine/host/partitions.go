@@ -86,7 +86,7 @@ func (r *Runner) wish(now clock.Time) {
 		return
 	}
 	switch w.Changed = replicas.Changed; {
-	case !w.Renew && w.Above == 0 && !r.table.MayMove(r.Partition, membersOf(h.template.Self, r.told).Voters.Servers):
+	case !w.Renew && w.Above == 0 && !r.mayMove():
 	case h.Leader() == h.template.Self:
 		h.takeWish(w)
 	case h.Leader() != 0:

@@ -2,6 +2,7 @@ package host
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type Runner struct {
 	// told and table are what the node last heard of the members.
 	told  cluster.Applied
 	table *placement.Table
+	// mayMove is what that table says of the partition. Finding it out visits all the others.
+	mayMove func() bool
 	// edition is the last that a partition's node was given, as grid.
 	edition *edition
 	grid    atomic.Pointer[node.Grid]
@@ -146,7 +149,9 @@ func (r *Runner) noteTurn(began, ended clock.Time) {
 
 func (r *Runner) tellMembers(now clock.Time) {
 	r.Node.SetHighest(r.table.Highest)
-	if site := membersOf(r.Node.Self, r.told); r == r.host.site {
+	site := membersOf(r.Node.Self, r.told)
+	r.mayMove = sync.OnceValue(func() bool { return r.table.MayMove(r.Partition, site.Voters.Servers) })
+	if r == r.host.site {
 		r.Node.SetMembers(now, site)
 		r.Node.SetFences(now, r.table.Fences(r.Node.Era()))
 	} else if replicas := r.table.Of(node.EraOf(site), r.Partition); replicas != nil {
