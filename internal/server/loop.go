@@ -119,7 +119,7 @@ func (l *loop) pause(timer *time.Timer) {
 }
 
 func (l *loop) due(now clock.Time) (needed bool, work time.Duration) {
-	return len(l.inputs)+len(l.asks)+l.Node.Pending() > 0 || now.Sample(replica.BeatEvery) != l.began.Sample(replica.BeatEvery), l.took
+	return len(l.inputs)+len(l.asks)+l.Node.Pending() > 0 || now.Sample(replica.Grid) != l.began.Sample(replica.Grid), l.took
 }
 
 func (l *loop) pulse() (stays bool) {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// pulseEvery divides the gap between beats, so that all the nodes' routine beats leave in one pulse.
-	pulseEvery = replica.BeatEvery / 2
+	pulseEvery = replica.Grid / 2
 	// After longestPulse, nothing waits any longer for a slow turn: neither the other turns, nor their messages.
 	longestPulse = briefTurn
 	// workPerThread is the least work that another thread is woken for.

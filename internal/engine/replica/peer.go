@@ -10,6 +10,8 @@ import (
 const (
 	// BeatEvery is the longest gap between beats.
 	BeatEvery = 8 * time.Millisecond
+	// Grid is the gap between the beats of a replica that is OnGrid. It is no multiple of the kernel's tick, or profiles would always or never see them.
+	Grid = BeatEvery - 100*time.Microsecond
 	// SuspectAfter is a silence that no healthy peer keeps. A wrong suspicion only moves field links.
 	SuspectAfter = 40 * time.Millisecond
 	// giveUpAfter is the silence after which a peer is sent only bare beats.

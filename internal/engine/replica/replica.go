@@ -33,7 +33,7 @@ type Members struct {
 
 // Replica lasts for one generation and one identity. It is not safe for concurrent use.
 type Replica struct {
-	// OnGrid has routine beats leave at the multiples of BeatEvery.
+	// OnGrid has routine beats leave at the multiples of Grid.
 	OnGrid bool
 
 	out        Outputs
@@ -185,7 +185,7 @@ func (r *Replica) Beat(now clock.Time) {
 }
 
 func (r *Replica) beatIsDue(now clock.Time, p *peer) bool {
-	return now.Sub(p.sentAt) >= BeatEvery || r.OnGrid && now.Sample(BeatEvery) > p.sentAt.Sample(BeatEvery)
+	return now.Sub(p.sentAt) >= BeatEvery || r.OnGrid && now.Sample(Grid) > p.sentAt.Sample(Grid)
 }
 
 // address gives a beat its echo of this peer's last.
