@@ -1,7 +1,6 @@
 package fieldlink
 
 import (
-	"runtime"
 	"sync"
 	"time"
 )
@@ -9,8 +8,6 @@ import (
 const (
 	// stallAfter is how long a write may take before it is put down to a full socket.
 	stallAfter = 5 * time.Millisecond
-	// A writer gives way after yieldAfter. Go would let it keep a core for 10 ms at a time, and a reply waits for one several times.
-	yieldAfter = 250 * time.Microsecond
 	// streamsPerWriter may wait before another goroutine starts. Waking a thread costs more than several writes.
 	streamsPerWriter = 16
 )
@@ -54,12 +51,7 @@ func (h *Hub) Hold() { h.writers.hold(true) }
 func (h *Hub) Release() { h.writers.hold(false) }
 
 func (w *writers) work() {
-	began := time.Now()
 	for s := w.next(); s != nil; s = w.next() {
-		if time.Since(began) > yieldAfter {
-			runtime.Gosched()
-			began = time.Now()
-		}
 		relief := time.AfterFunc(stallAfter, w.work)
 		s.flush()
 		if !relief.Stop() {
