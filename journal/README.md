@@ -55,6 +55,7 @@ Three changes outdated many entries, which are marked:
 - [Counting an alarm's transitions](servers/counting-an-alarms-transitions.md)
 - [Idle partitions and certificates](servers/idle-partitions-and-certificates.md)
 - [Closing the store](servers/closing-the-store.md)
+- [Healing](servers/healing.md)
 
 ## Field cost and planning
 
@@ -196,6 +197,7 @@ Three changes outdated many entries, which are marked:
 - [Testing crowds, alarms and outlets on real processes](checking/testing-crowds-alarms-and-outlets.md)
 - [Where the round on pressure stands](checking/where-the-round-on-pressure-stands.md)
 - [A limit on CPU in the simulation](checking/a-limit-on-cpu-in-the-simulation.md)
+- [Nine servers, in the round on pressure](checking/nine-servers-under-pressure.md)
 
 ## Bugs
 
