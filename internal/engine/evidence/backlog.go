@@ -17,6 +17,12 @@ func (c *probeCount) at(now clock.Time) float64 { return c.At(now, backlogHalfLi
 
 func (c *probeCount) add(now clock.Time, probes float64) { c.Add(now, probes, backlogHalfLife) }
 
+// backlogged is how long the frame that was applied at a time had waited in the servers.
+type backlogged struct {
+	at clock.Time
+	by time.Duration
+}
+
 // QueueWait is how long a process's frames wait in a queue, or zero if none stands.
 func (f *Field) QueueWait(now clock.Time, p *Process) time.Duration {
 	if p == nil {
@@ -28,6 +34,9 @@ func (f *Field) QueueWait(now clock.Time, p *Process) time.Duration {
 // Lateness is how much longer to allow for a process's answers. Unlike QueueWait, it may rest on one frame, or on a queue that may return.
 func (f *Field) Lateness(now clock.Time, p *Process) time.Duration {
 	late := max(f.QueueWait(now, p), p.Gauge.LongDelay(now))
+	if b := f.backlogged; b.by > Slack && now < b.at.Add(2*flow.LongQueue) {
+		late += min(b.by, flow.LongQueue) // The rest counts as a queue.
+	}
 	if f.Flow.IsFull(now, &p.Gauge) {
 		return max(late, flow.LongQueue)
 	}

@@ -49,3 +49,19 @@ func TestLateFrameAllowsNoOtherRequestForAVouch(t *testing.T) {
 		t.Error("it is not asked again once the queue has passed")
 	}
 }
+
+func TestBriefWaitInTheServersIsNoQueueOnTheLink(t *testing.T) {
+	for waited, queued := range map[time.Duration]bool{200 * time.Millisecond: false, 2 * time.Second: true} {
+		b := newBench(t)
+		process := b.process(1)
+		b.Flow.Sent(midway(3), &process.Gauge, 10_000, true)
+		now := midway(3)
+		for range 4 {
+			now = now.Add(50 * time.Millisecond)
+			b.noteAnswers(now, process, answers{leftAt: now.Add(-waited), cameAt: now.Add(-waited)})
+		}
+		if wait, late := b.QueueWait(now, process), b.Lateness(now, process); wait > 0 != queued || late < waited {
+			t.Errorf("a wait of %v counts as a queue of %v, and %v is allowed for it", waited, wait, late)
+		}
+	}
+}

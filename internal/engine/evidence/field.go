@@ -25,7 +25,8 @@ type Field struct {
 	byteRate  float64
 	countedAt clock.Time
 
-	inFlight probeCount
+	inFlight   probeCount
+	backlogged backlogged
 	// Flow is told of every probe and frame.
 	Flow flow.Control
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"halden.example/bracket/internal/engine/flow"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -159,15 +160,18 @@ func (s *Station) heldUp(now clock.Time, left Moment, f *wire.Frame) time.Durati
 
 // answers is what a frame means for the field as a whole.
 type answers struct {
-	leftAt clock.Time
-	probes float64
+	// It left its station at leftAt, and reached a server at cameAt.
+	leftAt, cameAt clock.Time
+	probes         float64
 	// replies and pushes count its reports. A snapshot's promises count as pushes.
 	replies, pushes int
 }
 
 func (s *Store) noteAnswers(now clock.Time, from *Process, a answers) {
 	if a.leftAt > s.absent { // Otherwise it has waited for this server, and not for its link.
-		s.Flow.Came(now, &from.Gauge, now.Sub(a.leftAt), a.replies, a.pushes)
+		s.backlogged = backlogged{now, now.Sub(a.cameAt)}
+		// A crowd of queries holds frames up for a moment, which fewer probes would not mend.
+		s.Flow.Came(now, &from.Gauge, a.cameAt.Sub(a.leftAt)+max(0, s.backlogged.by-flow.LongQueue), a.replies, a.pushes)
 	}
 	if a.probes > 0 {
 		from.backlog.add(now, -a.probes)
@@ -193,7 +197,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 		s.changed(station)
 	}
 	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now.Add(-state.heldUp(now, left, f))
-	a.leftAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left))
+	a.leftAt, a.cameAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left)), left.Latest
 	if f.Snapshot {
 		s.forgetProbes(station)
 		a.pushes = len(f.Promises)
