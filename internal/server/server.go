@@ -272,7 +272,6 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 		parts.Go(coordinator)
 	}
 	parts.Go(func() { s.logAlarms(ctx) })
-	parts.Go(func() { memory.CollectInLulls(ctx, s.handler.Queries.Pending) })
 	s.peers.start(ctx, parts)
 	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.tendRecalled(ctx, c) })
