@@ -15,6 +15,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	lingering = time.Second
 	// There are as many scripts as queries leave within usualWait, and at most mostScripts. Further ones connect when they ask.
 	usualWait, mostScripts = 200 * time.Millisecond, 3000
+	// mostConnections keeps a sender within its ports.
+	mostConnections = 28_000
 )
 
 // Plain calls as a script with no client library would: one HTTP/1.1 POST for each query, to each server in turn.
@@ -49,8 +52,10 @@ func NewPlain(urls []string, token, caFile string, queries []workload.Query) (*P
 		trust.RootCAs.AppendCertsFromPEM(pem)
 	}
 	p := &Plain{scripts: min(busiest(queries, usualWait), mostScripts)}
+	mostOpen := max(1, min(socket.OpenFileLimit()*9/10, mostConnections)/len(urls))
+	p.scripts = min(p.scripts, mostOpen)
 	for _, url := range urls {
-		server, err := newPool(url, token, trust)
+		server, err := newPool(url, token, trust, mostOpen)
 		if err != nil {
 			return nil, err
 		}

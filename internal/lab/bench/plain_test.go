@@ -70,3 +70,27 @@ func TestPlainCallerKeepsItsConnectionsAndReplacesClosedOnes(t *testing.T) {
 		server.CloseClientConnections()
 	}
 }
+
+func TestPlainCallerWithNoFileToSpareWaitsForAConnection(t *testing.T) {
+	var opened atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(5 * time.Millisecond)
+		fmt.Fprint(w, `{"status":"answer","low":0,"high":1}`)
+	}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			opened.Add(1)
+		}
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	p, outcomes := testtool.MustGet(newPool(server.URL, "", nil, 2)), make(chan outcome, 20)
+	for range cap(outcomes) {
+		p.post([]byte("{}"), time.Now().Add(time.Minute), outcomes)
+	}
+	for range cap(outcomes) {
+		if o := <-outcomes; o.status != http.StatusOK || opened.Load() > 2 {
+			t.Fatalf("got status %d, with %d connections", o.status, opened.Load())
+		}
+	}
+}

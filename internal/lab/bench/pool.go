@@ -32,6 +32,10 @@ type pool struct {
 	// head is a request up to the value of its Content-Length. check asks for nothing.
 	head, check []byte
 
+	// open has a place for each connection that the sender has a file for. Beyond those, a try waits for one to be freed.
+	open, freed chan struct{}
+	waiting     sync.Mutex
+
 	mu   sync.Mutex
 	idle []*connection
 }
@@ -58,12 +62,12 @@ type outcome struct {
 	body   []byte
 }
 
-func newPool(base, token string, trust *tls.Config) (*pool, error) {
+func newPool(base, token string, trust *tls.Config, mostOpen int) (*pool, error) {
 	u, err := url.Parse(base)
 	if err != nil {
 		return nil, err
 	}
-	p := &pool{address: u.Host}
+	p := &pool{address: u.Host, open: make(chan struct{}, mostOpen), freed: make(chan struct{}, 1)}
 	if u.Port() == "" {
 		p.address = net.JoinHostPort(u.Hostname(), u.Scheme)
 	}
@@ -107,13 +111,21 @@ func (p *pool) post(body []byte, end time.Time, outcomes chan<- outcome) {
 	}
 }
 
-// dial sends a try on a new connection.
+// dial sends a try on a new connection, or on one that is freed while there is no room for that.
 func (p *pool) dial(t *try) {
 	ctx, cancel := context.WithDeadline(context.Background(), t.end)
 	defer cancel()
 	t.dialled = true
+	select {
+	case p.open <- struct{}{}:
+	default:
+		if !p.awaitRoom(ctx, t) {
+			return
+		}
+	}
 	conn, err := socket.Dial(ctx, &p.dialer, p.address)
 	if err != nil {
+		<-p.open
 		p.fail(t, err)
 		return
 	}
@@ -125,6 +137,27 @@ func (p *pool) dial(t *try) {
 	go p.read(c)
 }
 
+// awaitRoom reports whether a connection may be opened. Otherwise it has seen to the try.
+func (p *pool) awaitRoom(ctx context.Context, t *try) bool {
+	p.waiting.Lock()
+	defer p.waiting.Unlock()
+	for {
+		if c := p.take(); c != nil {
+			t.dialled = false
+			p.send(c, t)
+			return false
+		}
+		select {
+		case p.open <- struct{}{}:
+			return true
+		case <-p.freed:
+		case <-ctx.Done():
+			p.fail(t, ctx.Err())
+			return false
+		}
+	}
+}
+
 func (p *pool) send(c *connection, t *try) {
 	c.owed.Store(t)
 	_ = c.SetDeadline(t.end) // Write reports a closed connection.
@@ -134,6 +167,7 @@ func (p *pool) send(c *connection, t *try) {
 }
 
 func (p *pool) read(c *connection) {
+	defer func() { <-p.open }()
 	const usualReply = 1 << 10
 	for in := bufio.NewReaderSize(c, usualReply); ; {
 		response, err := http.ReadResponse(in, nil)
@@ -183,6 +217,10 @@ func (p *pool) put(c *connection) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = append(p.idle, c)
+	select {
+	case p.freed <- struct{}{}:
+	default:
+	}
 }
 
 // take returns the connection that was used last, or nil.
