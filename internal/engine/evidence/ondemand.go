@@ -25,7 +25,13 @@ func (s *Store) recordLive(arrived clock.Time, sensor draft, r *wire.Report, lef
 		return
 	}
 	until := left.Add(wire.Tick).Sample(wire.LiveSample)
-	from := min(r.Sample, until)
+	from, whenAsked := min(r.Sample, until), s.WhenAsked(index)
+	measured := from + int64(min(r.Margin, uint64(until-from)))
+	// The period by which a device may be late is in true time, and no clock measured it.
+	asked := clock.StartOf(from+1, wire.LiveSample).Add(s.sampleGroups[sensor.SampleGroup].Period)
+	if whenAsked {
+		asked, measured = clock.StartOf(measured, wire.LiveSample), from
+	}
 	middle := from + (until-from)/2
 	if sensor.latestSeq != 0 {
 		middle = max(middle, sensor.LatestSample) // The later read must replace the earlier, whatever its age.
@@ -34,21 +40,19 @@ func (s *Store) recordLive(arrived clock.Time, sensor draft, r *wire.Report, lef
 	var value interval.Interval
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
 		value = sensor.stretchedTo(reading)
+	} else if whenAsked {
+		value = interval.Point(reading)
 	} else {
 		value = widenedWithin(s.widestLimits(index), sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1))
 	}
-	measured := from + int64(min(r.Margin, uint64(until-from)))
-	s.noteRead(index, liveRead{sample: middle, from: from, measured: measured, left: until, arrived: min(arrived, s.now), seq: r.Seq})
+	s.noteRead(index, liveRead{sample: middle, from: from, measured: measured, asked: asked, left: until, arrived: min(arrived, s.now), seq: r.Seq})
 	s.record(sensor, middle, value, 2*r.Seq)
 	sensor.ReadAt = from // Until now it has dated the anchor that a bad read drops.
 
-	// The period by which a device may be late is in true time, and no clock measured it.
-	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
-	asked := clock.StartOf(from+1, wire.LiveSample).Add(sampleGroup.Period)
 	if f := s.fedOf(index); f != nil && f.measured.Sample == r.Sample {
 		asked = f.measured.At // Nor did the station's measure the age that a feeder gave.
 	}
-	s.ageRead(index, s.stations[sampleGroup.Station].stoodSince(arrived, asked))
+	s.ageRead(index, s.stations[s.StationOf(index)].stoodSince(arrived, asked))
 }
 
 // ageOfRead is how long before its frame left a live sensor's read may have been true. It is zero for other sensors.
@@ -62,7 +66,7 @@ func (s *Store) ageOfRead(index int32, r *wire.Report, left clock.Time) time.Dur
 // carriedOutwards widens a live sensor's read on the side where it has passed a limit, since its truth moves on until the next read.
 // It allows for as long as a rate may stand in for a silent sensor. Whole periods keep a steady reading's limits steady.
 func carriedOutwards(declared *inventory.Sensor, read interval.Interval, age time.Duration) interval.Interval {
-	if declared.Kind() != wire.Live {
+	if declared.Kind() != wire.Live || declared.Read == inventory.WhenAsked {
 		return read
 	}
 	span := age.Truncate(declared.Period) + 2*declared.Period + Overdue
@@ -89,6 +93,8 @@ func (s *Store) ageReads(station int32, by time.Duration) {
 func (s *Store) ageRead(index int32, by time.Duration) {
 	switch sensor := &s.sensors[index]; {
 	case sensor.latestSeq == 0 || sensor.Bad || by == 0:
+	case s.WhenAsked(index):
+		s.shortenReads(index, by)
 	case by >= clock.AnyLoss, !sensor.TrustsRate() && by > Slack:
 		s.forgetSensor(index)
 		s.revise(s.StationOf(index))
@@ -108,6 +114,8 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 	sensor := &s.sensors[index]
 	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	switch {
+	case s.WhenAsked(index):
+		return 0 // Its round must move to where the read stands.
 	case sampleGroup.Kind == wire.Live:
 		if !sensor.TrustsRate() {
 			instant = max(instant, answered) // Its round must move there.
@@ -124,7 +132,7 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4) }
 
 // Lapse puts the sensors that are unreachable at their limits. No age does that for one that is read on demand, or whose period is long.
-// It visits the on-demand sensors that are silent.
+// It visits the on-demand sensors that are silent, unless they are read only when asked.
 func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
 	s.now = now
 	for b := range s.sampleGroups {
@@ -139,7 +147,7 @@ func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
 				}
 				s.changed(sampleGroup.Station)
 			}
-			if onDemand && !lost && sensor.SilentSince != clock.Never {
+			if onDemand && !lost && sensor.SilentSince != clock.Never && !s.WhenAsked(i) {
 				silent(i)
 			}
 		}

@@ -27,6 +27,9 @@ type liveRead struct {
 	sample, from, left int64
 	// measured is the earliest that it was measured. That is later than from by its report's margin.
 	measured int64
+	// asked is when its device was, on the station's clock, which may have stood still for stood since.
+	asked clock.Time
+	stood time.Duration
 	// through is the last sample for which it stands without a rate. It is before left if there is none.
 	through int64
 	// arrived is no earlier than left, on this server's clock.
@@ -50,7 +53,9 @@ func (s *Store) noteRead(index int32, read liveRead) {
 		// A slow device delays its next read. A slow link does not, since the order for it may already be on its way.
 		period := s.sampleGroups[sensor.SampleGroup].Period
 		least := period/2 + sensor.Lag
-		read.through = read.left + int64(max(least, min(period, least+s.linkTrip(index)))/wire.LiveSample)
+		if read.through = read.left + int64(max(least, min(period, least+s.linkTrip(index)))/wire.LiveSample); s.WhenAsked(index) {
+			read.through = read.standsThrough(period)
+		}
 	}
 	s.reads[index] = append(reads, read)
 }
@@ -64,6 +69,9 @@ func (s *Store) isFresh(index int32, span time.Duration) bool {
 	sensor := &s.sensors[index]
 	period := s.sampleGroups[sensor.SampleGroup].Period
 	age := span - period - s.linkTrip(index) - Slack
+	if s.WhenAsked(index) {
+		age += period // Its read is not dated a period early.
+	}
 	if f := s.fedOf(index); f != nil {
 		return age <= f.Heartbeat+s.briefs[index].Latency
 	}
@@ -82,6 +90,9 @@ func (v *View) live(index int32) (have interval.Interval, seq uint32, from int64
 		return limits, 0, NoSample
 	}
 	widened := func(value interval.Interval, sample int64) interval.Interval {
+		if v.store.WhenAsked(index) {
+			return limits.Meet(value)
+		}
 		return widenedWithin(limits, value, sensor.declaredStep*float64(max(v.Last-sample, sample-v.First)))
 	}
 	reads := v.store.reads[index]

@@ -11,8 +11,9 @@ import (
 type DeviceRequest struct {
 	Sensors []int32
 	// Cost is that of the dearest.
-	Cost float64
-	Line *Line
+	Cost      float64
+	Line      *Line
+	WhenAsked bool
 }
 
 // Line is the requests that share a connection, which carries one at a time.
@@ -35,10 +36,10 @@ func (l *Layout) groupLive(inv *inventory.Inventory, station inventory.Station) 
 	}
 	lines := map[source.Line]*Line{}
 	for _, group := range source.Group(specs) {
-		if lines[group.Line] == nil {
+		if lines[group.Line] == nil || group.Line == nil { // A simulated sensor has a line to itself.
 			lines[group.Line] = new(Line)
 		}
-		request := &DeviceRequest{Line: lines[group.Line]}
+		request := &DeviceRequest{Line: lines[group.Line], WhenAsked: group.WhenAsked}
 		request.Line.Requests = append(request.Line.Requests, request)
 		for _, i := range group.Sensors {
 			sensor := indexes[i]

@@ -13,8 +13,12 @@ import (
 const RecheckEvery = time.Minute
 
 // awaitsCheck is false for a sensor that cannot be read. That one stands at its limits, like any that is silent.
+// So does one that is read when asked, whose limits hold until a read shows otherwise.
 func (v *View) awaitsCheck(index int32) bool {
 	const lasts = RecheckEvery + Overdue
+	if v.store.WhenAsked(index) {
+		return false
+	}
 	sensor, last, now := &v.store.sensors[index], &v.store.probes[index], max(v.at, v.store.now)
 	if sensor.latestSeq != 0 && v.Known {
 		sample := sensor.LatestSample

@@ -53,11 +53,14 @@ type chooser struct {
 }
 
 // choose picks the cheapest probes that bring the group to the target.
-func (ch *chooser) choose(now clock.Time, r *round, g *group, target float64) plan {
+func (ch *chooser) choose(now clock.Time, r *round, g *group, target float64) (chosen plan) {
 	if ch.reset(); r.lane.Extreme {
-		return ch.chooseLowest(now, r, g, target)
+		chosen = ch.chooseLowest(now, r, g, target)
+	} else {
+		chosen = ch.chooseCover(now, r, g, target)
 	}
-	return ch.chooseCover(now, r, g, target)
+	chosen.probes = ch.keepInStep(now, r, g, chosen.probes)
+	return chosen
 }
 
 // offersOf is what probes could take off a count or a sum, at the prices by which a plan would choose them.
@@ -260,6 +263,9 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 		return len(ch.contenders) < maxPlan
 	})
 	for _, o := range ch.usableOffers(now, r, g, 0) {
+		if ch.store.WhenAsked(o.Sensor) {
+			o.Trip = max(o.Trip, left) // It neither scouts nor waits for scouts, whose reads would lapse first.
+		}
 		offer(o.Sensor, o.Lowest, o.Cost, o.Trip)
 	}
 	batch, putOff := cover.Lowest(ch.contenders, ceiling, target)

@@ -137,7 +137,7 @@ func (ch *chooser) chooseRanked(now clock.Time, r *round, g *group, aim *tally.A
 			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: c.Sensor, Cost: c.Cost})
 		}
 	}
-	return ch.candidates
+	return ch.keepInStep(now, r, g, ch.candidates)
 }
 
 // aimedAt has the members that an aim may want probed, going by their last reads.

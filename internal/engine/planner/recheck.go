@@ -121,6 +121,9 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 			}
 		}
 		have, _, sample := view.Dated(sensor)
+		if pr.store.WhenAsked(sensor) && state.Heard {
+			sample = state.ReadAt // A read that has lapsed has still checked its limits.
+		}
 		age, lasts, valueless := now.Sub(view.TakenAt(sample)), recheckEvery, gaveNoValue(state)
 		// While a question keeps being asked, its reads are renewed without holding it up.
 		overdue := sample == evidence.NoSample || age >= recheckEvery+evidence.Overdue
@@ -143,6 +146,11 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 			relied = l.relianceOn(w, sensor, have, state.Limits)
 		}
 		if relied == notAtAll {
+			continue
+		}
+		if !view.Known && pr.store.WhenAsked(sensor) {
+			pr.askTime(now, w, part)
+			unread = true
 			continue
 		}
 		due := !last.Sent || now.Sub(last.SentAt) > lasts
@@ -246,7 +254,7 @@ func (pr *Prober) Recheck(now clock.Time, sensor int32) { pr.recheck(now, sensor
 func (pr *Prober) ReadEachPeriod(now clock.Time, sensor int32) {
 	silentAt, _ := pr.store.SilentAt(pr.store.StationOf(sensor))
 	switch sampleGroup := pr.store.SampleGroup(pr.store.Sensor(sensor).SampleGroup); {
-	case sampleGroup.Kind == wire.Periodic || now >= silentAt:
+	case sampleGroup.Kind == wire.Periodic || now >= silentAt || pr.store.WhenAsked(sensor):
 	case pr.store.Probe(sensor).InFlight || 4*pr.store.Sensor(sensor).Lag > sampleGroup.Period:
 		pr.recheck(now, sensor, sampleGroup.Period) // One that is slow or failing must not keep its line from the others.
 	default:
@@ -282,6 +290,9 @@ func (pr *Prober) mayRead(now clock.Time, sensor int32, after time.Duration) boo
 	request := pr.store.Layout.RequestOf(sensor)
 	if request == nil {
 		return true
+	}
+	if _, free := pr.periodOf(now, sensor); free > now {
+		return false
 	}
 	_, backlog := pr.Underway.Backlog(now, request.Line)
 	return pr.Underway.HasRoom(request, backlog)

@@ -30,13 +30,20 @@ func (s *Setting) readStatus(sensor int32, have interval.Interval) Status {
 	return Status{Prospect: Idle, Changes: s.SilentAt}
 }
 
+// badReadIsOver reports whether a when-asked sensor's bad reading is an earlier round's, and no longer keeps it from being read.
+func (s *Setting) badReadIsOver(sensor int32) bool {
+	last := s.Store.Probe(sensor)
+	lapses, _ := s.View.Period(sensor)
+	return s.Store.WhenAsked(sensor) && (last.InFlight || lapses <= s.Instant.At && !last.ReadSince(s.Instant.At))
+}
+
 // JustRead reports whether such a sensor's last read has come, and is new enough for the round.
 func (s *Setting) JustRead(sensor int32, have interval.Interval) bool {
 	last := s.Store.Probe(sensor)
 	if !s.Store.Sensor(sensor).TrustsRate() && last.ReadSince(s.Instant.At) && have != s.View.Limits(sensor) {
 		return true // The round has moved to where it counts.
 	}
-	return last.Sent && !last.InFlight && (last.SentAt >= s.Instant.At || !s.Rereads && s.readLately(sensor, have))
+	return last.Sent && !last.InFlight && !s.Store.Untimed(sensor) && (last.SentAt >= s.Instant.At || !s.Rereads && s.readLately(sensor, have))
 }
 
 // readLately reports whether a second read would gain so little that it is made only if an answer depends on it.

@@ -116,7 +116,7 @@ func (s *Setting) judge(sensor int32, have interval.Interval, basis evidence.Bas
 		return s.awaitingVouch(state, have) // Any frame will relate the clocks.
 	case state.SilentSince != clock.Never:
 		return s.silentSensor(state, last)
-	case state.Bad:
+	case state.Bad && !s.badReadIsOver(sensor):
 		return s.hoping(blocked(Hopeless, api.WhyBadReading), state, last) // The push that told of its recovery may have been lost.
 	case state.JumpWithheld: // The verdict and the commit are on their way, and no probe could add to them.
 		return Status{Prospect: Doubtful, Why: api.WhyTooSlow, SilentSince: clock.Never, Changes: s.SilentAt}

@@ -13,9 +13,10 @@ import (
 
 // channel is one sensor of a station's sensor list.
 type channel struct {
-	// Sensor is nil for one that is read on demand.
+	// Only one of these three is set.
 	*sensor.Sensor
-	onDemand *sensor.OnDemand
+	onDemand  *sensor.OnDemand
+	whenAsked *sensor.WhenAsked
 	// poller is nil once the sensor is gone. former is those that edits have replaced since it last gave a sample.
 	poller *poller
 	former []*poller
@@ -29,7 +30,9 @@ type channel struct {
 }
 
 func newChannel(station int, spec wire.Spec) *channel {
-	if spec.Kind != wire.Periodic {
+	if spec.WhenAsked() {
+		return &channel{whenAsked: sensor.NewWhenAsked(spec), id: spec.ID, station: station}
+	} else if spec.Kind != wire.Periodic {
 		return &channel{onDemand: sensor.NewOnDemand(spec), id: spec.ID, station: station}
 	}
 	unrated := spec

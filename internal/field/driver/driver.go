@@ -2,7 +2,7 @@
 //
 // It samples each device over the local network and keeps the sensor's promise on its behalf,
 // so the costly uplink carries only what it would for a sensor that could do so itself.
-// A sensor that is read on demand is not sampled: each probe is one request to its device.
+// A sensor that is read on demand, or when asked, is not sampled: each probe is one request to its device.
 // Sensors whose values are pushed to the station are left to a feed.Sampler, and those that keep their own promises to a hub.Hub.
 package driver
 
@@ -53,6 +53,8 @@ type Config struct {
 type reply struct {
 	station int
 	report  *wire.Report
+	// took is zero unless it repeats a read, which took that long.
+	took time.Duration
 }
 
 // driver belongs to the goroutine of Run. Pollers reach it only through samples.
@@ -123,7 +125,11 @@ func (d *driver) receive(in fieldlink.Incoming) {
 	d.host.Connected(in.Handshake)
 	d.host.Receive(clock.Now(), in.Server, in.Down)
 	for _, r := range d.replies {
-		d.host.Report(clock.Now(), r.station, r.report)
+		if r.took > 0 {
+			d.host.Read(clock.Now(), r.station, r.report, r.took)
+		} else {
+			d.host.Report(clock.Now(), r.station, r.report)
+		}
 	}
 	d.replies = nil
 }
@@ -265,12 +271,14 @@ func (d *driver) Command(station int, c *wire.Command) {
 	case channel == nil:
 		report = d.fed.Command(clock.Now(), station, c)
 	case channel.onDemand != nil:
-		d.read(channel.poller)
+		d.read(channel.poller, -clock.Never)
+	case channel.whenAsked != nil:
+		d.readOrRepeat(channel.poller, c)
 	default:
 		report = channel.Obey(c)
 	}
 	if report != nil {
-		d.replies = append(d.replies, reply{station, report})
+		d.replies = append(d.replies, reply{station: station, report: report})
 	}
 }
 

@@ -3,6 +3,8 @@ package driver
 import (
 	"context"
 
+	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/field/sensor"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -16,13 +18,31 @@ func (d *driver) standBy(p *poller) {
 	})
 }
 
-// read makes a request, unless it is being made. Its reply then serves all who have asked.
-func (d *driver) read(p *poller) {
+// readOrRepeat answers a probe of when-asked sensors.
+func (d *driver) readOrRepeat(p *poller, probe *wire.Command) {
+	request := make([]*sensor.WhenAsked, len(p.channels))
+	for i, c := range p.channels {
+		request[i] = c.whenAsked
+	}
+	if stands, free := sensor.Serve(probe, request); !stands || p.busy {
+		d.read(p, free)
+		return
+	}
+	for _, c := range p.channels {
+		d.replies = append(d.replies, reply{c.station, c.whenAsked.Report(c.index), max(p.took, 1)})
+	}
+}
+
+// read makes a request, no earlier than a time, unless it is being made. Its reply then serves all who have asked.
+func (d *driver) read(p *poller, notBefore clock.Time) {
 	if p.busy {
 		return
 	}
 	p.busy = true
 	d.running.Go(func() {
+		if now := clock.Now(); now < notBefore && !clock.Sleep(p.ctx, notBefore.Sub(now)) {
+			return
+		}
 		reply := p.reader.Read(p.ctx)
 		select {
 		case d.samples <- sample{Reply: reply, from: p}:
@@ -31,17 +51,30 @@ func (d *driver) read(p *poller) {
 	})
 }
 
-// takeRead reports all that a reply holds. A device that gave none stays overdue, and widens by its rate meanwhile.
+// takeRead reports all that a reply holds. A device that gave none stays overdue.
 func (d *driver) takeRead(s sample) {
 	p := s.from
-	p.busy = false
+	p.busy, p.took = false, s.Answered.Sub(s.Asked)
 	p.logChange(s.Readings)
-	for i := 0; i < len(p.channels) && !s.Unanswered; i++ {
-		// A device may show a value up to a period late.
-		c, from := p.channels[i], s.Asked.Add(-s.Readings[i].Age-p.period).Sample(wire.LiveSample)
-		margin := int64((s.Readings[i].Margin + wire.LiveSample - 1) / wire.LiveSample)
-		report := c.onDemand.Report(c.index, from-margin, s.Readings[i].Value)
-		report.Margin = uint64(margin)
-		d.host.Read(clock.Now(), c.station, report, s.Answered.Sub(s.Asked))
+	for i, c := range p.channels {
+		if c.whenAsked != nil {
+			c.whenAsked.Requested(s.Asked)
+		}
+		if !s.Unanswered {
+			d.host.Read(clock.Now(), c.station, c.reportOf(s.Asked, s.Readings[i]), p.took)
+		}
 	}
+}
+
+func (c *channel) reportOf(asked clock.Time, r device.Reading) *wire.Report {
+	if c.whenAsked != nil {
+		c.whenAsked.Answered(r.Value, max(r.Age, r.Cached))
+		return c.whenAsked.Report(c.index)
+	}
+	// A device may show a value up to a period late.
+	from := asked.Add(-r.Age - c.poller.period).Sample(wire.LiveSample)
+	margin := int64((r.Margin + wire.LiveSample - 1) / wire.LiveSample)
+	report := c.onDemand.Report(c.index, from-margin, r.Value)
+	report.Margin = uint64(margin)
+	return report
 }

@@ -35,6 +35,8 @@ type poller struct {
 
 	// A poller that reads on demand does not run. It belongs to the driver's goroutine, and is busy during a read.
 	onDemand, busy bool
+	// took is how long its device took over the last read.
+	took time.Duration
 }
 
 // run begins once the pollers that it replaces are done. A read that is under way when it is stopped is still a sample.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/model/inventory"
 )
 
 // Opens is the earliest instant that the reply may speak of. Only an answer may be older than its query.
@@ -29,7 +28,7 @@ func (j *judge) judgeNewest(t *trial, acknowledged newestReports) {
 	for i := 0; i < len(t.Reply.Explain) && t.Opens() < t.Sent && j.Editions == nil; i++ {
 		e := &t.Reply.Explain[i]
 		sensor, known := j.Inventory.Find(e.Sensor)
-		if !known || acknowledged[sensor].seq == 0 || j.Inventory.List()[sensor].Read == inventory.OnDemand {
+		if !known || acknowledged[sensor].seq == 0 || j.Inventory.List()[sensor].Read != "" {
 			continue
 		}
 		spec, truth, holds := &j.Inventory.List()[sensor], &j.Truth[sensor], false

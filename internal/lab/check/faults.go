@@ -98,7 +98,7 @@ func newFieldFault(f workload.Fault, v *inventory.Inventory) fieldFault {
 	for _, id := range f.Sensors {
 		if sensor, known := v.Find(id); known {
 			strike(sensor)
-			ff.unnoticed[sensor] = v.List()[sensor].Read == inventory.OnDemand && !slices.Contains(f.Stations, v.List()[sensor].Station)
+			ff.unnoticed[sensor] = v.List()[sensor].Read != "" && !slices.Contains(f.Stations, v.List()[sensor].Station)
 		}
 	}
 	for _, name := range f.Stations {

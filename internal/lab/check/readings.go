@@ -129,7 +129,7 @@ func (h hearing) knownSpoiled(in *instantSearch, t *track) (known []bound) {
 			}
 			// A stretch that the servers have heard of stands throughout the bad readings that follow, whatever is cut.
 			stands := !s.outside && s.least != t.limits[place] && s.covers(h.faults.widened(in.Sent, in.Received))
-			if h.Inventory.List()[sensor].Read != inventory.OnDemand && (stands || s.covers(told) && !h.struck(sensor, lately)) {
+			if h.Inventory.List()[sensor].Read == "" && (stands || s.covers(told) && !h.struck(sensor, lately)) {
 				known = append(known, bound{place, s.least})
 			}
 		}

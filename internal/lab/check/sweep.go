@@ -33,6 +33,8 @@ type track struct {
 	spoiled []int32
 	// deadbands has those of the sensors that declare one.
 	deadbands []deadband
+	// whenAsked is the places of the sensors that are read so.
+	whenAsked []int32
 }
 
 // cohort is a run of a track's sensors that sample at the same instants.
@@ -51,7 +53,7 @@ func (j *judge) newSweep(q *question, groups []group, limits []float64, skew tim
 	for _, g := range groups {
 		t := &track{group: g, aggregate: q.aggregate, limits: make([]span, len(g.sensors)), values: make([]float64, len(g.sensors))}
 		cohorts := j.cohorts(t)
-		t.deadbands = j.deadbandsOf(g.sensors)
+		t.deadbands, t.whenAsked = j.deadbandsOf(g.sensors), j.whenAskedAmong(g.sensors)
 		t.term = termOf(q, g)
 		t.gauge = newGauge(q, t.term != nil, limits, len(cohorts), len(g.sensors))
 		s.tracks, s.due = append(s.tracks, t), append(s.due, cohorts...)

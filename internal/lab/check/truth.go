@@ -90,7 +90,9 @@ func (j *judge) hear(trialList []*trial) {
 	h := hearing{j, exact, exact, j.inForce(q, trialList[0].Request.SkipOutOfService, groups), map[circumstances][][]bound{}}
 	var admitted, doubtful []*instantSearch
 	for _, t := range trialList {
-		if !h.inForce.touches(period{t.Sent, t.Received}) {
+		if id, found := h.unrecorded(); found {
+			j.offences.add(t, failed, "the checker has no record of the reads of %s, which is read when asked", id)
+		} else if !h.inForce.touches(period{t.Sent, t.Received}) {
 			j.offences.add(t, wrong, "version %d of the inventory was in force at no instant of its window", t.Reply.InventoryVersion)
 		} else if in := h.admit(t); in != nil {
 			h.judgeNaming(in)
@@ -200,7 +202,7 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 	}
 	silent := h.outOfReach(h.faults.silence(in.trial))
 	for i, t := range h.tracks {
-		unknown := silent[i]
+		unknown := h.withLapsed(t, silent[i], now)
 		for _, b := range h.knownSpoiled(in, t) {
 			unknown = with(unknown, b)
 		}

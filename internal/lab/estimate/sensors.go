@@ -23,9 +23,12 @@ func (r *Result) replayed(all *inventory.Inventory, export *Export, from time.Du
 			continue
 		}
 		sensor := all.List()[i]
-		if breaksRate(&sensor, readings) {
+		if sensor.Read != inventory.WhenAsked && breaksRate(&sensor, readings) {
 			r.FalseRates = append(r.FalseRates, sensor.ID)
 			sensor.MaxRate, sensor.Read = inventory.Defaults.MaxRate, inventory.Defaults.Read
+		}
+		if sensor.Read == inventory.OnDemand {
+			sensor.Source, sensor.Assume = "", "" // A replay has no live values.
 		}
 		sensors = append(sensors, sensor)
 		for _, name := range names {

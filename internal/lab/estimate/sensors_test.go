@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -47,6 +48,24 @@ func TestNullDateIsNamed(t *testing.T) {
 		_, err := ReadExport(strings.NewReader("time,a\n"+year+"-01-01 00:00,1\n2027-01-06 03:12,1\n2027-01-06 03:22,1\n"), site)
 		if err == nil || !strings.Contains(err.Error(), "line 2") {
 			t.Errorf("the year %s gives %v", year, err)
+		}
+	}
+}
+
+func TestDeviceThatIsReadForQueriesCostsOnlyItsReads(t *testing.T) {
+	// An on-demand sensor is replayed as a device of its own.
+	for read, contacts := range map[string]float64{"when_asked": 0.1, "on_demand": 0.2} {
+		row := ",load,0,100,10," + read + ",modbus://meter/holding/"
+		sensors := testtool.MustGet(sheet.Read(strings.NewReader("id,quantity,min,max,max_rate,read,source\na" + row + "0?type=uint16\nb" + row + "1?type=uint16\n")))
+		rows := []string{"time,a,b"}
+		for s := range 400 {
+			rows = append(rows, fmt.Sprint(1799280000+s, ",", 50+10*(s%2), ",", s%2))
+		}
+		export := testtool.MustGet(ReadExport(strings.NewReader(strings.Join(rows, "\n")), sensors))
+		asked := Question{api.Request{Query: "sum(load)", Accuracy: api.Within(5), DeadlineMs: 1000}, 10 * time.Second}
+		r := testtool.MustGet(Run(t.Context(), sensors, export, []Question{asked}, Options{Length: 200 * time.Second}))
+		if r.Answered[0] < 1 || math.Abs(r.Bracket.Contacts-contacts) > contacts/10 {
+			t.Errorf("%s: %+v", read, r)
 		}
 	}
 }

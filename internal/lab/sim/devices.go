@@ -19,10 +19,11 @@ const delaySigma = 0.25
 // device is a simulated sensor. Its series is nil, and it never speaks,
 // if the servers' inventory puts a sensor on a station where the workload has none, or has it read on demand from a real device.
 type device struct {
-	// One of sensor and onDemand is nil.
-	sensor   *sensor.Sensor
-	onDemand *sensor.OnDemand
-	series   *workload.Series
+	// Only one of these three is set.
+	sensor    *sensor.Sensor
+	onDemand  *sensor.OnDemand
+	whenAsked *whenAsked
+	series    *workload.Series
 	// reads is nil unless the station reads the device itself.
 	reads Reads
 	// period is what the sensor list asks for, and truePeriod that of the series.
@@ -74,6 +75,10 @@ func (f driver) Command(station int, c *wire.Command) {
 		s.hub.Command(f.now.Add(-s.phase), 0, c)
 		return
 	}
+	if d := &f.sites[station].devices[c.Sensor]; d.whenAsked != nil && d.series != nil {
+		f.readWhenAsked(station, d.whenAsked.request, c)
+		return
+	}
 	f.meter.command(station, c)
 	carried := *c
 	f.carry(station, event{kind: commandArrives, sensor: c.Sensor, command: &carried, askedAt: f.now})
@@ -82,6 +87,7 @@ func (f driver) Command(station int, c *wire.Command) {
 func (f driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	s := &f.sites[station]
 	defer f.enrolLinked(station, sensorList, kept)
+	defer s.groupWhenAsked(sensorList)
 	old := s.devices
 	s.devices = make([]device, len(sensorList))
 	s.enrolment, s.kept = s.enrolment+1, kept
@@ -119,7 +125,7 @@ func (f driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 	d := device{period: spec.Period, taken: math.MinInt64}
 	switch id, ok := f.config.Inventory.Find(spec.ID); {
-	case !ok || spec.Kind == wire.Live:
+	case !ok || spec.Kind == wire.Live && !spec.WhenAsked():
 	case f.config.Wired != nil:
 		d.id, d.truePeriod = id, spec.Period
 		d.series, d.reads = f.config.Wired(s.Name, spec)
@@ -129,6 +135,10 @@ func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 		if f.afflict(&d); f.config.Reads != nil {
 			d.reads = f.config.Reads[id]
 		}
+	}
+	if spec.WhenAsked() {
+		d.whenAsked = &whenAsked{WhenAsked: sensor.NewWhenAsked(spec), spec: spec, latest: -clock.Never}
+		return d
 	}
 	if d.reads != nil {
 		spec.MaxRate = math.Inf(1) // As for a real device, only the station checks the rate.

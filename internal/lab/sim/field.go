@@ -47,6 +47,8 @@ type Config struct {
 	Machine uint64
 	// Acknowledged, if set, hears of each report when its station learns that it was acknowledged.
 	Acknowledged func(record.Report)
+	// Answered, if set, hears of each read of a when-asked sensor as its station gets it.
+	Answered func(station string, spec wire.Spec, read AskedRead)
 	// Unsized leaves the bytes to be counted at real sockets, which saves encoding each message twice.
 	Unsized bool
 	// SensorLink may be nil.

@@ -16,6 +16,8 @@ type Series struct {
 	Times []time.Duration
 	// Retaken is when a device measured its current sample anew, in order. It needs Times.
 	Retaken []time.Duration
+	// Lapses is for the reads of a when-asked sensor, which need Times too. It says when each of Values ceased to stand.
+	Lapses []time.Duration
 
 	family *family
 	// gridSeed and place, a share of the way along the network, decide which events strike the sensor.

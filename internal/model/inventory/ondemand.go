@@ -7,17 +7,22 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-// OnDemand is the Read of a sensor that is read only when a query needs it.
-const OnDemand = "on_demand"
+// These are the Read of a sensor that is read only when a query needs it.
+const (
+	// OnDemand sensors widen by their rates between reads.
+	OnDemand = "on_demand"
+	// WhenAsked sensors stand for a period after each request, and then at their limits.
+	WhenAsked = "when_asked"
+)
 
 // Kind is how the field and the servers treat the sensor.
 func (s Sensor) Kind() wire.Kind { return kindOf(s.Read, s.Source) }
 
 func kindOf(read, source string) wire.Kind {
 	switch {
-	case read != OnDemand:
+	case read == "":
 		return wire.Periodic
-	case source == "":
+	case read == OnDemand && source == "":
 		return wire.Stepped
 	default:
 		return wire.Live
@@ -26,12 +31,12 @@ func kindOf(read, source string) wire.Kind {
 
 func (s *Sensor) checkRead() error {
 	switch {
-	case s.Read == "":
+	case s.Read == "" || s.Read == WhenAsked:
 		return nil
 	case s.Read != OnDemand:
-		return fmt.Errorf("%s is %.40q; it must be %s or empty", FieldRead, s.Read, OnDemand)
+		return fmt.Errorf("%s is %.40q; it must be %s, %s or empty", FieldRead, s.Read, OnDemand, WhenAsked)
 	case math.IsInf(s.MaxRate, 1):
-		return fmt.Errorf("a sensor that is read %s needs a %s; without one it must be read each period, so leave %s empty", OnDemand, FieldMaxRate, FieldRead)
+		return fmt.Errorf("a sensor that is read %s needs a %s; without one, make %s %s, or leave it empty to read each period", OnDemand, FieldMaxRate, FieldRead, WhenAsked)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@
 package inventory
 
 import (
+	"math"
 	"time"
 
 	"halden.example/bracket/internal/model/interval"
@@ -23,7 +24,7 @@ type Sensor struct {
 	Latency time.Duration
 	// Source names the device register or node to read. It is empty for a simulated sensor.
 	Source string
-	// Read is OnDemand, or empty for a sensor that is read each period.
+	// Read is OnDemand, WhenAsked, or empty for a sensor that is read each period.
 	Read string
 	// Assume is the words for the facts that are stated of the source, and in force. Row.Stated also has those that wait.
 	Assume string
@@ -42,6 +43,9 @@ func (s *Sensor) StreamingCost() float64 { return s.Cost / s.Period.Seconds() }
 
 // Spec returns the part of the sensor that the field needs to know.
 func (s Sensor) Spec() wire.Spec {
+	if s.Read == WhenAsked {
+		s.MaxRate = math.Inf(1) // It is kept for when the sensor is read otherwise.
+	}
 	return wire.Spec{
 		ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source, Kind: s.Kind(), Assume: s.Assume,
 	}

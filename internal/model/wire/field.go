@@ -2,6 +2,7 @@
 package wire
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -261,6 +262,10 @@ const (
 	// and a report's Sample is the earliest that its value can have been true. The latest is when its frame left.
 	Live
 )
+
+// WhenAsked reports whether the sensor is live and has no rate, so that a read stands for one period from its request. That needs Level2.
+// Its report's Sample is the earliest that the value was measured, and its request came Margin later.
+func (s Spec) WhenAsked() bool { return s.Kind == Live && math.IsInf(s.MaxRate, 1) }
 
 // LiveSample is the unit of time for a Live sensor.
 const LiveSample = time.Millisecond

@@ -36,16 +36,23 @@ func (a *Admin) levelAfter(state *registry.State) uint32 {
 // fileAtLevel also makes the change name the level, if the file's form depends on it.
 func fileAtLevel(file *inventory.Inventory, level uint32, change *registry.Change) (*inventory.Inventory, error) {
 	if level >= wire.Level2 {
-		if file.HasFacts() {
+		if file.HasFacts() || file.BeyondLevel1() != "" {
 			change.Level = wire.Level2
 		}
 		return file, nil
+	}
+	if what := file.BeyondLevel1(); what != "" {
+		return nil, rpc.Mistake("bad_inventory", "%v", errBeyondLevel1(what))
 	}
 	file, err := file.WithFactsWaiting()
 	if err != nil {
 		return nil, rpc.Mistake("bad_inventory", "%v, and until the site is at level 2 the column %s counts as one", err, inventory.FieldAssume)
 	}
 	return file, nil
+}
+
+func errBeyondLevel1(what string) error {
+	return fmt.Errorf("%s, which needs level %d, and the site is at level 1. Nothing was changed. Upgrade every program, and run `bracket level raise %[2]d`", what, wire.Level2)
 }
 
 type patchReader func(*inventory.Site) (*inventory.Patch, *inventory.Site, error)
@@ -55,6 +62,11 @@ func readAtLevel(state *registry.State, read patchReader) (*inventory.Patch, *in
 	patch, next, err := read(inForce)
 	if err != nil || state.LevelInForce() >= wire.Level2 {
 		return patch, next, err
+	}
+	for i := range patch.Sensors {
+		if what := patch.Sensors[i].BeyondLevel1(); what != "" {
+			return nil, nil, errBeyondLevel1(what)
+		}
 	}
 	if waiting := patch.WithFactsWaiting(); waiting != patch || inForce != state.Site {
 		patch = waiting

@@ -42,7 +42,7 @@ func (a *Ahead) slowMembers(set *query.Set, deadline time.Duration) (slow slowSe
 			sharers = len(request.Line.Requests)
 		}
 		switch line := allowFor(a.store, sampleGroup.Station, time.Duration(sharers)*trip); {
-		case sampleGroup.Kind == wire.Periodic || prospect.ReadsFit(line, deadline):
+		case sampleGroup.Kind == wire.Periodic || a.store.WhenAsked(sensor) || prospect.ReadsFit(line, deadline):
 		case sampleGroup.Kind == wire.Stepped && prospect.BarelyFits(trip, deadline):
 			barely = append(barely, sensor)
 		default:

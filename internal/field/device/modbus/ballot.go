@@ -91,7 +91,7 @@ func (b *ballot) decode(words []uint16) []line.Reading {
 // timesBetween returns how long each sensor's rate takes from one reply's value to the next's, or nil if one is too long.
 // A value on demand widens by its rate, so a margin of that time bounds both.
 func (b *ballot) timesBetween(from, to []line.Reading) []time.Duration {
-	if !b.q.onDemand || b.q.cache != nil || b.q.tripTo(b.registers[0].Unit) < slowTrip {
+	if !b.q.onDemand || math.IsInf(b.q.rates[b.from], 1) || b.q.cache != nil || b.q.tripTo(b.registers[0].Unit) < slowTrip {
 		return nil
 	}
 	times, took := make([]time.Duration, len(to)), time.Since(b.began)

@@ -147,6 +147,10 @@ func (w *World) traceEdit(next *inventory.Inventory) {
 func (w *World) truthAsSampled(v *inventory.Inventory) (truth []workload.Series) {
 	for i := range v.Len() {
 		row := &v.List()[i]
+		if row.Read == inventory.WhenAsked {
+			truth = append(truth, w.asRead(row))
+			continue
+		}
 		device, takenAt := w.deviceOf(row), w.sampleTimes(row)
 		series := device.Series
 		for k := range int64(len(series.Values)) {

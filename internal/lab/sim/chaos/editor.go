@@ -118,6 +118,9 @@ func (e *editor) edit(now time.Duration, last *inventory.Inventory) (*inventory.
 		if !e.site.readsDevices(r.Station) {
 			r.Source = "" // Its sensors take their own samples.
 		}
+		if r.Read == inventory.WhenAsked && !suitsWhenAsked(&r.Sensor) {
+			r.Read = ""
+		}
 		if r.Source == "" {
 			r.Assume = ""
 		}

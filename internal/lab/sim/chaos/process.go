@@ -24,6 +24,8 @@ type process struct {
 	// key is the one in its messages.
 	key   uint64
 	ended bool
+	// reads is those of its when-asked sensors.
+	reads map[wiring][]askedRead
 }
 
 // connection joins a process to one start of a server.
@@ -44,7 +46,7 @@ func (m *machine) startProcess() *process {
 	p := &process{world: w, machine: m, connections: make([]*connection, len(w.servers))}
 	config := sim.Config{
 		Inventory: w.Inventory, Truth: w.Readings, Reads: w.Reads, Faults: m.faults, Servers: len(w.servers), Near: w.Centres.nearLinks(m.number), Uplink: p, SensorLink: w.SensorLink,
-		Seed:  w.Seed + uint64(len(w.processes))<<32,
+		Seed: w.Seed + uint64(len(w.processes))<<32, Answered: p.answered,
 		Hosts: func(station int) bool { return w.machineOf(station) == m },
 	}
 	if w.editions != nil {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/lab/sim"
-	"halden.example/bracket/internal/model/inventory"
 )
 
 // readLate has most stations read their periodic sensors themselves, as real ones do. Their values rest from
@@ -18,7 +17,7 @@ func (d dice) readLate(site *Site, healthy time.Duration) {
 		}
 		for i := station.First; i < station.End; i++ {
 			sensor, truth := &site.Inventory.List()[i], site.Truth[i].Values
-			if sensor.Read == inventory.OnDemand {
+			if sensor.Read != "" {
 				continue
 			}
 			site.Reads[i] = d.readsUntilRest(sensor.Period, healthy, truth, site.Readings[i].Values)

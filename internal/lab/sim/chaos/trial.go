@@ -46,6 +46,8 @@ const (
 	AgedSeeds = 1_000_000_000_000_000
 	// HealingSeeds may be added to a trial with partitions. It then has five to seven servers, loses two at a time, and heals quickly.
 	HealingSeeds = 10_000_000_000_000_000
+	// WhenAskedSeeds may be added to any trial. Some of its sensors are then read when asked.
+	WhenAskedSeeds = 100_000_000_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -60,6 +62,8 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 
 // trial takes away the distance between the centres if they are to be sideBySide.
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
+	whenAsked := seed >= WhenAskedSeeds
+	seed %= WhenAskedSeeds
 	heals := seed >= HealingSeeds
 	seed %= HealingSeeds
 	age := agesOf(seed)
@@ -79,6 +83,9 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 		lasts += healed // The exam waits for stops that may never come.
 	}
 	site, err := d.site(healed, lasts, seed >= OnDemandSeeds && (seed < SecondTrySeeds || seed%2 == 1))
+	if err == nil && whenAsked {
+		err = site.readWhenAsked(seed)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,8 @@ func parseRead(s *inventory.Sensor, cell string) error {
 	switch squash(inventory.ColumnName(cell)) {
 	case squash(inventory.OnDemand):
 		s.Read = inventory.OnDemand
+	case squash(inventory.WhenAsked):
+		s.Read = inventory.WhenAsked
 	case "periodic", "eachperiod":
 		s.Read = ""
 	default:
@@ -36,7 +38,8 @@ func parseRead(s *inventory.Sensor, cell string) error {
 }
 
 func errRead(cell string) error {
-	return fmt.Errorf("%s is %.40q; it must be %s, periodic or empty, unless the column is headed %s%[1]s to keep it as a label", inventory.FieldRead, cell, inventory.OnDemand, labelMark)
+	return fmt.Errorf("%s is %.40q; it must be %s, %s, periodic or empty, unless the column is headed %s%[1]s to keep it as a label",
+		inventory.FieldRead, cell, inventory.OnDemand, inventory.WhenAsked, labelMark)
 }
 
 // formatField is the cell that parseField reads back.

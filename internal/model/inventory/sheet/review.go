@@ -95,12 +95,17 @@ func (r *review) source(s *inventory.Sensor) error {
 		return fmt.Errorf("min and max are both %v, so the source could never change an answer; give the limits of what it can measure", s.Limits.Lo)
 	case s.MaxRate == 0:
 		return fmt.Errorf("%s is 0, which says that the source never changes; leave it empty if no rate is known", inventory.FieldMaxRate)
-	case s.Read == inventory.OnDemand && source.FeedingOf(s.Spec()).OwnClock:
+	case s.Read != "" && source.FeedingOf(s.Spec()).OwnClock:
 		return fmt.Errorf("a device on the sensor link takes its own samples, and is asked for them only when a question needs them; leave %s empty", inventory.FieldRead)
-	case s.Read == inventory.OnDemand && published:
+	case s.Read != "" && published:
 		return fmt.Errorf("a broker passes on what is published, and cannot be asked to measure; leave %s empty", inventory.FieldRead)
+	case s.Read == inventory.WhenAsked && source.FedOf(s.Source) != nil:
+		return fmt.Errorf("only a device that its station polls can be read %s; for a feeder, make %s %s or leave it empty", s.Read, inventory.FieldRead, inventory.OnDemand)
+	case s.Read == inventory.WhenAsked && s.Latency >= s.Period:
+		return fmt.Errorf("read %s, a value stands for one period from its request, so it would lapse before it came; make %s longer than %s",
+			s.Read, inventory.FieldPeriod, inventory.FieldLatency)
 	case s.Read == inventory.OnDemand && isBit(parsed):
-		return fmt.Errorf("a bit can change at any time, so it cannot be read %s; leave %s empty", inventory.OnDemand, inventory.FieldRead)
+		return fmt.Errorf("a bit can change at any time, so it cannot be read %s; leave %s empty, or make it %s", inventory.OnDemand, inventory.FieldRead, inventory.WhenAsked)
 	}
 	if err := cmp.Or(checkFacts(s), checkStep(s, parsed)); err != nil {
 		return err

@@ -24,9 +24,10 @@ type batch struct {
 // Request is the sensors that one question to a device reads.
 type Request struct {
 	Line Line
-	// Period and Kind are those of all its sensors.
-	Period time.Duration
-	Kind   wire.Kind
+	// Period, Kind and WhenAsked are those of all its sensors.
+	Period    time.Duration
+	Kind      wire.Kind
+	WhenAsked bool
 	// Sensors[i] is the index, among the specs given to Group, of the sensor that Sources[i] reads.
 	Sensors  []int
 	IDs      []string
@@ -41,8 +42,9 @@ type Request struct {
 func Group(specs []wire.Spec) []Request {
 	type key struct {
 		batch
-		period time.Duration
-		kind   wire.Kind
+		period    time.Duration
+		kind      wire.Kind
+		whenAsked bool
 	}
 	var requests []Request
 	var keys []key
@@ -53,10 +55,10 @@ func Group(specs []wire.Spec) []Request {
 			err = errors.New("the inventory gives no source")
 		}
 		if err != nil {
-			requests = append(requests, Request{Period: spec.Period, Kind: spec.Kind, Sensors: []int{i}, Err: err})
+			requests = append(requests, Request{Period: spec.Period, Kind: spec.Kind, WhenAsked: spec.WhenAsked(), Sensors: []int{i}, Err: err})
 			continue
 		}
-		k := key{parsed.batch(), spec.Period, spec.Kind}
+		k := key{parsed.batch(), spec.Period, spec.Kind, spec.WhenAsked()}
 		if batches[k] == nil {
 			keys = append(keys, k)
 		}
@@ -64,7 +66,7 @@ func Group(specs []wire.Spec) []Request {
 	}
 	for _, k := range keys {
 		for _, points := range divide(batches[k]) {
-			r := Request{Line: k.line, Period: k.period, Kind: k.kind}
+			r := Request{Line: k.line, Period: k.period, Kind: k.kind, WhenAsked: k.whenAsked}
 			for _, p := range points {
 				r.Sensors, r.Sources = append(r.Sensors, p.sensor), append(r.Sources, p.source)
 				r.IDs, r.MaxRates = append(r.IDs, specs[p.sensor].ID), append(r.MaxRates, specs[p.sensor].MaxRate)

@@ -1,0 +1,139 @@
+package chaos
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
+)
+
+func TestPromisesHoldWithSensorsReadWhenAsked(t *testing.T) {
+	for _, kind := range []uint64{0, PartitionSeeds} {
+		runTrials(t, WhenAskedSeeds+kind+*firstSeed, *seeds/6)
+	}
+	for _, kind := range []uint64{SecondTrySeeds, LateReadSeeds, EditSeeds, StandstillSeeds, LoneSeeds, AnyStopSeeds, CrowdSeeds, AgedSeeds} {
+		runTrials(t, WhenAskedSeeds+kind+*firstSeed, max(2, *seeds/30))
+	}
+}
+
+func askedMeters(n int, reads func(i, second int) float64) []meter {
+	meters := loneMeters(n, time.Second, reads)
+	for i := range meters {
+		meters[i].declare = func(s *inventory.Sensor) { s.Read = inventory.WhenAsked }
+	}
+	return meters
+}
+
+func (s scene) expectReads(least, most uint64) {
+	s.t.Helper()
+	if reads, signals := s.contacts(); reads < least || reads > most || signals > 0 {
+		s.t.Errorf("at %v: %d reads and %d signals, want from %d to %d reads", s.Now(), reads, signals, least, most)
+	}
+}
+
+func TestWhenAskedReadIsSharedForAPeriodAndThenLapses(t *testing.T) {
+	s := newScene(t, askedMeters(1, jumping(90))...)
+	s.wait(20)
+	s.expectReads(0, 0)
+	first := s.ask("sum(load)", 0)
+	s.wait(0.8)
+	if again := s.ask("max(load)", 0); first.Status != api.Answer || again.Low != first.Low || again.SampleAgeMs < 800 || again.SampleAgeMs > 950 {
+		t.Errorf("got %+v, and then %+v", first, again)
+	}
+	s.wait(0.3)
+	s.expectAtLimits(s.ask("sum(load)", 100), "m0")
+	s.wait(50)
+	s.expectAtLimits(s.ask("sum(load)", 100), "m0")
+	s.expectReads(1, 1)
+}
+
+func TestWhenAskedSensorsThatAreAskedWithoutPauseAreReadOnceAPeriod(t *testing.T) {
+	for _, query := range []string{"sum(load)", "min(load)", "count(load > 40)", "topk(2, load)"} {
+		s := sceneOf(t, 2, askedMeters(6, jumping(90))...)
+		s.wait(2) // Every server has then timed each station.
+		s.keepAsking(query, 0, 14, api.Answer)
+		s.expectReads(6*7, 6*10)
+	}
+}
+
+// Each is first read by itself, so that at every instant one of them is being read.
+func TestWhenAskedSensorsComeIntoStep(t *testing.T) {
+	meters := askedMeters(60, jumping(90))
+	for i := range meters {
+		meters[i].declare = func(s *inventory.Sensor) { s.Read, s.Latency = inventory.WhenAsked, 100*time.Millisecond }
+	}
+	s := sceneOf(t, 2, meters...)
+	for i := range meters {
+		s.RunUntil(4*time.Second + time.Duration(i)*time.Second/60)
+		s.Send(1, api.Request{Query: fmt.Sprintf(`sum(load{id="m%d"})`, i), Accuracy: api.Within(0), DeadlineMs: 500})
+	}
+	var tickets []uint64
+	for i := range 100 {
+		tickets = append(tickets, s.Send(1+i%3, api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 2000}))
+		s.wait(0.02)
+	}
+	s.wait(2)
+	for _, ticket := range tickets {
+		if r := s.Record(ticket); r.Reply.Status != api.Answer {
+			t.Fatalf("at %v: %+v", r.Sent, r.Reply)
+		}
+	}
+}
+
+func TestWhenAskedSensorIsReadAnewForSampledAfter(t *testing.T) {
+	s := newScene(t, askedMeters(2, jumping(90))...)
+	s.wait(2)
+	for range 3 {
+		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), SampledAfter: "now", DeadlineMs: 1500}); reply.Status != api.Answer {
+			t.Errorf("got %+v", reply)
+		}
+	}
+	s.expectReads(6, 6)
+}
+
+func TestWhenAskedSensorInTroubleIsReadOnlyForQueriesAndAnsweredFromOnceItIsBack(t *testing.T) {
+	for name, reading := range map[string]float64{"bad": math.NaN(), "outside its limits": 150, "cut off": 20} {
+		meters := askedMeters(1, twenty)
+		meters[0].reads, meters[0].truth = turns(reading, 10, 20), steady(20)
+		s := newScene(t, meters...)
+		if reading == 20 {
+			s.strike(8, workload.Fault{Kind: workload.Cut, Sensors: []string{"m0"}})
+		}
+		s.wait(0.1)
+		if reply := s.ask("sum(load)", 0); reply.Status != api.Refusal || reply.Low != 0 || reply.High < 100 || reply.High < reading {
+			t.Errorf("%s: %+v", name, reply)
+		}
+		s.wait(130)
+		s.expectReads(1, 1)
+		if reply := s.ask("sum(load)", 0); reply.Status != api.Answer || reply.Low != 20 || len(reply.OutOfRange) > 0 {
+			t.Errorf("%s, once it is back: %+v", name, reply)
+		}
+	}
+}
+
+func TestWhenAskedSensorTooSlowForTheDeadlineStandsAtItsPhysicalLimits(t *testing.T) {
+	meters := askedMeters(1, twenty)
+	meters[0].declare = func(s *inventory.Sensor) { s.Read, s.Latency = inventory.WhenAsked, 600*time.Millisecond }
+	s := newScene(t, meters...)
+	for range 2 {
+		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 100}); reply.Reason != api.TooSlow || reply.Low != 0 || reply.High != 100 {
+			t.Errorf("got %+v", reply)
+		}
+		s.wait(70)
+	}
+}
+
+func TestWhenAskedSensorIsReadBeforeItsLimitsFirstSettleAQuestion(t *testing.T) {
+	meters := askedMeters(1, func(_, _ int) float64 { return 150 })
+	meters[0].truth = steady(100)
+	if reply := newScene(t, meters...).ask("count(load > 120)", 0); reply.High != 1 {
+		t.Errorf("got %+v", reply)
+	}
+	s := newScene(t, askedMeters(1, twenty)...)
+	s.keepAsking("count(load > 120)", 0, 20, api.Answer)
+	s.expectReads(1, 1)
+}
