@@ -54,7 +54,17 @@ Collecting between crowds does what it is meant to. Without it, most of a server
 | With it | 55, 91, 128, 459, 2,707, 13,162 |
 | Without | 42, 76, 111, 122, 747, 5,156 |
 
-In the best of them, what failed was `max` in 200 ms, just after the trip. `GOGC=100` turns the collecting off, for a trial on a quiet machine.
+In the best of them, what failed was `max` in 200 ms, just after the trip.
+
+On 32 quiet cores it won nothing either, **so it was deleted**. These are pairs of 17 s on seed 7301, with the drain in ms and a server's memory in MB.
+
+| | with it | `GOGC=100` |
+| --- | --- | --- |
+| Plain callers | 247; 688 | 245; 590 |
+| The same, on a slower host | 360; 659, and not valid | 377; 656 |
+| The Go client, with each query twice | 230; 432 | 227; 430 |
+
+`GOGC=300` gave plain callers 275; 1,066. So the collector is not what bounds a warm crowd.
 
 ## The rules for a crowd
 
@@ -96,13 +106,13 @@ So the form takes the packed one's place, where an older server fails to read it
 Seeds from `CrowdSeeds` on make a crowd of one or two queries, and a flood of a few reports. They reach every function of the crowd's rules. 500 new ones passed, of seven kinds, and 18 under the race detector.
 Seven planted bugs are caught. Three others were tried and were not, so they were replaced:
 
-- Two let an instant run past the barrier, by up to 80 ms within one sample. The checker sees nothing wrong with such a reply, so **no test guards that bound**.
+- Two let an instant run past the barrier, by up to 80 ms within one sample. The checker sees nothing wrong with such a reply, so a test of the planner, `TestCrowdsInstantStaysBehindTheBarrier`, now guards that bound, and catches both.
 - One gave a late offer the wrong number. Servers never rely on an offer, so a test of the gateway now compares a helper's acknowledgements with the prompt ones.
 
 ## Left out
 
 **Serving plain queries beneath `net/http`** took a query from 70 to 49 µs, of which JSON was about 7. It did nothing under TLS, or when a body came apart from its head, and it relied on the order in which `net/http` sets deadlines. With it, plain callers had 634 to 3,673 late replies against about 650.
-A sound one would hijack the connection after its first query. It must then repeat the checks of tokens, sign-ins and origins, keep the count of connections, notice a caller that has gone, and hand the connection back for any other request. That was not begun.
+A sound one would hijack the connection after its first query. It must then repeat the checks of tokens, sign-ins and origins, keep the count of connections, notice a caller that has gone, and hand the connection back for any other request. [That was built later](../callers/a-shortcut-past-net-http.md).
 The prototype is the commit "Serve plain queries beneath net/http, and without reflection", which is not on main.
 
 **Polling a quiet peer stream less often** showed no gain, and would leave a vote unread for up to 500 ms when the cores are busy.

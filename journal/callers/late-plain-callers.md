@@ -1,0 +1,51 @@
+# Why plain callers were late in a crowd
+
+## The problem
+
+`trip` with `--plain` had 645 to 3,598 late replies on 32 quiet cores of an AMD machine, at d92c87f0 and since. The guess was a cold start's rush of connections at the servers.
+On a Xeon machine the same seed was valid, with 80 ms to spare. So it had to be traced where it failed.
+
+## The trace
+
+A throwaway build noted the times of each try: begun, written, read by the handler, replied, and read by the sender. These are medians in ms, for the first tries of 200 ms queries on seed 7101.
+
+| crowd | until the server read it | in the server | from the server's write until the sender had read it |
+| --- | --- | --- | --- |
+| At 28 s, two runs | under 1 | 24; 25 | **90; 113** |
+| The cold start, three runs of 8 s | under 1 | 70; 104; 101 | 228; 2; 204 |
+
+The servers were in time, and **the sender was at fault**, in three ways.
+
+- It was saturated, and sent its queries up to 360 ms late. Go reads few sockets while every thread has work, so replies lay unread. The sender then asked the next server, which trebled its own work.
+- It opened its connections one at a time, and had 650 to 1,035 of the 3,000 to each server by time zero. The rest were dialled in the first crowd, where a second try took 160 ms to be written.
+- In `evening`, 13,000 queries leave at once. The sender ran out of its 20,000 files, and took that for a failure of every server.
+
+None of this would happen to 400 scripts on their own machines.
+
+## The sender now
+
+It asks the same servers at the same times, opens as many connections ahead as it always meant to, and is judged by the same checker.
+
+- A query writes its own request, and each connection keeps one goroutine that reads. Before, each try began a goroutine and grew its stack.
+- No query waits on the context's channel, whose lock all shared. Sockets pass by the scheduler, as a server's do. A reply is decoded in one pass less.
+- A reply that has come is taken before a timer that has fired.
+- With no file to spare, a try waits for a connection. That wait counts against its deadline.
+
+These were measured only together. In runs of 9 s on the AMD machine, the sender's lag at p99 fell from about 320 ms to 7 to 16.
+
+| sender's threads | valid runs | late replies | median wait to be read in the cold start, ms |
+| --- | --- | --- | --- |
+| 8, as before the changes | 0 of 3 | 656 to 808 | up to 228 |
+| 8 | 3 of 4 | 3 | 20 to 27 |
+| 12 | 1 of 1 | | 0 |
+| **16** | 4 of 4 | | 0 to 7 |
+| 24 | 2 of 3 | 28 | 0 to 13 |
+
+## What remains
+
+A cold start leaves plain callers little room. Each server gets 15,000 requests in 200 ms, since every query is asked three times, and it collects its garbage twice meanwhile. Replies that are due at 175 ms leave as late as 190.
+One later run in five had 192 late replies, all in the first second. Its servers took a third more CPU time than in the same run ten minutes before, so the host was probably slow.
+
+`market` with `--plain` was not valid on real processes: 198 refusals were too wide, and the worst class was 98.0% good. The same seed is valid in replay with either caller. It was not traced.
+
+Forwarding a plain query to its question's home server was not built. In a warm crowd the servers took 25 ms over the queries that came back late, so it would have mended nothing.
