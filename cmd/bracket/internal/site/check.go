@@ -16,7 +16,7 @@ import (
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/field/device"
-	"halden.example/bracket/internal/field/device/iec104"
+	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/field/device/opcua"
 	"halden.example/bracket/internal/field/mqtt"
 	"halden.example/bracket/internal/model/inventory/lack"
@@ -38,7 +38,7 @@ quantity change at the device, and check again. Keep the option if the new value
 `}, {opcua.ErrUndated, `
 An OPC UA value's timestamp cannot be compared with its server's clock. Set the clocks of the server and of the devices behind it
 alike, in UTC. Or add stamps=changes to the source, which ignores timestamps. A frozen value then goes unnoticed.
-`}, {iec104.ErrFirstConnection, `
+`}, {line.ErrFirstConnection, `
 An RTU sends data to one master in each redundancy group, so a new master can disconnect the control room's SCADA.
 Have the RTU's engineer give this machine's IP address a redundancy group of its own. Then, while someone watches the
 SCADA's link, run this check again with --first-connection HOST:PORT. Until then, no station on this machine connects to it.
@@ -99,7 +99,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		}
 	}
 	for _, address := range c.FirstConnection {
-		fmt.Printf("Connecting to %s. If its SCADA loses the link, delete %s, which lets stations connect.\n", address, iec104.ApprovalPath(c.DeviceDir, address))
+		fmt.Printf("Connecting to %s. If its SCADA loses the link, delete %s, which lets stations connect.\n", address, line.ApprovalPath(c.DeviceDir, address))
 	}
 	results := readAll(ctx, devices, byLine, len(specs))
 	c.listenToBrokers(ctx, specs, results)

@@ -11,7 +11,7 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 
 	"halden.example/bracket/internal/field/device"
-	"halden.example/bracket/internal/field/device/iec104"
+	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/field/device/opcua"
 	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/model/wire"
@@ -37,7 +37,7 @@ func TestCheckConnectsToAnRTUOnlyOnceTold(t *testing.T) {
 func TestCheckSaysWhatToDo(t *testing.T) {
 	for want, result := range map[string]checked{
 		"stamps=changes":          {Reading: device.Reading{Err: opcua.ErrStale}},
-		"redundancy group of its": {Reading: device.Reading{Err: iec104.ErrFirstConnection}},
+		"redundancy group of its": {Reading: device.Reading{Err: line.ErrFirstConnection}},
 		"OUT OF RANGE: 900":       {Reading: device.Reading{Value: 900}},
 		"2.4 times as long":       {load: 2.4},
 		"add masters=one":         {load: 1.2, quicker: quickerWay(source.Register{})},

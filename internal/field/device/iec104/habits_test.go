@@ -287,7 +287,7 @@ func TestStationLetsGoOfAnRTUWhoseApprovalIsDeleted(t *testing.T) {
 		n.Dialer = g
 		station := devicetest.Open(t, n, "iec104://"+rtuAddress+"/1/1")
 		devicetest.Expect(t, station.Read(), 7.0)
-		testtool.Must(t, os.Remove(ApprovalPath(g.dir, rtuAddress)))
+		testtool.Must(t, os.Remove(line.ApprovalPath(g.dir, rtuAddress)))
 		time.Sleep(5 * time.Second)
 		if _, err := g.conns[1].Write(nil); err == nil {
 			t.Error("the connection is still open")

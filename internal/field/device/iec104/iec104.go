@@ -32,7 +32,7 @@ const (
 type outstation struct {
 	network *line.Network
 	address string
-	guard   *masterGuard
+	guard   *line.MasterGuard
 	parts   *line.Parts[part]
 	// wholes rests an RTU that is dead, however many parts it has.
 	wholes *line.Parts[int]
@@ -64,7 +64,7 @@ func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
 	o := to.(source.Outstation)
 	lock := line.NewLock(n, o.Address)
 	return &outstation{
-		network: n, address: o.Address, guard: newMasterGuard(o, n),
+		network: n, address: o.Address, guard: line.NewMasterGuard(o.Address, n),
 		parts: line.NewParts[part](interrogationWaits * n.Options.Wait), wholes: line.NewParts[int](interrogationWaits * n.Options.Wait),
 		groups: line.NewParts[int](interrogationWaits * n.Options.Wait), rtus: newRTUs(line.NewRecord(n, lock, o.Address)),
 	}, lock
@@ -84,7 +84,7 @@ func (f dialerFunc) DialContext(ctx context.Context, _, address string) (net.Con
 }
 
 func (o *outstation) Connect(ctx context.Context) error {
-	if err := o.guard.allow(); err != nil {
+	if err := o.guard.Allow(); err != nil {
 		return err
 	}
 	o.hearHeld()
@@ -96,11 +96,11 @@ func (o *outstation) Connect(ctx context.Context) error {
 		client.WithDialer(dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := o.network.DialCounted(ctx, address)
 			if err == nil {
-				o.guard.accepted()
+				o.guard.Accepted()
 			}
 			return conn, err
 		})),
-		client.WithParams(rtuParams(o.network.Options.Wait, o.guard.testAfter())),
+		client.WithParams(rtuParams(o.network.Options.Wait, o.guard.TestAfter())),
 		client.WithMetrics(received),
 		client.WithHandler(client.HandlerFunc(func(a *asdu.ASDU) {
 			next := arrival{a, received.next()}
@@ -117,7 +117,7 @@ func (o *outstation) Connect(ctx context.Context) error {
 				return
 			}
 			timedOut := errors.Is(cause, iec104.ErrTimeout) || errors.Is(cause, context.DeadlineExceeded)
-			o.guard.ended(cause != nil && !timedOut)
+			o.guard.Ended(cause != nil && !timedOut)
 			if timedOut {
 				lose(line.ErrLate)
 			}
@@ -128,7 +128,7 @@ func (o *outstation) Connect(ctx context.Context) error {
 		return err
 	}
 	if err = c.Connect(ctx); err == nil {
-		err = o.guard.started()
+		err = o.guard.Started()
 	}
 	if err != nil {
 		_ = c.Close()
@@ -136,7 +136,7 @@ func (o *outstation) Connect(ctx context.Context) error {
 	}
 	o.client, o.frames, o.open, o.answeredAt, o.crossing = c, frames, open, time.Now(), crossing{}
 	o.rtus.missedFrames()
-	go o.guard.watchApproval(open, func() { _ = c.Close() })
+	go o.guard.WatchApproval(open, func() { _ = c.Close() })
 	return nil
 }
 
@@ -156,7 +156,7 @@ func (o *outstation) Follow(visit bool) bool {
 	}
 	if visit {
 		o.frames = nil
-		o.guard.excuse()
+		o.guard.Excuse()
 	}
 	return visit
 }
@@ -251,7 +251,7 @@ func (o *outstation) requestUnlessResting(ctx context.Context, q question) (repl
 	if errors.Is(err, errLeftAlone) {
 		return got, err
 	}
-	o.guard.used()
+	o.guard.Used()
 	_, refused := errors.AsType[*iec104.NegativeError](err)
 	switch _, lost := errors.AsType[line.Broken](err); {
 	case lost:

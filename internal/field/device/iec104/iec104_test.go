@@ -235,7 +235,7 @@ func TestIdleRTULinkCarriesNothing(t *testing.T) {
 		n := s.Readers[0].Network
 		// STARTDT and its confirmation, the marker with its three frames and their acknowledgements, the read, its reply, and the acknowledgement.
 		testtool.Eventually(t, "the read is counted", func() bool { return n.Traffic().Bytes == uint64(6+6+(16+16+20+16+3*6)+(15+20+6)) })
-		if n.Dialer.(*socket.Dialer).KeepAlive >= 0 || rtuParams(line.DefaultWait, s.Readers[0].Line.Protocol.(*outstation).guard.testAfter()).T3 != 0 {
+		if n.Dialer.(*socket.Dialer).KeepAlive >= 0 || rtuParams(line.DefaultWait, s.Readers[0].Line.Protocol.(*outstation).guard.TestAfter()).T3 != 0 {
 			t.Error("keep-alives or test frames are on")
 		}
 	})
@@ -269,20 +269,20 @@ func TestStationLeavesAnRTUToItsSCADAUntilAFirstConnectionIsChosen(t *testing.T)
 	}
 	testtool.Must(t, scada.TestLink(t.Context()))
 
-	testtool.Must(t, os.Remove(ApprovalPath(dir, rtu.Address)))
+	testtool.Must(t, os.Remove(line.ApprovalPath(dir, rtu.Address)))
 	devicetest.Expect(t, devicetest.Open(t, newNetwork(line.Options{Dir: dir}), object).Read(), "--first-connection")
 }
 
 func TestPausesGrowWhileAnRTUKeepsClosingTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		guard := newMasterGuard(source.Outstation{Address: "rtu"}, newNetwork(line.Options{Dir: t.TempDir(), FirstConnections: []string{"rtu"}}))
+		guard := line.NewMasterGuard("rtu", newNetwork(line.Options{Dir: t.TempDir(), FirstConnections: []string{"rtu"}}))
 		var pauses []int
 		for _, lasted := range []int{9, 9, 9, 9, 9, 9, 9, 3600, 9} {
-			guard.accepted()
+			guard.Accepted()
 			time.Sleep(time.Duration(lasted) * time.Second)
-			guard.ended(true)
+			guard.Ended(true)
 			pause := 0
-			for ; guard.allow() != nil; pause++ {
+			for ; guard.Allow() != nil; pause++ {
 				time.Sleep(time.Second)
 			}
 			pauses = append(pauses, pause)

@@ -1,4 +1,4 @@
-package iec104
+package line
 
 import (
 	"context"
@@ -11,9 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/transport/creds"
 )
 
@@ -35,9 +33,9 @@ func ApprovalPath(dir, address string) string {
 	return filepath.Join(dir, "rtus", url.QueryEscape(address))
 }
 
-// masterGuard keeps a station from taking an RTU away from its SCADA. Within one redundancy group,
+// MasterGuard keeps a station from taking an RTU away from its SCADA. Within one redundancy group,
 // a master that starts data transfer disconnects the one that had.
-type masterGuard struct {
+type MasterGuard struct {
 	address, approval string
 	// first says that this process was told to make the first connection.
 	first bool
@@ -62,14 +60,16 @@ type pacing struct {
 	idle, idleLimit time.Duration
 }
 
-func newMasterGuard(o source.Outstation, n *line.Network) *masterGuard {
-	return &masterGuard{
-		address: o.Address, approval: ApprovalPath(n.Options.Dir, o.Address),
-		first: slices.Contains(n.Options.FirstConnections, o.Address), closings: line.Learnt[closings](n, o.Address),
+// NewMasterGuard is for the RTU at a HOST:PORT.
+func NewMasterGuard(address string, n *Network) *MasterGuard {
+	return &MasterGuard{
+		address: address, approval: ApprovalPath(n.Options.Dir, address),
+		first: slices.Contains(n.Options.FirstConnections, address), closings: Learnt[closings](n, address),
 	}
 }
 
-func (g *masterGuard) allow() error {
+// Allow returns why no connection may be made now, or nil.
+func (g *MasterGuard) Allow() error {
 	if _, err := os.Stat(g.approval); err != nil && !g.first {
 		return fmt.Errorf("%w: see bracket check --first-connection %s", ErrFirstConnection, g.address)
 	}
@@ -81,8 +81,8 @@ func (g *masterGuard) allow() error {
 	return nil
 }
 
-// watchApproval calls hangUp if the approval is deleted before ctx ends.
-func (g *masterGuard) watchApproval(ctx context.Context, hangUp func()) {
+// WatchApproval calls hangUp if the approval is deleted before ctx ends.
+func (g *MasterGuard) WatchApproval(ctx context.Context, hangUp func()) {
 	for clock.Sleep(ctx, approvalPoll) {
 		if _, err := os.Stat(g.approval); errors.Is(err, os.ErrNotExist) {
 			hangUp()
@@ -91,29 +91,30 @@ func (g *masterGuard) watchApproval(ctx context.Context, hangUp func()) {
 	}
 }
 
-// accepted notes a new TCP connection. An RTU that has none to spare closes it before data transfer begins.
-func (g *masterGuard) accepted() {
+// Accepted notes a new TCP connection. An RTU that has none to spare closes it before data transfer begins.
+func (g *MasterGuard) Accepted() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.acceptedAt, g.usedAt, g.before = time.Now(), time.Now(), g.pacing
 }
 
-// started notes that data transfer has begun.
-func (g *masterGuard) started() error {
+// Started notes that data transfer has begun.
+func (g *MasterGuard) Started() error {
 	if !g.first {
 		return nil
 	}
 	return creds.WriteFile(filepath.Dir(g.approval), filepath.Base(g.approval), nil)
 }
 
-func (g *masterGuard) used() {
+// Used notes the end of a request.
+func (g *MasterGuard) Used() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.usedAt = time.Now()
 }
 
-// ended notes the end of a connection, or of an attempt at one.
-func (g *masterGuard) ended(byTheRTU bool) {
+// Ended notes the end of a connection, or of an attempt at one.
+func (g *MasterGuard) Ended(byTheRTU bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
@@ -131,16 +132,16 @@ func (g *masterGuard) ended(byTheRTU bool) {
 	g.acceptedAt = time.Time{}
 }
 
-// testAfter is how long a connection may be idle before a test frame, or 0 for ever. A SCADA that always returns after
+// TestAfter is how long a connection may be idle before a test frame, or 0 for ever. A SCADA that always returns after
 // the same time looks like a limit on idleness, but only the limit is got round by test frames.
-func (g *masterGuard) testAfter() time.Duration {
+func (g *MasterGuard) TestAfter() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.idleLimit / 2
 }
 
-// excuse lays the end of the last connection, past or to come, to a process of this machine.
-func (g *masterGuard) excuse() {
+// Excuse lays the end of the last connection, past or to come, to a process of this machine.
+func (g *MasterGuard) Excuse() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.acceptedAt, g.pacing = time.Time{}, g.before
