@@ -131,7 +131,7 @@ type Report struct {
 	// Idle says that nothing worth waiting for is on its way. Overdrawn says that the caller's budget has not paid for a plan.
 	Idle, Overdrawn bool
 	// Later, unless it is zero, proposes an instant that much later, which would be past the boundaries that are in the way.
-	// Stale says that a sample from before the floor may be current until then.
+	// Stale says that a sample from before the floor may be current until then, or that when-asked sensors cannot be read sooner.
 	Later time.Duration
 	Stale bool
 	// Streaming is the field cost per second of reading every sample of the partition's share.

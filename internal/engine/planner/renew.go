@@ -72,7 +72,9 @@ func (pr *Prober) mayRenew(now clock.Time, sensor int32) bool {
 	}
 	wait := prospect.ProbeBackoff
 	// A slow device that was asked again as soon as it had replied would keep its line from all others.
-	if last.InFlight || pr.store.Layout.RequestOf(sensor) != nil {
+	if !last.InFlight && pr.store.WhenAsked(sensor) {
+		wait += pr.roundTrip(sensor) // Its slow reply stands for no time, so only another read can give an answer.
+	} else if last.InFlight || pr.store.Layout.RequestOf(sensor) != nil {
 		wait += prospect.Overdue(pr.roundTrip(sensor))
 	}
 	return !last.Sent || now.Sub(last.SentAt) > wait

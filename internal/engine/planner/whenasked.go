@@ -32,7 +32,9 @@ func (ch *chooser) keepInStep(now clock.Time, r *round, g *group, probes []cover
 	case at <= now:
 		return probes
 	case at.Add(prospect.Lucky(takes)) < r.lastReplyBy:
-		r.moveTo(at)
+		if r.moveTo(at); r.dealt != nil {
+			r.dealt.stale = true // Nothing is spent, so its coordinator would otherwise see no reason to move.
+		}
 	}
 	return slices.DeleteFunc(probes, whenAsked)
 }
