@@ -21,7 +21,9 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	woken := make([]chan struct{}, min(1+runtime.GOMAXPROCS(0)/4, 8))
 	for i := range woken {
 		woken[i] = make(chan struct{}, 1)
-		loops = append(loops, func() { coordinate(ctx, woken[i], &e.steps.rests, func() bool { return e.front.Turn(i) }) })
+		loops = append(loops, func() {
+			coordinate(ctx, woken[i], &e.steps.rests, func() (bool, bool) { return e.front.Turn(i), e.front.Holding(i) })
+		})
 	}
 	// A message can arrive before Typed has returned the means to answer it.
 	opened := make(chan struct{})
@@ -33,7 +35,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	s.pulse.holders = append(s.pulse.holders, rounds)
 	e.front = s.host.OpenFront(host.FrontConfig{
 		Start: rand.Uint64(), Coordinators: len(woken), Reply: s.Reply, Fallback: s.Fallback, Resolve: e.resolveLater,
-		Lag:  func() time.Duration { return e.queries.Lag() },
+		Cores: runtime.GOMAXPROCS(0), Lag: func() time.Duration { return e.queries.Lag() },
 		Send: rounds.send,
 		Wake: func(coordinator int) {
 			select {
@@ -45,7 +47,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	return loops
 }
 
-func coordinate(ctx context.Context, woken <-chan struct{}, rests *rests, turn func() (busy bool)) {
+func coordinate(ctx context.Context, woken <-chan struct{}, rests *rests, turn func() (busy, holding bool)) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -55,9 +57,10 @@ func coordinate(ctx context.Context, woken <-chan struct{}, rests *rests, turn f
 		for busy := true; busy && ctx.Err() == nil; {
 			began := clock.Now()
 			rests.work(woken, began)
-			busy = turn()
+			var holding bool
+			busy, holding = turn()
 			spare := began.Add(coordinateEvery).Sub(clock.Now())
-			if spare > 0 || !busy {
+			if spare > 0 && !holding || !busy {
 				rests.rest(woken)
 			}
 			time.Sleep(spare)

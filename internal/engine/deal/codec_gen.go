@@ -2036,8 +2036,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.Aim)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -2070,6 +2070,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.Stage)
 	o = msgp.AppendBool(o, z.Periodic)
 	o = msgp.AppendBool(o, z.AskedFresh)
+	o = msgp.AppendDuration(o, z.Took)
 	return
 }
 
@@ -2284,6 +2285,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Took, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2306,7 +2315,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.OutOfRange {
 		s += msgp.StringPrefixSize + len(z.OutOfRange[za0002])
 	}
-	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

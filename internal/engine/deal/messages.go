@@ -142,11 +142,11 @@ type Report struct {
 	Cost                float64
 	OutOfRange          []string
 
-	// Strain is the time that the round has taken in steps so long that they held the replica up.
+	// Strain is the longer steps of Took, which is all that an older replica tells.
 	Strain time.Duration
 	// Shed says that the report is Void because the replica had no time. The other replicas are unlikely to have more.
 	Shed bool
-	// Cold says that most of the sensors had to be read one by one, as they must while few have promises.
+	// Cold is only set and read by older servers.
 	Cold bool
 	// Respelt is as in Open.
 	Respelt bool
@@ -156,6 +156,8 @@ type Report struct {
 	// The others are as in a stills.Plight.
 	Stage                uint8
 	Periodic, AskedFresh bool
+	// Took is the time that the replica has spent on the round so far.
+	Took time.Duration
 }
 
 // Group is a partition's share of one set. The lists are empty unless they were asked for.

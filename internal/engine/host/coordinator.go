@@ -29,8 +29,8 @@ type letter struct {
 
 func newCoordinator(f *Front, id uint64) *coordinator {
 	c := &coordinator{server: &frontServer{front: f}}
-	c.rounds = span.New(id, f.Self, c.server, &f.pacer)
-	c.rounds.Witness, c.rounds.Voices, c.rounds.Window = f.Witness, &f.voices, &f.window
+	c.rounds = span.New(id, f.Self, c.server, &f.queue)
+	c.rounds.Witness, c.rounds.Voices = f.Witness, &f.voices
 	return c
 }
 

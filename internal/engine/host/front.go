@@ -36,8 +36,9 @@ type FrontConfig struct {
 	// Coordinators is how many loops call Turn, from 1 to 255. Wake asks one of them for a turn.
 	Coordinators int
 	Wake         func(coordinator int)
-	// Lag is that of a span.Pacer.
-	Lag func() time.Duration
+	// The partitions here share so many Cores, which is zero where work takes no time. Lag is how long work waits for one just now.
+	Cores int
+	Lag   func() time.Duration
 	// Witness is nil except in a simulation. It is that of a span.Coordinator.
 	Witness func(reply, repeats *api.Reply, reports []*deal.Report)
 }
@@ -52,8 +53,8 @@ type Front struct {
 	// site is nil until the site's node has had a turn.
 	site         atomic.Pointer[siteState]
 	coordinators []*coordinator
-	pacer        span.Pacer
-	window       span.Window
+	queue        span.Queue
+	allowance    *node.Allowance
 	voices       span.Voices
 	stills       frontStills
 	replies      atomic.Uint64
@@ -77,7 +78,6 @@ const relayIndex = 255
 // NewFront returns one that takes no query until SiteTurned has been called.
 func NewFront(config FrontConfig) *Front {
 	f := &Front{FrontConfig: config}
-	f.pacer.Lag = config.Lag
 	f.barrierAt.Store(int64(-clock.Never))
 	id := config.Start<<16 | uint64(uint8(config.Self))<<8
 	for i := range config.Coordinators {
@@ -168,6 +168,9 @@ func (f *Front) post(coordinator int, l letter) bool {
 
 // Turn is for the loop of one coordinator. It is due when that is woken, and every millisecond or two for as long as it reports true.
 func (f *Front) Turn(coordinator int) (busy bool) { return f.coordinators[coordinator].turn() }
+
+// Holding is for the same loop. It reports whether queries wait there because the partitions have no time for them.
+func (f *Front) Holding(coordinator int) bool { return f.coordinators[coordinator].rounds.Holding() }
 
 // FromPeer takes another server's message. If no replica here can take it, the sender is told, and need not wait to find that out.
 func (f *Front) FromPeer(arrived clock.Time, from int, m *deal.Message) {

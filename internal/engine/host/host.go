@@ -110,7 +110,9 @@ func (h *Host) Add(partition uint64, config node.Config, loop Loop) (*Runner, er
 func (h *Host) OpenFront(c FrontConfig) *Front {
 	c.Self, c.Now, c.Servers, c.Offer = h.template.Self, h.config.Now, h.Servers, h.Offer
 	c.Stretched = func(slice *query.Catalog) *query.Stretched { return h.site.Status().Excursions.In(slice.Inventory()) }
-	h.front = NewFront(c)
+	if h.front = NewFront(c); c.Cores > 0 {
+		h.front.allowance = node.NewAllowance(c.Cores, func() int { return len(h.Runners()) - 1 }, c.Lag)
+	}
 	return h.front
 }
 

@@ -77,6 +77,9 @@ func (r *Runner) makeNode(config node.Config) (err error) {
 	if r != r.host.site {
 		status.MajorityAt = status.At // The wait for one begins now.
 	}
+	if front := r.host.front; front != nil && r != r.host.site {
+		r.Node.SetAllowance(front.allowance)
+	}
 	r.publish(status)
 	return nil
 }

@@ -33,6 +33,15 @@ func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budg
 	}
 }
 
+// Allowance is the time that all a server's partitions may take together.
+type Allowance = planner.Allowance
+
+// NewAllowance is the planner's.
+var NewAllowance = planner.NewAllowance
+
+// SetAllowance is for the node of a partition.
+func (n *Node) SetAllowance(a *Allowance) { n.planner.SetAllowance(a) }
+
 // SetLoad takes the share of the time that its turns have taken lately.
 func (n *Node) SetLoad(share float64) { n.load = uint8(100 * share) }
 

@@ -31,9 +31,9 @@ type dealt struct {
 	stale, idle, closed bool
 	// reread says that a report has changed the tallies since they were acted on.
 	reread bool
-	// strain and shed are as in a report.
-	strain time.Duration
-	shed   bool
+	// took and shed are as in a report.
+	took time.Duration
+	shed bool
 
 	send func(*deal.Message)
 	last *deal.Report
@@ -132,14 +132,6 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 		r.nextLook = clock.Never
 		p.spares.keep(r)
 	}
-}
-
-// strainOf is zero for a step that fits the shortest slice of the planner's time.
-func strainOf(step time.Duration) time.Duration {
-	if step < shortestSlice {
-		return 0
-	}
-	return step
 }
 
 // void ends a coordinator's round.

@@ -44,14 +44,11 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 		Streaming: r.lane.streamingCost, Probed: w.probed, Cost: w.cost, Unreachable: trouble.Unreachable, OutOfRange: trouble.OutOfRange,
 		Respelt: w.question.Respelt, Refuted: p.reader.lastRefuted(r),
 	}
-	slowParts := 0
 	for i := range r.groups {
 		replier.reportGroup(w, &replier.round.groups[i], &report.Groups[i])
 		report.Groups[i].Unreachable = replier.unreachable[i]
-		slowParts += len(r.groups[i].open) + len(r.groups[i].loose)
 	}
-	report.Cold = 2*slowParts > r.lane.parts
-	report.Later, report.Strain = d.proposed.Sub(r.instant.At), d.strain+strainOf(p.Stopwatch().Sub(p.shares.charged))
+	report.Later, report.Took = d.proposed.Sub(r.instant.At), d.took+p.Stopwatch().Sub(p.shares.charged)
 	p.reportAged(now, r, report)
 	if witness, ok := r.witness.(ReportWitness); ok {
 		witness.Reported(report)
@@ -82,8 +79,12 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	p.list(w, g, report)
 }
 
-// offers takes a pass over a group's unsettled sensors. If those are many, it does that only once for each batch that they are asked for.
-// Otherwise it does so whenever the expected width has changed, or nothing more is coming. Most reports tell only of vouches, which were expected.
+// fewOffered is how many sensors a pass for offers may visit and still be cheap.
+const fewOffered = 1000
+
+// offers takes a pass over a group's unsettled sensors. A large group waits to be asked, since most of its rounds need no probe.
+// If those sensors are many, it makes the pass only once for each batch. Otherwise it does so whenever the expected width has changed, or nothing more is coming.
+// Most reports tell only of vouches, which were expected.
 func (p *replier) offers(g *group, batch int) (deal.Offers, int) {
 	const sameShare = 0.01
 	last, width := &g.offered, g.total.Expected.Width()
@@ -91,7 +92,7 @@ func (p *replier) offers(g *group, batch int) (deal.Offers, int) {
 	case p.round.lane.Extreme || width == 0:
 		return nil, deal.AnyBatch
 	case last.batch == deal.AnyBatch && math.Abs(width-last.width) <= sameShare*width && !p.round.dealt.idle:
-	case g.hasFewUnsettled():
+	case (batch > 0 || len(g.members) <= fewOffered) && g.hasFewUnsettled():
 		*last = offered{p.tightener.chooser.offersOf(p.now, p.round, g), deal.AnyBatch, width}
 	case batch > 0 && batch != last.batch:
 		*last = offered{p.tightener.chooser.offersOf(p.now, p.round, g), batch, width}
@@ -109,17 +110,16 @@ type offered struct {
 }
 
 func (g *group) hasFewUnsettled() bool {
-	const few = 1000
 	unsettled := 0
-	for i := 0; i < len(g.idle) && unsettled <= few; i++ {
+	for i := 0; i < len(g.idle) && unsettled <= fewOffered; i++ {
 		unsettled += bits.OnesCount32(g.idle[i].unsettled)
 	}
 	for _, tallies := range [...][]partTally{g.loose, g.open} {
-		for i := 0; i < len(tallies) && unsettled <= few; i++ {
+		for i := 0; i < len(tallies) && unsettled <= fewOffered; i++ {
 			unsettled += bits.OnesCount32(tallies[i].unsettled)
 		}
 	}
-	return unsettled <= few
+	return unsettled <= fewOffered
 }
 
 // report numbers a report, and sends it.

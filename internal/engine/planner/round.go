@@ -276,7 +276,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	// planner's time: a small one if it has slack and many others are under way.
 	took := p.shares.charge(p.Stopwatch(), r.payers)
 	if r.dealt != nil {
-		r.dealt.strain += strainOf(took)
+		r.dealt.took += took
 	}
 	if r.took > 0 && r.lane.parts <= manyParts && !r.lane.detailed {
 		took = min(took, lookGrowth*r.took)

@@ -39,6 +39,8 @@ type task struct {
 	order int
 }
 
+func (t *task) overdue(now clock.Time) bool { return t.round != nil && now >= t.round.replyBy }
+
 // agenda is a heap of tasks. A planner that is behind does few of them in a tick, so sorting all would be wasted.
 type agenda []task
 
@@ -54,10 +56,12 @@ func (a *agenda) Pop() any { *a = slices.Delete(*a, len(*a)-1, len(*a)); return 
 
 // putOff leaves the tasks of some lanes for the next tick, and reports whether there were any. It keeps steps, and rounds that are overdue.
 func (a *agenda) putOff(now clock.Time, of func(*lane) bool) bool {
+	return a.drop(func(t task) bool { return of(t.lane) && (t.round == nil || t.round.step == nil && !t.overdue(now)) })
+}
+
+func (a *agenda) drop(which func(task) bool) bool {
 	had := len(*a)
-	*a = slices.DeleteFunc(*a, func(t task) bool {
-		return of(t.lane) && (t.round == nil || t.round.step == nil && now < t.round.replyBy)
-	})
+	*a = slices.DeleteFunc(*a, which)
 	heap.Init(a)
 	return len(*a) < had
 }
@@ -120,6 +124,13 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 	for len(p.tasks) > 0 {
 		t, wasPaused := p.tasks[0], p.paused
 		heap.Pop(&p.tasks)
+		allowance, began := p.shares.allowance, p.shares.charged
+		if !p.isLarge(t.lane) {
+			allowance = nil
+		} else if allowance != nil && !t.overdue(now) && !allowance.allows(now, t.turn) {
+			p.tasks.drop(func(t task) bool { return p.isLarge(t.lane) && !t.overdue(now) }) // Their turns are later still.
+			continue
+		}
 		// One round is opened whatever the time, or those under way could keep all others out. So too, one step goes on.
 		noRoom := p.paused && p.isLarge(t.lane)
 		switch r, spent := t.round, p.shares.spent() || noRoom; {
@@ -143,6 +154,9 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 			p.screen(now, t.lane, touchedAt)
 			p.open(now, t.lane)
 			opened = true
+		}
+		if allowance != nil {
+			allowance.charge(now, p.shares.charged.Sub(began))
 		}
 		if opened && !pruned && p.shares.spent() {
 			behind, pruned = p.tasks.putOff(now, func(*lane) bool { return true }) || behind, true

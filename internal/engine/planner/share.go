@@ -25,6 +25,8 @@ type shares struct {
 	fadedAt                clock.Time
 	slice                  time.Duration
 	framesWaiting, hurried bool
+	// allowance is nil unless the planner is a partition's.
+	allowance *Allowance
 }
 
 // caller is a client, or one name of a client.
@@ -53,6 +55,9 @@ func (s *shares) begin(stopwatch clock.Time) {
 		s.slice = briefSlice
 	} else if s.hurried {
 		s.slice = min(s.slice, hurriedSlice)
+	}
+	if s.allowance != nil {
+		s.slice = min(s.slice, s.allowance.longestSlice())
 	}
 	s.began, s.charged = stopwatch, stopwatch
 }

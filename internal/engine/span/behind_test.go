@@ -31,7 +31,7 @@ func newBlames(partitions int) *blames {
 	}
 	site := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(rows.String())))).Split(stations * each)
 	s := &blames{script: &script{catalog: query.NewSiteCatalog(site, 1, nil)}, lists: map[*string]bool{}}
-	s.Coordinator = New(1, 1, s, new(Pacer))
+	s.Coordinator = New(1, 1, s, new(Queue))
 	return s
 }
 

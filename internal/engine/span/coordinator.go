@@ -17,27 +17,25 @@ type Coordinator struct {
 	// Witness, unless it is nil, is told of the reports that each reply or fallback joins. A partition that stands at its limits has nil.
 	// A reply that only repeats an earlier one is given with that, and no reports.
 	Witness func(reply, repeats *api.Reply, reports []*deal.Report)
-	// Window may be replaced before any use, by that of the whole server.
-	Window *Window
 
 	server Server
-	pacer  *Pacer
+	queue  *Queue
 	*roster
 	// recent is the states of the site that it has seen lately, oldest first.
 	recent []*deal.Vantage
 	// last is the latest round that was opened.
-	last   deal.Round
-	lanes  map[laneKey]*lane
-	queued []*lane
+	last  deal.Round
+	lanes map[laneKey]*lane
+	// due is the lanes that have waiters which are not held.
+	due []*lane
+	// flows has those that are, with short deadlines first.
+	flows  []*flow
+	flowOf map[flowKey]*flow
 	// arrivals have yet to join a lane. Some wait for their sensors to be found.
 	arrivals []*Query
 	rounds   []*round
 	byName   map[deal.Round]*round
 	cleanup  clock.Time
-	// warm has the partitions whose latest report on a wide question was not Cold.
-	warm map[uint64]bool
-	// full has the callers for whom the window has had no room in this tick.
-	full map[deal.Caller]bool
 	// answered has the instant that last answered each question that is asked with an age.
 	answered map[string]clock.Time
 	// selections lasts until the next cleanup.
@@ -45,15 +43,15 @@ type Coordinator struct {
 }
 
 // New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
-func New(id uint64, self int, server Server, pacer *Pacer) *Coordinator {
+func New(id uint64, self int, server Server, queue *Queue) *Coordinator {
 	return &Coordinator{
-		Window: new(Window), full: map[deal.Caller]bool{}, server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
-		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, answered: map[string]clock.Time{}, cleanup: -clock.Never, warm: map[uint64]bool{}, selections: newSelections(),
+		server: server, queue: queue, roster: newRoster(self), last: deal.Round{Coordinator: id},
+		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, answered: map[string]clock.Time{}, cleanup: -clock.Never, flowOf: map[flowKey]*flow{}, selections: newSelections(),
 	}
 }
 
 // Busy reports whether there are queries in hand.
-func (c *Coordinator) Busy() bool { return len(c.arrivals)+len(c.queued)+len(c.rounds) > 0 }
+func (c *Coordinator) Busy() bool { return len(c.arrivals)+len(c.due)+len(c.flows)+len(c.rounds) > 0 }
 
 // Ask takes a query.
 func (c *Coordinator) Ask(q *Query) { c.arrivals = append(c.arrivals, q) }
@@ -73,12 +71,16 @@ func (c *Coordinator) admit(now clock.Time, q *Query) bool {
 		l = newLane(now, q)
 		c.lanes[key] = l
 	}
-	if len(l.waiters) == 0 {
-		c.queued = append(c.queued, l)
-	}
+	c.makeDue(l)
 	l.waiters, l.used = append(l.waiters, q), now
 	q.fallbacks.Hurry()
 	return true
+}
+
+func (c *Coordinator) makeDue(l *lane) {
+	if !l.due {
+		c.due, l.due = append(c.due, l), true
+	}
 }
 
 // Take takes a replica's message.
@@ -86,9 +88,7 @@ func (c *Coordinator) Take(now clock.Time, from int, m *deal.Message) {
 	c.hear(now, from, m)
 	if r := c.byName[m.Round]; r != nil && r.shares != nil {
 		if i, found := r.lane.placeOf[m.Partition]; found && r.shares[i].take(now, from, m) {
-			if r.changed = true; r.lane.sensors > fewSensors {
-				c.warm[m.Partition] = !m.Report.Cold
-			}
+			r.changed = true
 		}
 	}
 }
@@ -100,14 +100,22 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 		c.recent = c.recent[slices.IndexFunc(c.recent, func(v *deal.Vantage) bool { return site.At.Sub(v.At) < datingLife && v.Catalog == site.Catalog }):]
 	}
 	c.arrivals = slices.DeleteFunc(c.arrivals, func(q *Query) bool { return c.admit(now, q) })
-	c.openLanes(now)
 	transit := c.transit()
+	for _, l := range c.due {
+		if now >= l.nextRound {
+			c.offer(now, l, transit)
+		}
+	}
+	c.due = slices.DeleteFunc(c.due, func(l *lane) bool {
+		l.due = slices.ContainsFunc(l.waiters, func(q *Query) bool { return q.heldIn == nil })
+		return !l.due
+	})
+	c.release(now, transit)
 	for i, r := range c.rounds {
 		for r != nil {
 			moved := c.advance(now, r)
-			c.Window.follow(now, r, transit)
+			c.queue.follow(now, r, transit)
 			if c.rounds[i] = r; len(r.waiters) == 0 {
-				c.pacer.settle(now, r, c.warm)
 				if c.close(r.narrowest); moved == nil || moved.narrowest != r {
 					c.close(r)
 				}
@@ -119,55 +127,24 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return len(r.waiters) == 0 })
 	if now >= c.cleanup {
 		c.cleanup, c.selections = now.Add(time.Second), newSelections()
-		c.Window.forget(now)
 		maps.DeleteFunc(c.answered, func(_ string, at clock.Time) bool { return now.Sub(at) > keptFor })
 		maps.DeleteFunc(c.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	}
 }
 
-// openLanes takes those that were held back last, and newest first. Otherwise all of a flood's rounds would open with half their time gone.
-func (c *Coordinator) openLanes(now clock.Time) {
-	clear(c.full)
-	for _, l := range c.queued {
-		if !l.held && now >= l.nextRound {
-			c.openLane(now, l)
-		}
-	}
-	for _, l := range slices.Backward(c.queued) {
-		if l.held {
-			c.openLane(now, l)
-		}
-	}
-	c.queued = slices.DeleteFunc(c.queued, func(l *lane) bool { return len(l.waiters) == 0 })
-}
-
-// sponsor is a waiter whose caller has room for a round, or nil. The others ride with it.
-func (c *Coordinator) sponsor(now clock.Time, l *lane) *Query {
-	for _, q := range l.waiters {
-		if c.full[q.Caller] {
-			continue
-		} else if c.Window.admits(now, q.Caller, c.transit()) {
-			return q
-		}
-		c.full[q.Caller] = true
-	}
-	return nil
-}
-
-// openLane starts a round for the waiters whose instant can be chosen.
-func (c *Coordinator) openLane(now clock.Time, l *lane) {
+// openLane starts a round for the waiters whose instant can be chosen. The queue has room for the sponsor, and the others ride with it.
+func (c *Coordinator) openLane(now clock.Time, l *lane, sponsor *Query) {
 	var waiters []*Query
 	instant, dating := -clock.Never, c.site
-	sponsor := c.sponsor(now, l)
-	admitted := sponsor != nil && c.pacer.admits(now, l)
 	l.waiters = slices.DeleteFunc(l.waiters, func(q *Query) bool {
+		q.heldIn = nil
 		switch confirmed := passed(now, c.site, c.server, q.Arrived); {
 		case q.Catalog != c.site.Catalog:
 			c.Ask(q)
-		case !c.site.InTouch || now >= q.LastBy || !admitted && q.ReplyBy.Sub(now) < q.deadline()/2:
+		case !c.site.InTouch || now >= q.LastBy:
 			c.giveUp(now, q)
 		// Only a barrier shows how much of a query's age this clock may have missed.
-		case !admitted || c.site.Confirmed.At == -clock.Never || (q.age() > 0 || !q.Stage.Fresh()) && !confirmed:
+		case c.site.Confirmed.At == -clock.Never || (q.age() > 0 || !q.Stage.Fresh()) && !confirmed:
 			return false
 		default:
 			if waiters = append(waiters, q); c.instantFor(now, l, q) > instant {
@@ -176,10 +153,13 @@ func (c *Coordinator) openLane(now clock.Time, l *lane) {
 		}
 		return true
 	})
-	if l.held = sponsor == nil && len(l.waiters) > 0; waiters != nil {
+	if len(l.waiters) > 0 {
+		c.makeDue(l)
+	}
+	if waiters != nil {
 		r := c.open(now, l, waiters, instant, dating)
-		if c.pacer.charge(now, r); instant <= now {
-			c.Window.enter(r, sponsor.Caller)
+		if instant <= now {
+			c.queue.enter(r, sponsor.Caller)
 		}
 		c.rounds, l.nextRound = append(c.rounds, r), now.Add(l.spacing)
 	}
@@ -259,16 +239,12 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 			return nil // Only a reading of this clock that has passed can be found on another.
 		}
 		r.begin(now, c.roster, c.server)
-		c.Window.enter(r, r.waiters[0].Caller) // It has moved, or has waited for its instant.
+		c.queue.enter(r, r.waiters[0].Caller) // It has moved, or has waited for its instant.
 	}
 	if !r.passed && passed(now, c.site, c.server, r.barrierFrom) {
 		r.passed, r.changed = true, true
 	}
-	wasJoined := r.joined
 	changed := r.join(now, c.roster, c.server)
-	if r.joined && !wasJoined {
-		c.pacer.settle(now, r, c.warm)
-	}
 	if r.joined && r.passed && changed || now >= r.replyBy || !c.site.InTouch {
 		c.settle(now, r, !c.site.InTouch)
 	}
@@ -304,7 +280,7 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 	}
 	moved = c.open(now, r.lane, r.waiters, next, r.dating)
 	r.passNarrowest(moved)
-	if moved.disownings, r.waiters, r.moved = r.disownings, nil, true; r.disowned() {
+	if moved.disownings, r.waiters = r.disownings, nil; r.disowned() {
 		moved.disownings++
 	}
 	return moved

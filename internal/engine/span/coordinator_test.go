@@ -39,7 +39,7 @@ func newScript(partitions int) *script {
 	}
 	site := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(rows)))).Split(1)
 	s := &script{catalog: query.NewSiteCatalog(site, 1, nil)}
-	s.Coordinator = New(1, 1, s, new(Pacer))
+	s.Coordinator = New(1, 1, s, new(Queue))
 	return s
 }
 
@@ -147,31 +147,6 @@ func TestRoundBeginsAgainOnceItsPartitionsHaveReplicas(t *testing.T) {
 	}
 }
 
-func TestRoundsThatStrainPartitionsAreSpacedOut(t *testing.T) {
-	s := newScript(3)
-	roundsIn2s := func(strained uint64, cold bool) (rounds int) {
-		for range 2000 {
-			a := s.ask("sum(load)", 10)
-			for _, m := range s.step() {
-				if report := (&deal.Report{Number: 1, InventoryVersion: 1, Groups: []deal.Group{{Total: tally.Total{Tally: a.Empty()}}}}); m.Open != nil {
-					if rounds++; m.Partition <= strained {
-						report.Cold, report.Probed, report.Strain = cold, 5000, 25*time.Millisecond
-					}
-					s.report(m, report)
-				}
-			}
-			for _, l := range s.lanes {
-				l.sensors = 2 * fewSensors
-			}
-		}
-		return rounds / 3
-	}
-	one, cold, warm, after := roundsIn2s(1, false), roundsIn2s(1, true), roundsIn2s(3, false), roundsIn2s(0, false)
-	if one != 2000 || cold < 4 || cold > 8 || warm < 30 || warm > 50 || after < 1700 {
-		t.Errorf("%d rounds beside one busy partition, %d beside a cold one, %d when all were busy, and %d after that", one, cold, warm, after)
-	}
-}
-
 func TestOnlyANewerReportOfTheRoundsInventoryIsTaken(t *testing.T) {
 	s := &share{lanePart: &lanePart{Part: query.Part{Question: &query.Question{InventoryVersion: 1}, Groups: []int32{0}}}, replicas: []replica{{server: 1}}}
 	s.present = &s.replicas[0]
@@ -234,22 +209,6 @@ func TestBusyReplicaLosesQuestionsToNearOnesInProportion(t *testing.T) {
 	calm, even, some, all, far := moved(30, 0, 0), moved(90, 90, 0), moved(80, 60, 0), moved(95, 20, 0), moved(95, 20, 10*time.Millisecond)
 	if calm+even+far != 0 || some < 35 || some > 65 || all != 100 {
 		t.Errorf("%d%% left a calm replica, %d%% an equal one, %d%% and %d%% a busier one, and %d%% the centre", calm, even, some, all, far)
-	}
-}
-
-func TestWideRoundsAreFewWhileCoresAreShort(t *testing.T) {
-	admitted := func(sensors int, lag time.Duration) (rounds int) {
-		p := &Pacer{Lag: func() time.Duration { return lag }}
-		for now := time.Second; now < 2*time.Second; now += time.Millisecond {
-			if p.admits(clock.Time(now), &lane{sensors: sensors, tried: true}) {
-				rounds++
-			}
-		}
-		return rounds
-	}
-	calm, small, wide := admitted(2*fewSensors, time.Millisecond), admitted(fewSensors, time.Second), admitted(2*fewSensors, 5*time.Millisecond)
-	if calm != 1000 || small != 1000 || wide != 50 {
-		t.Errorf("%d wide rounds with cores to spare; %d small and %d wide ones without", calm, small, wide)
 	}
 }
 

@@ -120,10 +120,7 @@ func (r *round) dealWidths(now clock.Time, group int, target float64) (dealt boo
 	case offered:
 		var dearest float64
 		widths, spend, dearest = deal.Widths(reports, target)
-		g.dearest = max(g.dearest, dearest)
-		if slices.ContainsFunc(reports, func(report *deal.Group) bool { return report.OffersFor != deal.AnyBatch }) {
-			r.lane.probedAt = now
-		}
+		g.dearest, r.lane.probedAt = max(g.dearest, dearest), now
 	case r.open.Caller.Budget == 0 && (len(reports) == 1 || r.Question.Aggregate == query.Count && g.total.Expected.Width() > nearlyAll*target):
 		widths = deal.Shares(reports, target)
 	default:

@@ -68,18 +68,14 @@
 //
 // # Under overload
 //
-// A partition is cold while few of its sensors have bands, as happens just after a start. One wide round can then keep it busy for long
-// enough to make small queries late. So each report says how much time its round has taken in steps of over 2 ms, and each server has a
-// pacer that holds wide rounds back.
+// A replica cannot choose rounds to drop, since the other partitions would choose differently, and no round would be whole.
+// So each report says how much time its round has taken, and each server has a [Queue] that bounds the work which is still unread.
+// The bound follows what the partitions are seen to read. A caller is held back only for the work that would be ahead of its own.
 //
-//   - While any partition is cold, the pacer keeps such rounds to a twenty-fourth of the time. Otherwise it allows them half.
-//   - While work on the server is waiting over 3 ms for a core, the pacer opens at most 50 wide rounds a second.
-//   - The pacer never holds a question of up to 20,000 sensors.
+// Held queries open with short deadlines first, and ride with any round of their lane. One is refused as overloaded, with no work
+// done for it, once its round could not be read in time, or once half its deadline has gone and most of those behind it have more left.
 //
-// Rounds of any size can also be too many. So each server has a [Window], which bounds those of a caller that stays behind.
-// The bound follows what the partitions are seen to read, and the newest queries open first.
-//
-// A query that either has held for half its deadline is refused as overloaded.
+// The partitions of one server also share the planner's Allowance, which keeps their large rounds from filling its cores.
 //
 // # Adding an aggregate
 //

@@ -64,13 +64,13 @@ type lane struct {
 
 	waiters         []*Query
 	nextRound, used clock.Time
-	// held says that the window had no room for its waiters.
-	held bool
+	// due says that it is in the coordinator's list of those.
+	due bool
 	// probedAt is when a round last needed offers.
 	probedAt clock.Time
-	// strain is that of its last round, once it has been tried.
-	strain time.Duration
-	tried  bool
+	// work is what its last round took, once that is measured.
+	work     time.Duration
+	measured bool
 }
 
 type lanePart struct {

@@ -67,6 +67,8 @@ type progress struct {
 	cost   float64
 	// failedAt is the replica that the relay has given up on, if there is one. A coordinator would otherwise wait for it all over again.
 	failedAt address
+	// heldIn is its lane while it waits for room in the queue, and otherwise nil.
+	heldIn *lane
 	// noted says that it has counted towards the standing demand.
 	noted     bool
 	fallbacks waiting.Fallbacks

@@ -34,9 +34,7 @@ type round struct {
 	fences deal.Fences
 	// disownings counts the earlier instants that a partition would not speak of.
 	disownings int
-	// charged is the strain that the pacer has been charged for it.
-	charged time.Duration
-	slot    slot
+	slot       slot
 	// narrowest is nil, or else an earlier round of its waiters that is still gathering.
 	narrowest *round
 
@@ -58,8 +56,8 @@ type round struct {
 	blame  *tally.Blame
 	blamed []api.Group
 	// nextDeal is when to deal again, even if nothing has changed.
-	nextDeal         clock.Time
-	overdrawn, moved bool
+	nextDeal  clock.Time
+	overdrawn bool
 	// payer is the waiter for which the partitions have last been asked to probe.
 	payer *Query
 	// paidProbes and paidCost is what they had spent by then, which earlier payers have been charged.

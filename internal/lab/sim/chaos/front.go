@@ -13,7 +13,7 @@ func (l *life) openFront() {
 	w.starts++
 	config := host.FrontConfig{
 		Start: w.starts, Send: l.sendDeal, Reply: nodeOutputs{l}.Reply, Fallback: nodeOutputs{l}.Fallback, Coordinators: 1, Wake: func(int) {},
-		Lag: deskHost{l}.Lag,
+		Cores: w.CPU.Cores, Lag: deskHost{l}.Lag,
 		Resolve: func(catalog *query.Catalog, text string, skipOutOfService bool) {
 			_, _ = catalog.Resolve(text, skipOutOfService)
 		},

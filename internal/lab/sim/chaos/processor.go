@@ -229,7 +229,7 @@ func (p *processor) loop(t *thread, period time.Duration, turn func() (behind bo
 		if turn() {
 			return 0
 		}
-		if p.used-before < period {
+		if p.used-before < period && (t != &p.coordinator || !p.front.Holding(0)) {
 			delete(p.busySince, t)
 		}
 		return period

@@ -75,7 +75,7 @@ func (m *mill) pass(d time.Duration, each func()) {
 		}
 		for _, open := range m.due[m.now] {
 			total := tally.Total{Tally: tally.ArithmeticOf(m.questions[0]).Empty(), Sensors: 1}
-			m.report(open, &deal.Report{Number: 1, InventoryVersion: 1, Idle: true, Groups: []deal.Group{{Total: total}}})
+			m.report(open, &deal.Report{Number: 1, InventoryVersion: 1, Idle: true, Took: m.work, Groups: []deal.Group{{Total: total}}})
 		}
 		delete(m.due, m.now)
 	}
@@ -90,8 +90,8 @@ func (m *mill) offer(caller deal.Caller, rate float64, deadlineMs int) {
 
 func (m *mill) drain(t *testing.T) {
 	t.Helper()
-	if m.pass(idleLife+2*time.Second, func() {}); m.Busy() || m.Window.unread != 0 || len(m.Window.owners) > 0 {
-		t.Errorf("the window still has %d sensors and %d owners", m.Window.unread, len(m.Window.owners))
+	if m.pass(2*time.Second, func() {}); m.Busy() || m.queue.unread.work != 0 || len(m.queue.unread.parts)+len(m.flowOf) > 0 {
+		t.Errorf("the queue still has %+v, and %d flows", m.queue.unread, len(m.flowOf))
 	}
 }
 
@@ -101,8 +101,7 @@ func TestAnswersLevelOffUnderAFloodAndOthersKeepTheirs(t *testing.T) {
 		capacity := float64(time.Second / (2 * work))
 		for _, times := range []float64{0.5, 2, 5, 10} {
 			m := newMill(uint64(seed), work, 4*time.Millisecond)
-			// This core reads even the rounds that have ended, so it needs long for those that opened before the bound.
-			warmUp := time.Second + time.Duration(times)*700*time.Millisecond
+			const warmUp = time.Second
 			m.countFrom = clock.Time(warmUp)
 			m.pass(warmUp+2*time.Second, func() {
 				m.offer(flooder, times*capacity, 400)
@@ -141,9 +140,9 @@ func TestSlownessThatNoBoundCouldMendCostsNoAnswers(t *testing.T) {
 
 func TestCrowdsDoNotKeepTheBoundThatAFloodBrought(t *testing.T) {
 	m := newMill(1, 250*time.Microsecond, 4*time.Millisecond)
-	m.countFrom = clock.Time(2*time.Second + idleLife)
+	m.countFrom = clock.Time(2*time.Second + time.Second/2)
 	m.pass(2*time.Second, func() { m.offer(flooder, 3000, 400) })
-	for range 13 {
+	for range 8 {
 		m.pass(900*time.Millisecond, func() {})
 		for range 500 {
 			m.askNew(flooder, 300)
@@ -151,5 +150,47 @@ func TestCrowdsDoNotKeepTheBoundThatAFloodBrought(t *testing.T) {
 	}
 	if m.drain(t); m.answers[flooder] != 4000 {
 		t.Errorf("%d of 4000 were answered", m.answers[flooder])
+	}
+}
+
+func TestShortDeadlinesOfOneCallerPassItsLongOnes(t *testing.T) {
+	m := newMill(1, time.Millisecond, 4*time.Millisecond)
+	m.askNew(flooder, 200)
+	m.pass(200*time.Millisecond, func() {})
+	for range 500 {
+		m.askNew(flooder, 5000)
+	}
+	m.pass(2*time.Second, func() { m.offer(flooder, 50, 200) })
+	if m.drain(t); m.answers[flooder] != m.asked[flooder] {
+		t.Errorf("%d of %d were answered", m.answers[flooder], m.asked[flooder])
+	}
+}
+
+func TestQueryWithTooLittleTimeLeftOpensNoRound(t *testing.T) {
+	for left, opens := range map[time.Duration]int{5 * time.Millisecond: 0, 50 * time.Millisecond: 2} {
+		m := newMill(1, 10*time.Millisecond, 0)
+		m.askNew(flooder, 200)
+		m.pass(200*time.Millisecond, func() {})
+		m.askNew(flooder, 200)
+		m.arrivals[0].Deadline = waiting.In(m.now, left, 0)
+		if sent := len(m.step()); sent != opens || m.Busy() != (opens > 0) {
+			t.Errorf("with %v left for 20 ms of work, %d partitions were asked", left, sent)
+		}
+	}
+}
+
+func TestOnlyTheWorkThatWouldBeAheadCountsAgainstARound(t *testing.T) {
+	const ms = time.Millisecond
+	var all account
+	for range 10 {
+		all.add(1, 10*ms, "a", "flood")
+	}
+	for _, c := range []struct {
+		owner, name string
+		work, done  time.Duration
+	}{{"a", "flood", 10 * ms, 110 * ms}, {"a", "flood", ms, 11 * ms}, {"a", "other", 10 * ms, 20 * ms}, {"b", "", 10 * ms, 20 * ms}, {"b", "", 500 * ms, 600 * ms}} {
+		if done := all.doneBy(c.work, c.owner, c.name); done != c.done {
+			t.Errorf("%+v would be done after %v", c, done)
+		}
 	}
 }
