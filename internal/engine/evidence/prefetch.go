@@ -38,13 +38,6 @@ func (s *Store) PrefetchSensor(sensor int32) {
 	prefetch.Of(&s.probes[sensor])
 }
 
-// PrefetchForScan does so for the number, cost and promise of a sensor that a pass over all will soon come to.
-func (s *Store) PrefetchForScan(at int32) {
-	if next := int(at) + 2*prefetchAhead; next < len(s.sensors) {
-		prefetch.Between(&s.sensors[next].Seq, &s.sensors[next].Promise.Number)
-	}
-}
-
 // prefetchStations does so for those of a batch's first frames. On a large site none is in any cache, and each frame would wait for a dozen lines in turn.
 func (s *Store) prefetchStations(b *Batch) {
 	const most = 32

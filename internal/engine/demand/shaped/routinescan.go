@@ -45,7 +45,6 @@ func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
 		turn := regrowSpread * time.Duration(p.nextSampleGroup%turns) / turns
 		grown, early := int64((grownUp+turn)/sampleGroup.Period), now < p.guesses.since.Add(turn)
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
-			p.store.PrefetchForScan(i)
 			state, a := p.store.Sensor(i), &p.accounts[i]
 			a.regrow = a.regrow && a.unfit(now, state)
 			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown && (!early || !state.Profile.Young) {
