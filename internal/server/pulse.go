@@ -6,13 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"halden.example/bracket/internal/engine/replica"
+	"halden.example/bracket/internal/engine/host"
 	"halden.example/bracket/internal/model/clock"
 )
 
 const (
-	// pulseEvery divides the gap between beats, so that all the nodes' routine beats leave in one pulse.
-	pulseEvery = replica.Grid / 2
 	// After longestPulse, nothing waits any longer for a slow turn: neither the other turns, nor their messages.
 	longestPulse = briefTurn
 	// workPerThread is the least work that another thread is woken for.
@@ -79,7 +77,7 @@ func (p *pulse) join(l pulsed) (left pulsed) {
 }
 
 func (p *pulse) begin(now clock.Time) {
-	p.timer.Reset(clock.StartOf(now.Sample(pulseEvery)+1, pulseEvery).Sub(now))
+	p.timer.Reset(clock.StartOf(now.Sample(host.PulseEvery)+1, host.PulseEvery).Sub(now))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var all time.Duration

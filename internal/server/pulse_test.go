@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/internal/engine/host"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -43,13 +44,13 @@ func runPulse(t *testing.T, loops ...*fakeLoop) (passed []time.Duration) {
 	out := &withheld[int]{pass: func(int, *int) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if at := time.Since(began); at < 10*pulseEvery {
+		if at := time.Since(began); at < 10*host.PulseEvery {
 			passed = append(passed, at)
 		}
 	}}
 	p := newPulse(func() clock.Time { return clock.Time(time.Since(began)) })
 	p.holders = []holder{out}
-	p.timer.Reset(pulseEvery)
+	p.timer.Reset(host.PulseEvery)
 	for _, l := range loops {
 		l.out = out
 		lent.Go(func() {
@@ -60,7 +61,7 @@ func runPulse(t *testing.T, loops ...*fakeLoop) (passed []time.Duration) {
 		})
 		synctest.Wait()
 	}
-	time.Sleep(10*pulseEvery - 1)
+	time.Sleep(10*host.PulseEvery - 1)
 	for _, l := range loops {
 		l.ends.Store(true)
 	}
@@ -98,7 +99,7 @@ func TestSlowTurnsHoldUpNoOtherNode(t *testing.T) {
 		if turns := quick.turns.Load(); turns != 10 {
 			t.Errorf("the quick loop had %d turns in 10 pulses", turns)
 		}
-		if last := passed[len(loops)]; last > pulseEvery+longestPulse {
+		if last := passed[len(loops)]; last > host.PulseEvery+longestPulse {
 			t.Errorf("the first pulse's last message left after %v", last)
 		}
 	})

@@ -36,6 +36,8 @@ type Config struct {
 	Centre func(server int) string
 	// NewLoop is called for each partition that is placed here.
 	NewLoop func() Loop
+	// FewNodes is the most that a server has without being Crowded. It is zero for the usual.
+	FewNodes int
 	// Patience is zero for the usual.
 	Patience placement.Patience
 	// HeldUntilMs is when an operator's hold on healing ends, in Unix milliseconds.
@@ -82,6 +84,7 @@ func New(config Config) *Host {
 		none := new(placement.Table)
 		config.Placement = func() *placement.Table { return none }
 	}
+	config.FewNodes = cmp.Or(config.FewNodes, fewNodes)
 	config.Patience = cmp.Or(config.Patience, placement.UsualPatience)
 	h := &Host{config: config, links: links{asked: map[uint64][]uint64{}}}
 	h.voted = h.Hold()

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/engine/placement"
+	"halden.example/bracket/internal/engine/replica"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -19,6 +20,9 @@ const (
 	// A server with up to fewNodes gains too little from their working together to pay for the waiting.
 	fewNodes = 8
 )
+
+// PulseEvery is how often the nodes of a crowded server take their turns. Their routine beats all leave in every other one.
+const PulseEvery = replica.Grid / 2
 
 // Input is one call of a node, made during its turn.
 type Input func(n *node.Node, now clock.Time)
@@ -95,7 +99,7 @@ func (r *Runner) Close() {
 func (r *Runner) Dropped() bool { return r.dropped.Load() }
 
 // Crowded reports whether the server has so many nodes that they should take their turns, and send their beats, together.
-func (r *Runner) Crowded() bool { return len(r.host.Runners()) > fewNodes }
+func (r *Runner) Crowded() bool { return len(r.host.Runners()) > r.host.config.FewNodes }
 
 // Turn gives the node its inputs and the registry's news, ticks it, and publishes its status.
 // It is due as often as node.Tick is, and reports the same.

@@ -16,14 +16,14 @@ func (w *World) cpuTime() clock.Time {
 	return clock.Time(float64(used) * w.CPUTime)
 }
 
-// turn is skipped while the loop is stalled, or while its last turn would still be running on a core of its own.
+// turn is skipped while the loop is stalled or waits for a pulse, or while its last turn would still be running on a core of its own.
 func (l *nodeLoop) turn(runner *host.Runner) (taken bool) {
-	w := l.world
+	w, pulse := l.world, l.now().Sample(host.PulseEvery)
 	switch {
-	case l.stalled > 0:
+	case l.stalled > 0, runner.Crowded() && !l.busy && pulse == l.pulse:
 		return false
 	case w.CPUTime == 0:
-		runner.Turn()
+		l.busy = runner.Turn()
 	case l.lasts > 0 && w.now < l.began.Add(l.lasts):
 		return false
 	default:
@@ -32,7 +32,9 @@ func (l *nodeLoop) turn(runner *host.Runner) (taken bool) {
 		if l.began, l.lasts = w.now, w.cpuTime().Sub(before); !behind {
 			l.lasts = max(l.lasts, restAfter)
 		}
+		l.busy = behind || l.lasts > restAfter
 		l.lasts -= step / 4 // It ends at the nearest step.
 	}
+	l.pulse = pulse
 	return true
 }

@@ -82,6 +82,7 @@ func newLife(s *server) (*life, error) {
 		Place:     l.place,
 		Resign:    func(epoch uint64) { l.member.Resign(epoch) },
 		NewLoop:   func() host.Loop { return &nodeLoop{life: l} },
+		FewNodes:  w.FewNodes,
 	}))
 	l.host.SetLevel(s.knownLevel())
 	l.siteLoop = &nodeLoop{life: l}
@@ -163,8 +164,11 @@ type nodeLoop struct {
 	runner  *host.Runner
 	stalled int
 	// These are of its latest turn, if work takes CPU time.
-	began  clock.Time
-	lasts  time.Duration
+	began clock.Time
+	lasts time.Duration
+	// Unless it is busy, a crowded server's loop waits for the pulse after the last that it had.
+	busy   bool
+	pulse  int64
 	thread thread
 }
 

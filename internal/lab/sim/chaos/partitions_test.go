@@ -20,6 +20,12 @@ func TestPromisesHoldAcrossPartitions(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhenNodesTurnInPulses(t *testing.T) {
+	for _, family := range []uint64{0, EditSeeds, OnDemandSeeds, AnyStopSeeds, HealingSeeds} {
+		t.Run(fmt.Sprint(family), func(t *testing.T) { runTrials(t, PulseSeeds+PartitionSeeds+family+*firstSeed, (*seeds+149)/150) })
+	}
+}
+
 // stationsApart gives each station a partition of its own. Of five servers, the first is on 1, 2 and 3, and the second on 1, 4 and 5.
 func stationsApart(site *Site) {
 	moves := map[string]uint64{}

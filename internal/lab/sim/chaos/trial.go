@@ -46,6 +46,8 @@ const (
 	AgedSeeds = 1_000_000_000_000_000
 	// HealingSeeds may be added to a trial with partitions. It then has five to seven servers, loses two at a time, and heals quickly.
 	HealingSeeds = 10_000_000_000_000_000
+	// PulseSeeds may be added to a trial with partitions. Its nodes then take their turns in pulses, however few they are.
+	PulseSeeds = 100_000_000_000_000_000
 	// WhenAskedSeeds may be added to any trial. Some of its sensors are then read when asked.
 	WhenAskedSeeds = 100_000_000_000_000_000
 )
@@ -64,6 +66,8 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
 	whenAsked := seed >= WhenAskedSeeds
 	seed %= WhenAskedSeeds
+	pulsed := seed >= PulseSeeds
+	seed %= PulseSeeds
 	heals := seed >= HealingSeeds
 	seed %= HealingSeeds
 	age := agesOf(seed)
@@ -112,6 +116,9 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 		site.Servers, site.Spares = 1, 0
 	}
 	site.Seed, site.Seams, site.Trace, site.Piece = seed, seams, trace, pieceFor(seed)
+	if pulsed {
+		site.FewNodes = 1
+	}
 	if terse {
 		site.ManyLinks = 1
 	}

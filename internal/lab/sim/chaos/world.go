@@ -58,6 +58,8 @@ type Site struct {
 	Raised bool
 	// These are as in node.Config.
 	Piece, Crowd, ManyLinks int
+	// FewNodes is as in host.Config.
+	FewNodes int
 	// CPUTime, unless it is zero, makes each turn of a node last so many times the CPU time that it takes. Runs then differ.
 	CPUTime float64
 	// CPU, unless it is zero, has each server's work take time, by its count. A run still depends only on its seed.
