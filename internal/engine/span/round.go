@@ -300,6 +300,9 @@ func (r *round) nextInstant(now clock.Time, gathered bool) (next clock.Time, mov
 			// Where only the instant is in the way, a later one is also tried before a refusal.
 			_, target := r.strictest(i, t, 1)
 			moves = t.SpentWidth(r.Arithmetic) > target || t.Spent == t.Blockers && gathered
+		} else if gathered && t.Blockers == 0 {
+			// A partition may have chosen its probes while a sensor seemed spent, and so have asked it nothing.
+			moves = slices.ContainsFunc(r.waiters, func(q *Query) bool { return !r.meetsGroup(q, i) })
 		}
 	}
 	if next = r.instant.Add(later + moveMargin); r.disowned() {
