@@ -1,0 +1,56 @@
+# One pulse for many nodes
+
+On nine servers with five million sensors, a server spent a third of its CPU on ticks, scans, the scheduler and its peers' sockets, and 0.85 cores with nothing to do.
+Each of its 17 nodes had its own timer and goroutine. An idle turn takes about 20 µs, which is less than waking a thread for it and writing its two beats.
+
+## What was built
+
+From nine nodes on, one timer starts all the turns, every 3.95 ms (`server/pulse.go`).
+
+- A node has a turn only if it has an input, a query in hand or a beat to send.
+- One thread takes the turns one after another. Another is woken for each 400 µs that the last turns took.
+- Messages to peers and orders to the field are held until the last turn ends, so each connection gets one write.
+- After 2 ms the messages go anyway, and every turn that still waits gets a goroutine. So a slow node holds up no other.
+- A node that is behind, or whose turn was long, leaves the pulse and runs by itself as before.
+
+No message changed, so this needs no level. A site with up to seven partitions runs as it did.
+An earlier trial began at five nodes, and kept a timer and a goroutine for each. It saved 9%, and made a site with four partitions later.
+
+## What each change gained
+
+The small model is three servers, a field and a sender on four shared cores, with 240,000 sensors in eight partitions and 1,300 queries a second. The machine was busy, so only neighbouring runs can be compared.
+
+| change | before | after |
+| --- | --- | --- |
+| the pulse: cores of all three servers, in two pairs of runs | 2.71, 2.44 | 1.91, 2.09 |
+| the median of 200 ms queries in those runs | 59, 56 ms | 62, 58 ms |
+| their late replies, all in the cold start | 11, 5 | 2, 0 |
+| the pulse: an idle node, in two pairs of runs | 0.025, 0.040 cores | 0.016, 0.024 |
+| three idle chores, on nine servers with 50 partitions: an idle node | 0.016 cores | 0.014 |
+
+Only the last of those four loaded runs was valid. The idle figures include a field that is connected, and so its pings and vouches.
+
+The three chores showed only with nine servers. A silent peer connection was polled 100 times a second, and a server has about a hundred. Each partition worked out the home of every earlier one ten times a second. And a gateway weighed the queue of every process that owed it nothing.
+
+## What the simulation found
+
+Its sites have at most four partitions, so `PulseSeeds` makes any split site use the pulse. Three of the first 150 seeds refused a query on a healed site, with most of its 2 s left.
+A partition had taken a sensor to be spent at the round's instant, had proposed a later one, and had probed nothing. Its last report counted no sensor as spent, and the coordinator moved only for those. It now tries a proposed instant before it refuses.
+All three had sensors that sample every millisecond, and a clock in doubt by about 13 ms. We did not trace why the sensor stopped counting as spent.
+
+## Wrong guesses
+
+**That a routine vouch should be a row of numbers.** The study hoped for 0.7 cores a server from that. `BenchmarkRoutineFrames` shows that all the coding between servers takes 4.4 µs for a frame, its need and its lease, with both copies. Under half of that is the frame's own bits.
+In the model, a row would have saved about 1% of a server. A frame's cost is in applying it three times, which waits for memory, and in the field link's system calls. So no new form was added.
+
+**That beats should omit their unchanged fields.** Once they share a write, reading all of a beat but its runs takes 1.5% of a loaded server. Beats may be lost, so omitting would need state for each connection.
+
+**That prefetching would speed up the policy's routine scan.** It takes 3.6% of a loaded server, and took no less with a prefetch 16 sensors ahead.
+
+**That 4 ms was a harmless period.** The kernel samples profiles at its own tick, which is also 4 ms, and one profile showed no turn at all. Hence 3.95 ms.
+
+## What is left
+
+After the pulse, the planner takes about a quarter of the model's CPU, applying frames 9%, the policy 12%, field sockets and their coding 9%, and peers' messages 15%.
+A pulse still writes to each peer up to three times, since the site's beats, the partitions' beats and the rounds each have a connection. Joining them should save about half of those packets, but replies would then queue behind a burst of frames. That was not tried.
+Field processes do not wait to join their partitions' frames. At five million sensors a link carries about 150 frames a second, so halving its packets would add about 10 ms to each vouch.
