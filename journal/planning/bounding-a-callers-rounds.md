@@ -1,5 +1,7 @@
 # Bounding a caller's rounds
 
+The window and the pacer have since given way to [one queue](one-queue-for-a-divided-site.md).
+
 ## The problem
 
 A lone server has one core and 20,000 sensors in four partitions. Ordinary callers ask 50 recurring queries a second. One script, at its own
