@@ -117,7 +117,12 @@ func (c *Control) Came(now clock.Time, g *Gauge, delay time.Duration, replies, p
 	if g.changes < jitterMemory || c.all.standing(now) == 0 && now >= c.heldAt.Add(emptyAfter) {
 		g.learnJitter(now, delay)
 	}
-	wait, slowed := g.waitIn(now, delay)
+	// A short queue is steady when the rate is just right. Partitions that took each other's for the link's own delay would outbid each other.
+	leastRise := shortQueue
+	if now < c.bulkAt.Add(memory) {
+		leastRise = LongQueue
+	}
+	wait, slowed := g.waitIn(now, delay, leastRise)
 	if slowed {
 		c.narrow.rate, c.leapAt = max(c.narrow.rate, c.uncut), now
 	}

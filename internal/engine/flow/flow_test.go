@@ -177,3 +177,12 @@ func TestUnevenLinkIsNotTakenForANarrowOne(t *testing.T) {
 		t.Errorf("it counted as full at %d frames", limited)
 	}
 }
+
+func TestSteadyQueueOfAnotherPartitionIsNotAddedTo(t *testing.T) {
+	l := newLine(1000)
+	l.pass(3*time.Second, heavy)
+	l.own += 60 * ms
+	if l.pass(3*time.Second, Need{}); l.send(heavy) > 0 {
+		t.Error("it is taken for the link's own delay")
+	}
+}

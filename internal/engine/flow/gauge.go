@@ -114,15 +114,15 @@ func (g *Gauge) LongDelay(now clock.Time) time.Duration {
 	return 0
 }
 
-// waitIn is how much of a frame's delay was spent in a queue. slowed says that what had seemed one has turned out to be the link's own delay.
-func (g *Gauge) waitIn(now clock.Time, delay time.Duration) (wait time.Duration, slowed bool) {
+// waitIn is how much of a frame's delay was spent in a queue. slowed says that what had seemed one has turned out to be the link's own delay,
+// which it can only if it is over leastRise.
+func (g *Gauge) waitIn(now clock.Time, delay, leastRise time.Duration) (wait time.Duration, slowed bool) {
 	if !g.begun {
 		g.begun, g.usual, g.least, g.spanFrom = true, delay, [...]time.Duration{delay, delay, delay}, now
 	}
 	if now.Sub(g.spanFrom) >= steadyFor {
-		// A queue that is shorter than shortQueue is steady when the rate is just right.
 		low, high := slices.Min(g.least[:]), slices.Max(g.least[:])
-		if rise := low - g.usual; rise > shortQueue && high-low < max(shortQueue, rise/8)/2 {
+		if rise := low - g.usual; rise > leastRise && high-low < max(shortQueue, rise/8)/2 {
 			g.usual, slowed = low, true
 		}
 		g.least, g.spanFrom = [...]time.Duration{delay, g.least[0], g.least[1]}, now
