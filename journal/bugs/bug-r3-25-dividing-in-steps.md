@@ -1,16 +1,19 @@
-# Dividing a site moves every station at once
+# Dividing a site was a cold start
 
-**Found by** reading. It is still open: `TestKnownBugDividingMovesEveryStationAtOnce`.
+**Found by** reading. Every station moved at once, and dropped its sensors as it did.
 
-**The attempt.** The site of `answersAroundARestart` was divided in four, at once or one partition at a time. These are the shares that were answered in the three windows of 5 s that followed, for seeds 1 and 2:
+**The first attempt** divided the site of `answersAround` one partition at a time. These are the shares that were answered in the three windows of 5 s that followed:
 
 | work for each report | at once | in steps of 2 s or 5 s |
 | --- | --- | --- |
 | 0.5 ms | 48 to 60%, 73 to 100%, and 100% | 99%, 100% and 100% |
 | 3 or 4 ms | at most 2% | at most 5% |
 
-So steps remove a dip of up to 10 s where there is room, but do not help a nearly full site. That one had not recovered after 25 s either way.
-The model overstates this, since all its partitions share one queue, while real ones each have a core.
+So steps did not help a nearly full site. Each real step would also encode, log and rebuild all that is left of the undivided part. They were not built.
 
-**Why it was not built.** The model charges nothing for a new inventory. Each real step would encode, log and rebuild all that is left of the undivided part, which is the largest.
-The last piece is also too small to count as outgrown, so a leader of the last release would leave it undivided for good. The gain needs to be measured on a large, real site first.
+**The cause** was the dropping, and not the moving at once. A sensor that has the same samples for every process can keep its promise, as it does through a new generation. The new partition then needs only a snapshot.
+
+**Fix.** A station that is redirected keeps such sensors. With 4 ms for each report, and probes [paced by the queue](../field/a-full-field-link.md), that took the first two windows from 7% and 0% to about 45%.
+The rest was a flood before each new partition had sensed the queue. Once a snapshot counted towards the load that can make one, 99% were answered. The test is `TestDividingANearlyFullSiteCostsFewAnswers`.
+
+**Left.** A station of real devices must still read them afresh, since nothing orders the readings of two processes.

@@ -3,56 +3,58 @@
 ## The problem
 
 A field of 10,000 sensors shares an uplink of 600 kbit/s, of which ordinary queries use 370. One caller asks three exact questions a second, for 10 s.
-Nothing was answered from 20 to 30 s after that, and station cost rose from 396 to 34,000 a second. The site had not recovered after 80 s.
+At `d92c87f0` nothing was answered 20 s later. At `4bac3aca` a storm of requests for vouches had been ended, but 1% were answered during the burst, and recovery took 20 s from its last deadline.
 
-## The simulation
+A trace of each second showed why. The first three questions sent 10,000 probes within 300 ms, and the link carried about 2,700 reports a second.
+Those probes carried terms for bands of no width, so each sensor then pushed every sample. The acknowledgements that would have widened the bands waited for those same pushes.
 
-`chaos.Uplink` limits the bytes from the field to the servers. Connections take turns, a packet each. The search plays bursts on uplinks with 1.1 to 1.8 times
-the room that ordinary queries need. Its rule is that answers are as before within 5 s of the burst's last deadline. A seed takes about 10 s.
+## The design
 
-    go test ./internal/lab/sim/replay -run SearchOfBursts -v -first-burst 101 -bursts 6
+Package `flow` is one loop, much like LEDBAT's. It senses a queue by each frame's delay, and keeps a rate of probes that follows it.
 
-Seed 8 still misses the rule, by a second. The simulation is kinder than a real link. It has no loss, no TCP acknowledgements or timeouts, and no limit on the way down. Judge recovery on real processes too.
+- **The planner holds probes back, and not the gateway.** A plan is cut to the room that there is, and made again 100 ms later. Had the gateway queued them, every other server would have taken a held probe for a lost one.
+- **It is a rate, and no window.** Lost probes and slow sensors would clog a window, and 3,000 processes cannot each have a whole probe.
+- **Links that have had a queue share one rate.** Nothing says which processes share a line. A rate for each would let a plan for one station use only its process's part.
+- **Plans that can wait start slowly.** No feedback can call back a first wave that leaves within one round trip.
+- **Shares are tolerances.** The less a caller has had, the longer the queue that it may join, and the further ahead it may take a turn.
 
-## What changed
+It replaced the store's two senses of a queue, and the 30 s hold on renewals. The fixed pace of `prospect/pace.go` stays, since it guards the servers' cores within one plan.
 
-1. **The queue is sensed for each process.** Before, one prompt process showed that there was none, although a quiet connection overtakes a busy one.
-   A process now has a queue once all its frames for 500 ms have been 250 ms late. The servers also wait that much longer before they call it away.
-2. **A station is asked for one vouch in each passage of the queue.** Each late frame used to end its debt, and so allow another request.
+## What it gains
 
-| | real link: answered 20 to 30 s after | its station cost | seed 102 | seed 104 | seed 106 |
-| --- | --- | --- | --- | --- | --- |
-| before | 0% | 34,000 | 1 s, 15 times | storm | storm |
-| after | 34% and 42% | 880 to 970 | 0 s, 1.7 times | 3 s, 1.5 times | 0 s, 1.8 times |
+The real case, `known/mended/burst-jams-a-shared-field-link.case`, held three times in three on a busy machine. Each run answered 100% during the burst and after it, at the usual station cost.
 
-The real site now recovers in 30 s, so the real case still fails. The storm is gone, but pushes keep the link full.
+These are the unseen seeds 101 to 108 of `go test ./internal/lab/sim/replay -run SearchOfBursts -v -first-burst 101 -bursts 8`. Add `-trace-bursts` for each second.
 
-Each seed shows how long the outage lasted, and station cost as a multiple of the usual. A storm is a second with 100 times the usual.
-Seeds 1 to 10 were used for tuning, and these were not. On seed 1, change 2 without change 1 ended the storm but left 4.7 times the cost. With it, 1.5 was left.
-The real runs shared five cores, up to four at a time, on a busy machine.
+| | answered during the burst | seconds to recover | longest queue |
+| --- | --- | --- | --- |
+| before | 3 to 78% | 0 to 4 | 254 to 3,056 ms |
+| without the pacing of plans | 5 to 77% | 0 to 1 | 137 to 1,847 ms |
+| without wider bands | 80 to 100% | 0 | 105 to 688 ms |
+| **all** | 81 to 99% | 0 | 105 to 687 ms |
 
-On unlimited links, `day`, `tail` and `trip` at a tenth of full size (seed 911, three servers) replay as they did before.
-Real servers that are short of CPU also see late frames. The changes then apply too, and that was not measured on real processes.
+The two worst seeds have deadlines of 1 s. Of the twelve that were used for tuning, three had taken 6 to 8 s to recover, and none now takes any time.
 
-## What was tried and left out
+Wider bands gain nothing there, and we nearly deleted them. They matter on a real link once a first wave has got through: with deadlines of 1 s, it recovered 4 s after the last deadline with them, and 12 s after without (one run each).
+The simulation has no loss and no TCP timeouts, so judge this on real processes too.
 
-- **Promises that lapse in place of pushing**, while there is a queue: `PushFor` of zero in the gateway's terms. The real case held in five runs of five, with 100% answered.
-  But `TestOverloadEndsSoonAfterARestartOfTheField` fell from over 0.8 to 0.3, probably since lapsed sensors must be probed. It failed too when only pushes got those terms.
-  For bands of no width alone, that test passed, but the real case answered only 40%, 63% and 78%.
-- **No probe while the queue is long.** At 250 ms it raised the share that was answered during a burst from 0.50 to 0.74 (seed 3), but the real case failed in one run of two.
-  At 1 s it gained nothing. It would also stop all probes on a link whose delay had risen for good, since that looks like a queue.
-- **Wider bands**, at a 64th of the price. The real case answered 16%, which is no gain.
-- **One frame of each station at a time**, while its acknowledgements are late. On seed 1 the share during the burst rose from 0.10 to 0.59, and real frames fell by three quarters.
-  Alone it did not end the real storm. It changes every slow link, and was not searched under faults.
-- **No moves while acknowledgements are late.** Processes still moved, since a jam leaves long gaps between acknowledgements.
+After a restart of a field that takes 8 s to read once, the shares in the windows of 5 s were 0, 0, 0, 10 and 10%. They are now about 25, 67, 100, 100 and 100%.
 
-My wrong guess was that probes fill the link. After the first seconds, nearly all the reports were pushes.
+## What went wrong on the way
 
-## What should come next
+- **Any steady delay was taken for the link's own.** It must be at some point, or a longer route would hold probes back for good. But forgetting the rate at that moment let a flood through, so now the rate only rises faster.
+  Partitions also took each other's queues for it, and a burst of 28 s reached 929 ms. So a rise of under 250 ms is not believed while large plans run.
+- **A link that delays each message by up to 300 ms looked full.** Bands were widened, and half of the seeds of `TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare` had a refusal.
+  Jitter is now learned and allowed for. Bands widen only beside large plans or a lasting queue, and a small plan heeds only a queue that is long for its own deadline. One seed in 40 still has a refusal, where none had.
+- **Learning jitter all the time** took the rate's own oscillation for it, and the queue grew to 500 ms. It is learned only while nothing is held back.
+- **A crowd looked like a full link**, since frames waited for the engine. In a replay of `trip` with `--cpu-time 2.5`, pushes fell by two fifths and probes rose, though such runs vary much. Only a wait of over 250 ms in the servers counts now, and that replay then finds no queue.
+- **The rate lapsed while it was working**, because it kept the queue from standing. A late frame now prolongs it while probes wait.
 
-1. Let only those promises lapse whose pushes cost more than the probes that would replace them, or whose questions have ended.
-   Then measure how soon the real site recovers. The case only looks from 20 s after the burst, and the target is 5 s.
-2. Stop the hopping. In a jam a process still moved every 6 to 10 s, and each move sent snapshots.
-3. Tell a queue from a lasting rise in delay. The second now counts as congestion on a busy site, until the station's clock is bounded anew.
-4. One frame of each station at a time, and then a window of probes that follows the queue. That should replace `HoldsBackProbe`, `congestedRenewal` and the constants of `prospect/pace.go`.
-5. Give each caller a share of that window. `TestKnownBugBurstTakesANarrowUplinkFromOtherCallers` shows the lack.
+From the earlier attempt: letting all promises lapse mended the case, but then every sensor had to be probed. Sending no probe into a long queue, with no rate, gave too little. So did a 64th of the price, and one frame of a station at a time.
+
+## What is left
+
+- **Exact questions with deadlines of under 1.5 s** are not started slowly. With 1 s, their first wave blinded the real site for 13 s. Starting them slowly would delay such plans on every wide link.
+- **Processes still move** once or twice as a queue begins, since that looks like a cut link. The servers then allow for the queue before they call. The field's own rules are unchanged.
+- **Vouches are not paced**, apart from one request in each passage of the queue. A link that is too narrow even for them had about 5 times the usual station cost in its worst second.
+- **Real devices are not paced**, and each partition has a rate of its own.
