@@ -177,6 +177,11 @@ func (p *process) Propose(ctx context.Context, data []byte, everyMember bool) er
 	return p.await(ctx, func(done func(error)) { p.member.Propose(data, everyMember, done) })
 }
 
+// InTurn need not wait, since nothing here amends the ledger.
+func (p *process) InTurn(ctx context.Context, propose func(context.Context) error) error {
+	return propose(ctx)
+}
+
 func (p *process) Restore(ctx context.Context, data []byte, from cluster.Origin) error {
 	return p.await(ctx, func(done func(error)) { p.member.Restore(data, from, done) })
 }
