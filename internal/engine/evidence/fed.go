@@ -19,11 +19,12 @@ type fed struct {
 
 var notMeasured = wire.Measured{Sample: NoSample}
 
+// feed is also for a polled sensor that has a deadband.
 func (s *Store) feed(index int32, feeding source.Feeding) {
 	if s.feds == nil {
 		s.feds = make([]fed, len(s.sensors))
 	}
-	s.feds[index], s.sensors[index].isFed, s.sensors[index].deadband = fed{feeding, notMeasured, notMeasured}, true, feeding.Deadband
+	s.feds[index], s.sensors[index].isFed, s.sensors[index].deadband = fed{feeding, notMeasured, notMeasured}, feeding.IsFed(), feeding.Deadband
 }
 
 // fedOf is nil unless the sensor is fed.
@@ -52,7 +53,7 @@ func (sensor *Sensor) stretchedTo(reading float64) interval.Interval {
 
 // around is all that a value may stand for, whatever the limits.
 func (sensor *Sensor) around(v float64) interval.Interval {
-	if !sensor.isFed {
+	if sensor.deadband == 0 && !sensor.isFed {
 		return interval.Point(v)
 	}
 	return interval.Point(v).Widen(sensor.deadband).Meet(interval.Interval{Lo: -open, Hi: open})

@@ -41,7 +41,7 @@ func (s *Store) recordLive(arrived clock.Time, sensor draft, r *wire.Report, lef
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
 		value = sensor.stretchedTo(reading)
 	} else if whenAsked {
-		value = interval.Point(reading)
+		value = declared.Meet(sensor.around(reading))
 	} else {
 		value = widenedWithin(s.widestLimits(index), sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1))
 	}
@@ -115,7 +115,7 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	switch {
 	case s.WhenAsked(index):
-		return 0 // Its round must move to where the read stands.
+		return 2 * sensor.Deadband(sampleGroup) // Its round must move to where the read stands.
 	case sampleGroup.Kind == wire.Live:
 		if !sensor.TrustsRate() {
 			instant = max(instant, answered) // Its round must move there.

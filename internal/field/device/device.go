@@ -1,8 +1,9 @@
-// Package device reads real meters, over Modbus, OPC UA and IEC 60870-5-104. It never writes to one.
+// Package device reads real meters, over Modbus, OPC UA, IEC 60870-5-104 and DNP3. It never writes to one.
 // Each protocol has a package below this one, and package line has what they share.
 package device
 
 import (
+	"halden.example/bracket/internal/field/device/dnp3"
 	"halden.example/bracket/internal/field/device/iec104"
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/field/device/modbus"
@@ -28,6 +29,8 @@ func speak(n *Network, to source.Line) (line.Protocol, *line.Lock) {
 		return modbus.Speak(n, to)
 	case source.Endpoint:
 		return opcua.Speak(n, to)
+	case source.Channel:
+		return dnp3.Speak(n, to)
 	case source.Outstation:
 		return iec104.Speak(n, to)
 	}

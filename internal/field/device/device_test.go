@@ -8,5 +8,5 @@ import (
 )
 
 func TestSensorWithoutAValidSourceIsUnknown(t *testing.T) {
-	devicetest.Expect(t, devicetest.Open(t, NewNetwork(line.Options{}), "", "dnp3://meter").Read(), "no source", "a source is")
+	devicetest.Expect(t, devicetest.Open(t, NewNetwork(line.Options{}), "", "ftp://meter").Read(), "no source", "a source is")
 }

@@ -17,6 +17,10 @@ func TestSensorThatAnOlderProgramWouldMisreadWaitsForLevel2(t *testing.T) {
 	} {
 		wantText(t, refusalOf(t, a, operation, body), `sensor "a" is read when_asked`, "bracket level raise 2")
 	}
+	const dnp3 = "a,load,0,9,sole_master,dnp3://rtu/10/analog/1?master=3\n"
+	for _, operation := range []string{ApplyInventory, PatchInventory} {
+		wantText(t, refusalOf(t, a, operation, "id,quantity,min,max,assume,source\n"+dnp3), `sensor "a" is read over DNP3`)
+	}
 	mustPerform(t, a, ApplyInventory, "", "id,quantity,min,max\na,load,0,9\nb,load,0,9\n")
 	mustPerform(t, a, RaiseLevel, "", `{"level":2}`)
 	if !mustPerform(t, a, ApplyInventory, "", file).Site.Sensor("a").Spec().WhenAsked() {

@@ -40,8 +40,9 @@ An OPC UA value's timestamp cannot be compared with its server's clock. Set the 
 alike, in UTC. Or add stamps=changes to the source, which ignores timestamps. A frozen value then goes unnoticed.
 `}, {line.ErrFirstConnection, `
 An RTU sends data to one master in each redundancy group, so a new master can disconnect the control room's SCADA.
-Have the RTU's engineer give this machine's IP address a redundancy group of its own. Then, while someone watches the
-SCADA's link, run this check again with --first-connection HOST:PORT. Until then, no station on this machine connects to it.
+Have the RTU's engineer give this machine's IP address a redundancy group of its own or, for DNP3, a port and a master's
+address of its own. Then, while someone watches the SCADA's link,
+run this check again with --first-connection HOST:PORT. Until then, no station on this machine connects to it.
 `}, {mqtt.ErrNoMessage, `
 A broker gave no message for a topic. If it is published less often than --wait, check again with a longer one.
 Otherwise check its spelling, in which letter case counts, and that this user may read it. A broker may refuse that silently.
@@ -94,7 +95,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		}
 	}
 	for _, address := range c.FirstConnection {
-		if byLine[source.Outstation{Address: address}] == nil {
+		if byLine[source.Outstation{Address: address}] == nil && byLine[source.Channel{Address: address}] == nil {
 			return fmt.Errorf("--first-connection %s: none of these sensors is read from an RTU at that HOST:PORT", address)
 		}
 	}

@@ -76,7 +76,7 @@ func (g *MasterGuard) Allow() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if left := time.Until(g.notBefore); left > 0 {
-		return fmt.Errorf("the RTU keeps closing the connection, as it does when another master shares its redundancy group; the next try is in %v", left.Round(time.Second))
+		return fmt.Errorf("the RTU keeps closing the connection, as it does when another master shares its redundancy group or its link address; the next try is in %v", left.Round(time.Second))
 	}
 	return nil
 }

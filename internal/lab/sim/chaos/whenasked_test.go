@@ -124,6 +124,34 @@ func TestWhenAskedSensorInTroubleIsReadOnlyForQueriesAndAnsweredFromOnceItIsBack
 	}
 }
 
+func TestDeadbandOfAPolledSourceCountsAsAFedOnesDoes(t *testing.T) {
+	for _, read := range []string{"", inventory.WhenAsked} {
+		meters := fedMeters(0, 1, 50)
+		for i := range meters {
+			meters[i].declare = func(s *inventory.Sensor) {
+				s.Read, s.Source = read, fmt.Sprintf("dnp3://rtu/10/analog/%d?master=3&deadband=2", i)
+			}
+		}
+		s := newScene(t, meters...)
+		s.wait(2)
+		for range 12 {
+			for _, c := range []struct {
+				query               string
+				accuracy, low, high float64
+				status              api.Status
+			}{
+				{"sum(load)", 7, 48, 55, api.Answer}, {"sum(load)", 0, 48, 55, api.Refusal}, {"max(load)", 4, 48, 52, api.Answer},
+				{"count(load > 51)", 0, 0, 1, api.Refusal}, {"count(load > 52)", 0, 0, 0, api.Answer},
+			} {
+				if r := s.ask(c.query, c.accuracy); r.Status != c.status || math.Abs(r.Low-c.low)+math.Abs(r.High-c.high) > 1e-9 {
+					t.Fatalf("read %q, at %v, %+v: got %+v", read, s.Now(), c, r)
+				}
+				s.wait(0.27)
+			}
+		}
+	}
+}
+
 func TestWhenAskedSensorTooSlowForTheDeadlineStandsAtItsPhysicalLimits(t *testing.T) {
 	meters := askedMeters(1, twenty)
 	meters[0].declare = func(s *inventory.Sensor) { s.Read, s.Latency = inventory.WhenAsked, 600*time.Millisecond }

@@ -65,7 +65,7 @@ func (c catcher) run(t *testing.T, overlay string, flags ...string) (line string
 }
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range slices.Concat(bugs, agedBugs, whenAskedBugs, cacheBugs, crowdBugs, linkBugs, hostBugs, healingBugs, auditBugs, publishBugs) {
+	for _, b := range slices.Concat(bugs, agedBugs, whenAskedBugs, dnp3Bugs, cacheBugs, crowdBugs, linkBugs, hostBugs, healingBugs, auditBugs, publishBugs) {
 		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
 	}
 }
@@ -74,7 +74,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("run it with -plant")
 	}
-	for _, b := range slices.Concat(bugs, agedBugs, whenAskedBugs, crowdBugs, linkBugs, hostBugs, healingBugs, auditBugs, publishBugs) {
+	for _, b := range slices.Concat(bugs, agedBugs, whenAskedBugs, dnp3Bugs, crowdBugs, linkBugs, hostBugs, healingBugs, auditBugs, publishBugs) {
 		t.Run(b.name, func(t *testing.T) { b.mustBeCaught(t) })
 	}
 	for _, b := range cacheBugs {

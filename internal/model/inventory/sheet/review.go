@@ -164,6 +164,8 @@ func isBit(parsed source.Source) bool {
 		return p.Table.HoldsBits() || p.Bit >= 0
 	case source.Object:
 		return p.Bit >= 0
+	case source.Static:
+		return p.Form == source.Binary
 	}
 	return false
 }

@@ -36,7 +36,7 @@ type Word struct {
 // Words is in the order in which a cell lists them.
 var Words = []Word{
 	{ReportsLoss, "reports_loss", []string{"modbus", "opc.tcp"}, "When the device behind this address is lost, reads fail or are marked bad. No value lags by more than its period, or any poll_ms."},
-	{SoleMaster, "sole_master", []string{"modbus", "iec104"}, "No reply to another master's request can reach this station."},
+	{SoleMaster, "sole_master", []string{"modbus", "iec104", DNP3}, "No reply to another master's request can reach this station."},
 	{FixedNamespaces, "fixed_namespaces", []string{"opc.tcp"}, "The server's namespace indices never change, even if it is restarted, reconfigured or replaced."},
 	{FixedPlaces, "fixed_places", []string{"mqtt"}, "Each place in the message's list always holds the same tag."},
 	{PromptDelivery, "prompt_delivery", []string{"mqtt", "sparkplug"}, "Each message is delivered as soon as it is made; no publisher, bridge or broker queues it, or sends it again later."},

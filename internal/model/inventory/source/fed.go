@@ -55,11 +55,11 @@ func FedOf(text string) Fed {
 	return parsed.(Fed)
 }
 
-// FeedingOf is zero unless the sensor is fed, and has a Heartbeat if it is.
+// FeedingOf has a Heartbeat if the sensor is fed. Otherwise it has at most a Deadband.
 func FeedingOf(spec wire.Spec) Feeding {
 	from := FedFor(spec)
 	if from == nil {
-		return Feeding{}
+		return Feeding{Deadband: staticDeadband(spec.Source)}
 	}
 	f := from.Terms()
 	f.Heartbeat = cmp.Or(f.Heartbeat, defaultHeartbeatPeriods*spec.Period)

@@ -12,7 +12,7 @@ import (
 // nodesPerRequest keeps a reply small enough for one message of a small server.
 const nodesPerRequest = 100
 
-// Line is what one connection reaches: a Gateway, an Endpoint, an Outstation or a KeyName. It is comparable.
+// Line is what one connection reaches: a Gateway, an Endpoint, an Outstation, a Channel or a KeyName. It is comparable.
 type Line any
 
 type batch struct {
@@ -87,6 +87,8 @@ func divide(points []point) [][]point {
 	switch points[0].source.(type) {
 	case Register:
 		return joinNeighbours(points)
+	case Static:
+		return joinRanges(points)
 	case Node:
 		return slices.Collect(slices.Chunk(points, nodesPerRequest))
 	}

@@ -16,6 +16,7 @@ type Origin struct {
 	// Point is set, and nothing else, for a point on the sensor link or a value at a broker.
 	Point string
 
+	static              string
 	table               Table
 	unit, register, bit int
 }
@@ -29,6 +30,9 @@ func (o Origin) String() string {
 	}
 	if o.Node != "" {
 		return fmt.Sprintf("node %s at opc.tcp://%s%s", o.Node, o.Device, o.Path)
+	}
+	if o.static != "" {
+		return fmt.Sprintf("%s at %s", o.static, o.Device)
 	}
 	if o.table == 0 {
 		return fmt.Sprintf("object %d/%d at %s", o.unit, o.register, o.Device)
@@ -46,6 +50,8 @@ func Origins(s Source) (origins []Origin) {
 		}
 	case Object:
 		origins = []Origin{{Device: PlainAddress(s.Outstation.Address), unit: s.Common, register: s.Address, bit: s.Bit}}
+	case Static:
+		origins = []Origin{{Device: PlainAddress(s.Channel.Address), static: s.place()}}
 	case Linked:
 		origins = []Origin{{Point: s.Address()}}
 	case Published:

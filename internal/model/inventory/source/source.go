@@ -16,7 +16,7 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-// Source is a Register, a Node, an Object, a Key, a Linked, a Topic or a Metric.
+// Source is a Register, a Node, an Object, a Static, a Key, a Linked, a Topic or a Metric.
 type Source interface {
 	// batch is equal for sources that one request may read together.
 	batch() batch
@@ -26,7 +26,7 @@ type Source interface {
 	needs(wire.Spec) []Need
 }
 
-var parsers = map[string]func(*url.URL, options) (Source, error){"modbus": parseRegister, "opc.tcp": parseNode, "iec104": parseObject}
+var parsers = map[string]func(*url.URL, options) (Source, error){"modbus": parseRegister, "opc.tcp": parseNode, "iec104": parseObject, DNP3: parseStatic}
 
 // Parse reads a source, such as modbus://meter/holding/100?type=float32. Its errors say what to write instead.
 func Parse(text string) (Source, error) {
@@ -40,7 +40,7 @@ func Parse(text string) (Source, error) {
 	}
 	u, err := url.Parse(location)
 	if err != nil || parsers[u.Scheme] == nil || u.Hostname() == "" || u.Fragment != "" {
-		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE, opc.tcp://HOST?node=NODE, iec104://HOST/COMMON_ADDRESS/OBJECT_ADDRESS, mqtt://HOST/TOPIC, sparkplug://HOST/GROUP/NODE?metric=NAME, feed://KEY or sensor://DEVICE/POINT")
+		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE, opc.tcp://HOST?node=NODE, iec104://HOST/COMMON_ADDRESS/OBJECT_ADDRESS, dnp3://HOST/OUTSTATION/analog/INDEX?master=ADDRESS, mqtt://HOST/TOPIC, sparkplug://HOST/GROUP/NODE?metric=NAME, feed://KEY or sensor://DEVICE/POINT")
 	}
 	if u.User != nil {
 		return nil, errors.New("a source cannot hold a login before its host, since the inventory is no secret")

@@ -1,0 +1,232 @@
+// Package dnp3 reads the static values of a DNP3 outstation over TCP. It never writes, polls events or confirms them.
+//
+// A reply names its points, but only four bits tie it to a request. Two things can therefore pass an old reply for a new one.
+// An outstation repeats its last reply if a request has the same number as the one before, which may have been another process's.
+// And a gateway may hand a late reply to the next connection.
+//
+// So a marker goes first whenever the last request is not known to have been answered in full. It reads a point that no source
+// can name. Its number is not that of the unanswered read, and replies come in order. So once it has a reply, only those of
+// other markers can be left, and they hold no value that was asked for.
+package dnp3
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/model/inventory/source"
+)
+
+// These are among the errors that a reply indicates.
+const noFunction, noObject, badParameter, corruptSettings = 0x01, 0x02, 0x04, 0x20
+
+// mostFragments keeps a reply that never ends from holding the line.
+const mostFragments = 256
+
+var (
+	errNoPoint  = errors.New("the outstation has no such point, or cannot give it as that type")
+	errSettings = errors.New("the outstation says that its configuration is corrupt")
+	errBacklog  = errors.New("the outstation is still replying to earlier requests")
+)
+
+// channel is one address on the network: an outstation, or a gateway to several.
+type channel struct {
+	network     *line.Network
+	address     string
+	guard       *line.MasterGuard
+	parts       *line.Parts[source.Association]
+	outstations map[source.Association]*outstation
+	*connection
+}
+
+// outstation is what is known of the requests that one association has been sent.
+type outstation struct {
+	// last is the number of the latest, and lastRead that of the latest that was no marker.
+	last, lastRead byte
+	// clear says that no old reply can pass for that of the next read.
+	clear bool
+}
+
+// Speak is the line.Speaker of this protocol.
+func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
+	address := to.(source.Channel).Address
+	return &channel{
+		network: n, address: address, guard: line.NewMasterGuard(address, n),
+		parts: line.NewParts[source.Association](n.Options.Wait), outstations: map[source.Association]*outstation{},
+	}, line.NewLock(n, address)
+}
+
+func (c *channel) Connect(ctx context.Context) error {
+	if err := c.guard.Allow(); err != nil {
+		return err
+	}
+	conn, err := c.network.DialCounted(ctx, c.address)
+	if err != nil {
+		return err
+	}
+	if err := c.guard.Started(); err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	c.guard.Accepted()
+	c.forget()
+	guard := c.guard
+	c.connection = newConnection(conn, c.network.Options.Wait, func(cause error) { guard.Ended(errors.Is(cause, errClosed)) })
+	go guard.WatchApproval(c.open, c.close)
+	return nil
+}
+
+func (c *channel) HangUp() { c.close() }
+
+// Follow implements line.SharedProtocol. A check and a station have one address, so each ends the other's connection.
+func (c *channel) Follow(visit bool) (reconnect bool) {
+	c.parts.Shared()
+	if c.forget(); visit {
+		c.guard.Excuse()
+	}
+	return visit
+}
+
+func (c *channel) forget() {
+	for _, o := range c.outstations {
+		o.clear = false
+	}
+}
+
+func (c *channel) Prepare(request *source.Request) line.Asker {
+	points := line.SourcesOf[source.Static](request)
+	to, ranges := points[0].Association, appendRanges(nil, points)
+	return func(ctx context.Context, readings []line.Reading) error {
+		part, began := c.parts.Get(to), time.Now()
+		if err := part.Resting(); err != nil {
+			return err
+		}
+		defer c.guard.Used()
+		err := c.readPoints(ctx, points, ranges, c.parts.WaitFor(part), readings)
+		if err == nil {
+			c.parts.Answered(part, began)
+		} else if errors.Is(err, line.ErrLate) {
+			c.parts.Failed(part, line.ErrLate, began)
+		}
+		return err
+	}
+}
+
+func (c *channel) readPoints(ctx context.Context, points []source.Static, ranges []byte, wait time.Duration, readings []line.Reading) error {
+	to, began := points[0].Association, time.Now()
+	if c.outstations[to] == nil {
+		c.outstations[to] = &outstation{last: byte(rand.Uint32()) & sequence}
+	}
+	o := c.outstations[to]
+	for range len(c.fragments) {
+		c.stray(<-c.fragments)
+	}
+	if err := c.clearWay(ctx, to, points[0].Form, wait); err != nil {
+		return err
+	}
+	heldUp := time.Since(began)
+	o.last = (o.last + 1) & sequence
+	o.lastRead = o.last
+	reply, err := c.exchange(ctx, to, ranges, wait)
+	if err != nil {
+		o.clear = false
+		return err
+	}
+	for i, p := range points {
+		switch raw, given := reply.points[place{p.Form, p.Index}]; {
+		case reply.errors&corruptSettings != 0:
+			readings[i] = line.Unknown(errSettings)
+		case given:
+			readings[i] = readingOf(p, raw)
+		case reply.errors&(noFunction|noObject|badParameter) != 0:
+			readings[i] = line.Unknown(errNoPoint)
+		}
+		readings[i].HeldUp, readings[i].Takes = heldUp, time.Since(began)-heldUp
+	}
+	o.clear = o.clear && len(reply.points) > 0 // It may have been a marker's.
+	return nil
+}
+
+// clearWay sends markers until one is answered with no other reply before it.
+func (c *channel) clearWay(ctx context.Context, to source.Association, form source.Form, wait time.Duration) error {
+	const mostMarkers = 3
+	o := c.outstations[to]
+	for markers := 0; !o.clear; markers++ {
+		if markers == mostMarkers {
+			return errBacklog
+		}
+		// Numbers in order could keep step with a backlog of markers. Nor may the read that follows have the last one's.
+		for previous := o.last; o.last == previous || o.last == o.lastRead || (o.last+1)&sequence == o.lastRead; {
+			o.last = byte(rand.Uint32()) & sequence
+		}
+		o.clear = true
+		if _, err := c.exchange(ctx, to, appendRange(nil, form, source.NoIndex, source.NoIndex), wait); err != nil {
+			o.clear = false
+			return err
+		}
+	}
+	return nil
+}
+
+// stray takes a reply that nobody awaits. Others may follow it, or its request may have been the outstation's last.
+func (c *channel) stray(f fragment) {
+	if o := c.outstations[f.from]; o != nil {
+		o.clear = false
+		c.parts.Get(f.from).RepliedLate()
+	}
+}
+
+type reply struct {
+	points map[place][]byte
+	errors byte
+}
+
+// exchange sends a read with the outstation's last number, and gathers the fragments of its reply.
+func (c *channel) exchange(ctx context.Context, to source.Association, ranges []byte, wait time.Duration) (reply, error) {
+	r, number := reply{points: map[place][]byte{}}, c.outstations[to].last
+	c.network.Requests.Add(1)
+	if err := c.send(to, first|final|number, read, ranges); err != nil {
+		return r, line.Broken{Cause: errClosed}
+	}
+	for awaited := range mostFragments {
+		f, err := c.await(ctx, to, awaited == 0, (number+byte(awaited))&sequence, wait)
+		if err != nil {
+			return r, line.Broken{Cause: err}
+		}
+		if err := parseObjects(f.objects, r.points); err != nil {
+			return r, err
+		}
+		if r.errors |= f.errors; f.control&wantsConfirm != 0 {
+			if err := c.send(to, first|final|f.control&sequence, confirm, nil); err != nil {
+				return r, line.Broken{Cause: errClosed}
+			}
+		}
+		if f.control&final != 0 {
+			return r, nil
+		}
+	}
+	return r, line.Broken{Cause: errMalformed}
+}
+
+func (c *channel) await(ctx context.Context, from source.Association, isFirst bool, number byte, wait time.Duration) (fragment, error) {
+	late := time.NewTimer(wait)
+	defer late.Stop()
+	for {
+		select {
+		case f := <-c.fragments:
+			if f.from == from && f.control&sequence == number && (f.control&first != 0) == isFirst {
+				return f, nil
+			}
+			c.stray(f)
+		case <-c.open.Done():
+			if len(c.fragments) == 0 {
+				return fragment{}, context.Cause(c.open)
+			}
+		case <-late.C:
+			return fragment{}, line.ErrLate
+		case <-ctx.Done():
+			return fragment{}, ctx.Err()
+		}
+	}
+}
