@@ -45,7 +45,7 @@ New sums were answered at up to 267 to 282 a second, against 239 to 284 before, 
 | **now**, six runs | 99.4, 99.8, 100, 99.1, 98.9, 99.8% | 1,420 to 1,507 |
 
 So the flood pays an eighth of its answers for the others' last 5%. On a busy machine the others got 98.5 to 99.6%, and the flood about 1,000. Those that are lost are sums of 200 ms that must probe most of their sensors.
-A trace showed why: a Go process that never idles reads its sockets only every 10 to 40 ms.
+After the merge, three more runs on a busy machine gave 99.4%, 98.3% and 100%. A trace showed why some are lost: a Go process that never idles reads its sockets only every 10 to 40 ms.
 
 ## Cold starts
 
