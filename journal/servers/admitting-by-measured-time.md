@@ -33,7 +33,25 @@ Four rules came from failures.
 
 A shed line of a stream is not parsed, beyond 50 a second. It takes about 2.5 µs, and its caller's others share its reply and its record. A shed query of any kind gets no lengthy search.
 
-RESULTS
+## Results
+
+These are three alternating runs on 32 quiet cores, with the values and queries of `day`, on an undivided server of two cores. The levels are multiples of 4,130 counts and 297 sums. Cells give the flood's answers a second.
+
+| | 0.5 | 1 | 2 | 5 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| counts, d92c87f0 | 1,768 to 2,110 | 1,399 to 1,550 | 859 to 1,392 | 392 to 584 | 188 to 327 |
+| counts, b801dad2 | 1,977 to 2,067 | 2,019 to 2,270 | 1,983 to 2,246 | 1,908 to 2,082 | 2,002 to 2,184 |
+| sums, d92c87f0 | 24 | 17 to 19 | 17 | 15 to 18 | 15 to 16 |
+| sums, b801dad2 | 148 | 292 to 297 | 288 to 296 | 292 to 295 | 288 to 295 |
+
+Every level keeps 91% or more of its run's best. The others had 99.8% or more, against 97.2% at worst before, and none was late. d92c87f0 did not reach its earlier 4,130 on this machine, so the last level is twenty times the best rate.
+
+The gate alone, with the unread refusals, was measured against its parent on the built-in grid. At 40,000 offered, counts went from 107 and 124 to 1,657 and 1,359, and sums at 4,000 from 15 and 17 to 297 and 296. I did not measure those two changes apart.
+`trip` was valid in all six of those runs, and nothing was shed in the quiet ones. Rule 3 came from the third, and has been tried only in a test of the gate, not on stolen cores. Replays of `day` and `adhoc` printed the same as before, line for line.
+
+**The roofline** is the engine's one core. At 40,000 counts it spent two thirds of that reading and a fifth applying frames, while refusing took an eighth of the other core. So the level is set by what a count costs, and no longer by the load.
+
+In the simulation, 132 of 144 new seeds of overloads passed before [the divided site's queue](../planning/one-queue-for-a-divided-site.md) and rule 4's smaller window. SEARCH
 
 ## What was deleted, and what was not
 
@@ -48,7 +66,8 @@ These still have prices, or judge for themselves:
 
 ## The two cases of late replies
 
-**`late-in-a-cold-start`** had 5 to 17 late replies of 6,000, none by over 22 ms. The mean lag hid single stalls, so a caller with no interim refusal is now answered sooner after one. Four runs on a busy machine then had 9, 0, 2 and 1. COLD
+**`late-in-a-cold-start`** had 5 to 17 late replies of 6,000, none by over 22 ms. The mean lag hid single stalls, so a caller with no interim refusal is now answered sooner after one. Four runs on a busy machine then had 9, 0, 2 and 1. On a quiet one it held in 13 runs of 24, and the worst reply took 247 ms. **So it is not mended.**
+The refusal then leaves at 135 ms already. Leaving sooner would cost most 200 ms queries their answers after any stall, so I did not.
 
 A wrong guess: one trace showed the field's writers on the core while no query's goroutine ran for 350 ms, so I made them give way between links. That changed nothing, and is undone.
 The gap came only once I had made the caller keep every reply, and in the next trace the server was nearly idle during it. So it was most likely the caller's own.

@@ -10,9 +10,8 @@ import (
 )
 
 var (
-	first  = flag.Uint64("first", 0, "seed of the first overload")
-	seeds  = flag.Uint64("seeds", 12, "number of overloads to search; any twelve in a row have each kind, divided and not")
-	curves = flag.Bool("curves", false, "also play the curves that do not hold yet")
+	first = flag.Uint64("first", 0, "seed of the first overload")
+	seeds = flag.Uint64("seeds", 12, "number of overloads to search; any twelve in a row have each kind, divided and not")
 )
 
 // noise is how much less may be answered than before, since each share is of a few hundred queries.
@@ -46,7 +45,7 @@ func TestSearchOfOverloads(t *testing.T) {
 func TestAnswersLevelOffAsAFloodGrows(t *testing.T) {
 	for _, kind := range []kind{counts, sums, repeats} {
 		for _, partitions := range []int{1, 4} {
-			if holds := kind == sums || kind == counts && partitions == 1; !holds && !*curves || !testtool.Sampled(kind, partitions) {
+			if !testtool.Sampled(kind, partitions) {
 				continue
 			}
 			t.Run(fmt.Sprint(kind, " in ", partitions), func(t *testing.T) {
