@@ -51,7 +51,9 @@ The gate alone, with the unread refusals, was measured against its parent on the
 
 **The roofline** is the engine's one core. At 40,000 counts it spent two thirds of that reading and a fifth applying frames, while refusing took an eighth of the other core. So the level is set by what a count costs, and no longer by the load.
 
-In the simulation, 132 of 144 new seeds of overloads passed before [the divided site's queue](../planning/one-queue-for-a-divided-site.md) and rule 4's smaller window. SEARCH
+In the simulation, 132 of 144 new seeds of overloads passed before [the divided site's queue](../planning/one-queue-for-a-divided-site.md) and rule 4's smaller window. After those, 141 of another 144 did.
+One had late replies: the gate had queued 5,400 at a pace that it had measured before a long turn, and then had to refuse them one by one. It now counts the time since it last let one in, and that seed has none.
+Two of those seeds still fail (2524 is one). They are floods of one question on a lone server, in which the others lose 3 or 4%. The window triples before the first replies show what they cost, since a query's place does not cover its reply.
 
 ## What was deleted, and what was not
 

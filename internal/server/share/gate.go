@@ -71,7 +71,8 @@ type entrance struct {
 	parties        map[string]*party
 	// turns is the parties that have a queue, in their order.
 	turns []*party
-	// took is the mean time inside.
+	// took is the mean time inside. Those that are there now have taken at least since movedAt, when one was last let in.
+	movedAt           clock.Time
 	took              time.Duration
 	usedAt, shedAt    clock.Time
 	slowSince, slowAt clock.Time
@@ -113,7 +114,7 @@ func (g *Gate) Accepts(now clock.Time, p *Place, patience time.Duration, pressed
 	if e.flooded(now) {
 		ahead = min((queued+1)*len(e.turns), e.queued)
 	}
-	if e.hasRoom(inside) || time.Duration(ahead)*e.took <= time.Duration(e.inside)*patience {
+	if e.hasRoom(inside) || time.Duration(ahead)*max(e.took, now.Sub(e.movedAt)) <= time.Duration(e.inside)*patience {
 		return true
 	}
 	e.shedAt = now
@@ -156,7 +157,7 @@ func (g *Gate) entrance(now clock.Time, key entranceKey) *entrance {
 }
 
 func (e *entrance) letIn(now clock.Time, p *Place) {
-	p.queued, p.enteredAt = nil, now
+	p.queued, p.enteredAt, e.movedAt = nil, now, now
 	p.party.inside++
 	e.inside++
 }
