@@ -1,13 +1,15 @@
 // Package planner answers the queries that reach one server, and asks for the probes and vouches that they need.
 //
-// The invariant: a reply speaks of one instant, which is after its query was sent and no later than a barrier that has
-// passed since it arrived, and all its evidence is read after that barrier. The planner does no I/O, and is told the time.
+// The invariant: a reply speaks of one instant, which is no earlier than its query's age allows and no later than a barrier
+// that has passed since it arrived, and all its evidence is read after that barrier. The planner does no I/O, and is told the time.
 //
 // # Rounds
 //
 // Queries that have the same question and about the same deadline share a lane, and those that wait in a lane together form a round. A
 // round speaks of the earliest instant by which all its queries had been sent. It moves that instant by a few milliseconds if a boundary
 // between samples is in the way. A silent sensor is waited for only while it could still reply promptly.
+//
+// A query with an age first passes through rounds about earlier instants, which only ever answer. Package stills has those stages.
 //
 // The planner could itself be held up, so each round leaves a refusal with the desk, which sends it if the deadline comes first. A query
 // that the planner never began gets the physical limits. Even that needs a barrier, to show that the inventory with those limits is still

@@ -178,7 +178,7 @@ func (w *world) startServer() {
 		w.quantities[i].unwitnessed = w.machine.stoppedUntil
 	}
 	w.grid = node.Prepare(w.grid.Catalog, w.version, nil)
-	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Grid: w.grid, Out: w}))
+	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Grid: w.grid, Out: w, Level: w.level}))
 	self, list := replica.Identity{Server: 1, Start: w.starts}, replica.List{Index: 1, Servers: []int{1}}
 	if w.now > 0 {
 		list.Index = w.starts // Only a site that is founded on empty disks begins at the log's first entry.
@@ -307,4 +307,12 @@ func (*world) LinksChanged(_, _ []string)  {}
 
 func (*world) Resolve(grid *node.Grid, text string, skip bool) {
 	_, _ = grid.Catalog.Resolve(text, skip)
+}
+
+// level is 2 if queries have an age, so that they have stills.
+func (w *world) level() uint32 {
+	if w.maxAgeMs > 0 {
+		return wire.Level2
+	}
+	return 1
 }
