@@ -9,8 +9,8 @@ import (
 
 // A probe about a still asks for nothing later, since any later reading would widen that still for every question.
 
-// freshFor is how long a fresh query keeps a sample group from being left to stills.
-const freshFor = 2500 * time.Millisecond
+// freshFor is how long a fresh query keeps a sample group from being left to stills. Each change between the two costs many probes.
+const freshFor = 15 * time.Second
 
 // NoteFresh says that a fresh query has depended on a sample group's vouches.
 func (s *Store) NoteFresh(now clock.Time, sampleGroup int32) {
