@@ -31,14 +31,8 @@ Figures are field cost over that of the same queries when fresh, in three-server
 
 ## What is left
 
-The aims were 0.45 on `day`, 0.60 on other sites, and 1.02 for any mix. None is met; [the manual](../../docs/older-instants.md#what-it-costs) has the figures.
+The aims were 0.45 on `day`, 0.60 on other sites, and 1.02 for any mix. Only the last is met, and not under faults. [The manual](../../docs/older-instants.md#what-it-costs) has the figures.
 
 - On `day`, 50 of the 500 are requests for vouches. A standing order in step with the stills would save those. It needs a phase in the order, and would still leave about 0.55.
 - On sites with exact questions about restless sensors, a still reads most sensors whatever is done.
-- A fresh query spoils the still for its sensors, and the bands that suit stills are too wide for it. So a few fresh queries among many aged ones cost up to a tenth more than all fresh.
-- Stills follow the clock of the lowest server that is heard, so its restart moves them.
-
-## Wrong guesses
-
-- That a still could be gathered by fresh queries, as the prototype did. Its evidence ignored later reports.
-- That a query's own sensors decide whether an edit rules out an instant. The seeded search found a coordinator answering from before an edit that had spared them.
+- A fresh query spoils the still for its sensors, and the bands that suit stills are too wide for it. Going back to stills 2.5 s after the last fresh query made mixes cost up to 1.10, and one faulty site 1.50. Waiting 15 s made those 1.03 and 1.07. Another faulty site still costs 1.25.
