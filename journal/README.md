@@ -56,6 +56,9 @@ Three changes outdated many entries, which are marked:
 - [Idle partitions and certificates](servers/idle-partitions-and-certificates.md)
 - [Closing the store](servers/closing-the-store.md)
 - [Healing](servers/healing.md)
+- [Admitting by measured time](servers/admitting-by-measured-time.md)
+- [One pulse for many nodes](servers/one-pulse-for-many-nodes.md)
+- [Servers that are stopped for 40 ms in every 100](servers/servers-that-stall.md)
 
 ## Field cost and planning
 
@@ -89,6 +92,10 @@ Three changes outdated many entries, which are marked:
 - [Why a million sensors were refused or late](planning/what-a-million-sensors-refused.md)
 - [Bounding a caller's rounds](planning/bounding-a-callers-rounds.md)
 - [A round, written once](planning/a-round-written-once.md)
+- [Older instants](planning/older-instants.md)
+- [One queue for a divided site](planning/one-queue-for-a-divided-site.md)
+- [Switching off two heuristics](planning/switching-off-two-heuristics.md)
+- [The second wave of a cold start](planning/the-second-wave-of-a-cold-start.md)
 
 ## The field
 
@@ -114,6 +121,8 @@ Three changes outdated many entries, which are marked:
 - [Polled sources prove or state](field/polled-sources-prove-or-state.md)
 - [What a pushed source must prove or state](field/what-a-pushed-source-must-state.md)
 - [A full field link](field/a-full-field-link.md)
+- [Reading DNP3](field/reading-dnp3.md)
+- [Reading when asked](field/reading-when-asked.md)
 
 ## Callers
 
@@ -136,6 +145,8 @@ Three changes outdated many entries, which are marked:
 - [Working a shift](callers/working-a-shift.md)
 - [Publishing to SCADA](callers/publishing-to-scada.md)
 - [Serving scripts in other languages](callers/serving-other-languages.md)
+- [A shortcut past net/http](callers/a-shortcut-past-net-http.md)
+- [Why plain callers were late in a crowd](callers/late-plain-callers.md)
 
 ## Operating a site
 

@@ -9,3 +9,34 @@ Since then, refusals share their blame, a server's nodes take their turns togeth
 We want to know whether five million is now valid. If not, we want the profile of a real server, and the seconds and classes that fail, while there is time to act on them.
 
 The smallest cluster for that has nine servers and three senders of eight cores, and 16 field hosts of four cores with six processes each.
+
+Both runs had the built-in grid at 30,000 queries a second, in 50 partitions and under TLS, with no fault. Every reply was judged, with 5 ms allowed between clocks.
+
+**The first run was spoilt** (234ac6f5, seed 8201). The host of the registry's leader took half of its time, so the first import lasted 90 s, and ended 50 s after the start that we had chosen.
+Nothing was wrong. With the queries already running, the site went from no answers to 97% in about ten seconds, so the overload no longer feeds itself.
+Clocks that were set once had drifted by up to 11 ms in four minutes, which is more than the judge allowed.
+
+We then added six machines, measured the stolen time on all, and dropped nine of the worst. That left 13 field hosts. Each clock was steered throughout, and ended within 2 ms of the first server's.
+
+**The second run was not valid, but near** (c823dac5, seed 8202, 80 s).
+
+| | d92c87f0, on other machines | c823dac5 |
+| --- | --- | --- |
+| refused after 30 s | 14.5% | 0.41% |
+| refused in the first 5 s | over half | about 9%; 34% in the first second, and under 1% from the third |
+| wrong, stale, backwards or dropped | not judged | 0 of 2,399,868 |
+| late | not judged | 2,662, and none in the first 8 s |
+| failing classes | not judged | one: sums of 200 ms from 40 s, at 97.9% |
+| cores in each server | 3.1 | 2.4 to 3.5 |
+| resident memory | about 7 GB | 6.8 to 7.7 GB |
+| median of the 200 ms queries | 114 ms | 92 ms |
+
+The field cost 191,000 a second, and carried 7.2 MB/s. That is from a run that was not valid, so it is no figure for the manual.
+
+Nearly all the late replies fell in seconds 40, 41 and 49. The hosts of two senders took up to 44% of their time then, and one in a thousand queries left over 300 ms behind its time.
+By their own counts those two senders had 1,496 and 817 late replies. The third, whose host took 2 to 19%, had one. The failing class is of the same ten seconds.
+So the senders' machines are the likely cause, but that is not proven: two servers were also being profiled from second 45, and one lost a fifth of its time throughout.
+
+**Wrong guesses.** We expected the cold start to be what failed. And we took ten seconds' measure of stolen time for a guide to the next five minutes: the worst sender had shown 5%.
+
+**For the next loan.** Let the machines choose the start once the import has ended. Use four or five senders, so that each has less to catch up on after a stall. Take profiles in a run of their own.
