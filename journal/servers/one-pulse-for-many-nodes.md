@@ -51,6 +51,20 @@ In the model, a row would have saved about 1% of a server. A frame's cost is in 
 
 ## What is left
 
-After the pulse, the planner takes about a quarter of the model's CPU, applying frames 9%, the policy 12%, field sockets and their coding 9%, and peers' messages 15%.
+One run of c823dac5 had five million sensors on nine servers, at 30,000 queries a second. It answered 99.6% of its last 50 s, but was not valid. The median of its 200 ms sums was 92 ms, against 114 ms before.
+Two of its servers took 3.4 cores each, which is no less than the 3.1 of the earlier profile. That server was refusing many queries, so the two are not alike, and the run does not show what the pulse saves there. One of the two spent its time so:
+
+| work | cores |
+| --- | --- |
+| the planner | 0.9 |
+| field links: sockets, TLS and coding | 0.48 |
+| peers: sockets, TLS and coding | 0.46 |
+| applying frames | 0.38 |
+| HTTP | 0.17 |
+| the scheduler | 0.16 |
+
+Busy nodes, which run outside the pulse, took under a fifth of the time of all turns. So no hot partition limited that server, and partitions are still not split by load.
+Garbage was 157 MB a second, where the aim was 100. The largest part is decoded frames, at 20 MB. Looking up stations by name takes 2.5% of the CPU, and dating samples 1.8%.
+
 A pulse still writes to each peer up to three times, since the site's beats, the partitions' beats and the rounds each have a connection. Joining them should save about half of those packets, but replies would then queue behind a burst of frames. That was not tried.
 Field processes do not wait to join their partitions' frames. At five million sensors a link carries about 150 frames a second, so halving its packets would add about 10 ms to each vouch.
