@@ -41,10 +41,26 @@ These were measured only together. In runs of 9 s on the AMD machine, the sender
 | **16** | 4 of 4 | | 0 to 7 |
 | 24 | 2 of 3 | 28 | 0 to 13 |
 
+## The stories on 32 quiet cores
+
+These are at full size, for 36 to 38 s with the cold start, so only 6 to 8 s follow the warm-up. No reply was wrong. Each cell is one run, unless it says otherwise.
+
+| | Go client | `--plain` |
+| --- | --- | --- |
+| `trip`, seed 7401 | | **valid three times in three**; 0, 0 and 2 bad refusals |
+| The same, with d92c87f0's servers and this sender | | not valid: 1 late, 891 bad refusals, and a worst class of 92.1% |
+| `trip`, seed 7302, with each query sent again by a second caller | valid | |
+| The same seed, once, under TLS by `bracket hosts` on loopback | valid | |
+| `clouds`, `heatwave` and `storm`, seed 7303 | valid | valid |
+| `evening` | valid | valid, once the sender waited for files |
+| `market` | valid | **not valid** |
+
+So the sender accounts for nearly all of d92c87f0's late replies, and the servers' changes for the refusals.
+
 ## What remains
 
 A cold start leaves plain callers little room. Each server gets 15,000 requests in 200 ms, since every query is asked three times, and it collects its garbage twice meanwhile. Replies that are due at 175 ms leave as late as 190.
-One later run in five had 192 late replies, all in the first second. Its servers took a third more CPU time than in the same run ten minutes before, so the host was probably slow.
+Of five runs of 17 s on seed 7301, one had 192 late replies, all in the first second. Its servers took a third more CPU time than in the same run ten minutes before, so the host was probably slow.
 
 `market` with `--plain` was not valid on real processes: 198 refusals were too wide, and the worst class was 98.0% good. The same seed is valid in replay with either caller. It was not traced.
 

@@ -42,6 +42,8 @@ All together, on seed 24, which nothing was tuned on:
 
 The target is a drain of 150 ms. At full size, `day` on seed 25 cost 7,158 a second against 7,134. At a tenth of the size on seed 23, `day` cost 0.3% more, the same in four partitions 0.4% more, `tail` 1.2% less and `adhoc` 0.6% less. All were valid.
 
+A later timed replay of seed 7202 drained in 151 ms, with no base beside it, so it shows no gain. On 32 quiet cores, real plain callers' crowds took about 250 ms. Planning one-station rounds on several cores was not built.
+
 ## Real processes
 
 None of these runs was valid. The machine was shared, and the simulated field lagged by over 5 ms for 16% of the time or more. No reply was wrong.

@@ -32,7 +32,14 @@ With no stops, small replays of `day`, `tail` and `adhoc` cost exactly what they
 
 ## What remains
 
-**At full size it is still not valid.** On 32 quiet cores of an AMD machine, one run refused 0.40% of all queries, and its worst class was 98.4% good where 99% is needed. None was late or wrong.
+**At full size it is on the edge.** On 32 quiet cores of an AMD machine, one run of two was valid. No reply was late or wrong. The second had 40 minutes of other changes too.
+
+| seed | refused | worst class, where 99% is needed | field cost in the stops |
+| --- | --- | --- | --- |
+| 7304 | 0.40% | 98.4% | 8,048 |
+| 7404 | 0.23% | 99.2% | 8,195 |
+
+The cost after the stops was measured only in replay.
 
 - A full-size run on the busy machine, before these changes, had 345 refusals of queries that were never begun. A run of d92c87f0 had none. They were not traced, and should be looked at first.
 - The engine could go on until 185 ms for a caller that would wait until 192. The tail falls about threefold in 12 ms, which might just do. It was not built, since it leaves a starved client less room to be on time.
