@@ -2,6 +2,8 @@ package planted
 
 func aged(says string) catcher { return catcher{"lab/sim/chaos", "PromisesHoldForAgedQueries", says} }
 
+func agedScene(name, says string) catcher { return catcher{"lab/sim/chaos", name, says} }
+
 const earlierEvidence, earlierRounds = "engine/evidence/earlier.go", "engine/planner/earlier.go"
 
 var agedBugs = []bug{
@@ -23,17 +25,17 @@ var agedBugs = []bug{
 	{
 		"a rate stands in for a silent sensor for as long again as the age",
 		[]edit{{earlierEvidence, "troubled || byRate {", "false && (troubled || byRate) {"}},
-		catcher{"lab/sim/chaos", "NoAgeHidesALostSensor", "dropped:|got"},
+		agedScene("NoAgeHidesALostSensor", "dropped:|got"),
 	},
 	{
 		"an instant may be older than the evidence is kept for",
 		[]edit{{earlierRounds, "now.Add(-evidence.Memory))", "now.Add(-9*evidence.Memory))"}, {earlierEvidence, "v.now >= v.silentAt(); troubled || byRate {", "false; false && (troubled || byRate) {"}},
-		aged("dropped:"),
+		agedScene("NoAgeHidesALostSensor", "dropped:|got"),
 	},
 	{
 		"an instant may be older than its query allows",
 		[]edit{{"engine/waiting/earlier.go", "-time.Duration(request.MaxAgeMs)*time.Millisecond", "-2*time.Duration(request.MaxAgeMs)*time.Millisecond"}},
-		aged("no instant|wrong:"),
+		agedScene("EarlierInstantAnswersAtOnceAndForNothing", "no instant|wrong:|a shorter age"),
 	},
 	{
 		"an instant may be from before an edit",
@@ -48,7 +50,7 @@ var agedBugs = []bug{
 	{
 		"a round that looks back needs no barrier",
 		[]edit{{"engine/planner/ask.go", "func (p *Planner) admit(now clock.Time, w *waiter) {", "func (p *Planner) admit(now clock.Time, w *waiter) {\nif w.Request.MaxAgeMs > 0 {\nw.arrived, w.notBefore = now.Add(-time.Second), now.Add(-time.Second)\n}"}},
-		catcher{"lab/sim/chaos", "CutOffServerHasNoEarlierAnswerEither", "got"},
+		agedScene("CutOffServerHasNoEarlierAnswerEither", "got"),
 	},
 	{
 		"a coordinator's round that looks back is read as a fresh one",
@@ -58,7 +60,7 @@ var agedBugs = []bug{
 	{
 		"a coordinator's instant may be older than its query allows",
 		[]edit{{"engine/span/aged.go", "case known && answered >= oldest:", "case known:"}},
-		aged("no instant|wrong:"),
+		agedScene("EarlierInstantAnswersAtOnceAndForNothing", "no instant|wrong:|a shorter age"),
 	},
 	{
 		"a report about a still makes the later vouches older than itself",
