@@ -36,3 +36,10 @@ The aims were 0.45 on `day`, 0.60 on other sites, and 1.02 for any mix. Only the
 - On `day`, 50 of the 500 are requests for vouches. A standing order in step with the stills would save those. It needs a phase in the order, and would still leave about 0.55.
 - On sites with exact questions about restless sensors, a still reads most sensors whatever is done.
 - A fresh query spoils the still for its sensors, and the bands that suit stills are too wide for it. Going back to stills 2.5 s after the last fresh query made mixes cost up to 1.10, and one faulty site 1.50. Waiting 15 s made those 1.03 and 1.07. Another faulty site still costs 1.25.
+- One later report spoils a still for an exact question, and its fresh probes then spoil the rest. A scene of 20 restless meters lost much of the saving on 4 seeds of 8, after a start in partitions or with a still at a boundary between samples. Asking about the past whenever a probe might cross a boundary changed nothing.
+- Stills follow the clock of the lowest server that is heard, so its restart moves them.
+
+## Wrong guesses
+
+- That fresh queries could gather a still. Their demand has sensors push, and each push widens it.
+- That a query's own sensors decide whether an edit rules out an instant. The seeded search found a coordinator answering from before an edit that had spared them.
