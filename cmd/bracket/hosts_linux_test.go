@@ -1,15 +1,17 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -24,50 +26,83 @@ const sevenHosts = `127.0.0.1 sender
 127.0.0.7 field
 `
 
+// hostsRun is a run on sevenHosts, in which each host has folders of its own.
+type hostsRun struct {
+	t                     *testing.T
+	dir, list, site, grid string
+	port                  int
+}
+
+func (r *hostsRun) results(host int) string { return fmt.Sprintf("%s/results-%d", r.dir, host) }
+
+func (r *hostsRun) start(host int, flags ...string) *exec.Cmd {
+	name := fmt.Sprint("127.0.0.", host)
+	cmd := program(r.t, append([]string{
+		"hosts", "run", r.list, "--as", name, "--listen", name, "--workload", r.grid, "--site", r.site,
+		"--results", r.results(host), "--data", filepath.Join(r.dir, name), "--port", fmt.Sprint(r.port),
+	}, flags...)...)
+	cmd.Stdout, cmd.Stderr = r.t.Output(), r.t.Output()
+	testtool.Must(r.t, cmd.Start())
+	return cmd
+}
+
+func (r *hostsRun) awaitZero(host int) time.Time {
+	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(20 * time.Millisecond) {
+		if text, err := os.ReadFile(r.results(host) + "/zero"); err == nil {
+			return time.UnixMilli(testtool.MustGet(strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)))
+		}
+	}
+	r.t.Fatal("no time zero was announced")
+	return time.Time{}
+}
+
 func TestHostsRunTheirRolesAndAreJudgedTogether(t *testing.T) {
 	t.Parallel()
-	dir, grid, port := t.TempDir(), tinyWorkload(t, 12*time.Second), testtool.Ports(t)
-	list, site, results, faults := dir+"/hosts", dir+"/site", dir+"/results", dir+"/faults"
-	testtool.Must(t, os.WriteFile(list, []byte(sevenHosts), 0o600))
-	testtool.Must(t, os.WriteFile(faults, []byte(`{"at_ms":5000,"for_ms":7000,"kind":"kill","server":1}`), 0o600))
-	if said, err := program(t, "hosts", "prepare", list, "--workload", grid, "--site", site).CombinedOutput(); err != nil {
+	dir := t.TempDir()
+	r := &hostsRun{t, dir, dir + "/hosts", dir + "/site", tinyWorkload(t, 12*time.Second), testtool.Ports(t)}
+	testtool.Must(t, os.WriteFile(r.list, []byte(sevenHosts), 0o600))
+	testtool.Must(t, os.WriteFile(dir+"/ordered", []byte("4s kill 127.0.0.3\n"), 0o600))
+	if said, err := program(t, "hosts", "prepare", r.list, "--workload", r.grid, "--site", r.site).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	other := program(t, "hosts", "run", list, "--as", "127.0.0.1", "--scale", "0.1", "--duration", "1s", "--site", site, "--results", results, "--start-at", "1")
+	other := program(t, "hosts", "run", r.list, "--as", "127.0.0.1", "--scale", "0.1", "--duration", "1s", "--site", r.site, "--results", r.results(1))
 	if said, err := other.CombinedOutput(); err == nil || !strings.Contains(string(said), "another workload") {
 		t.Errorf("a sender with another workload gave %v: %s", err, said)
 	}
-	zero := time.Now().Add(5 * time.Second)
-	var hosts []*exec.Cmd
-	for line := range strings.Lines(sevenHosts) {
-		name := strings.Fields(line)[0]
-		cmd := program(t, "hosts", "run", list, "--as", name, "--listen", name, "--workload", grid, "--site", site,
-			"--results", results, "--data", filepath.Join(dir, name), "--port", fmt.Sprint(port), "--start-at", fmt.Sprint(zero.UnixMilli()))
-		cmd.Stderr = t.Output()
-		testtool.Must(t, cmd.Start())
-		hosts = append(hosts, cmd)
+	first, hosts := r.start(1, "--ordered", dir+"/ordered", "--clock-error", "1ms", "--report", dir+"/report"), map[int]*exec.Cmd{}
+	for host := 2; host <= 6; host++ {
+		hosts[host] = r.start(host)
 	}
-	time.Sleep(time.Until(zero.Add(5 * time.Second)))
-	testtool.Must(t, hosts[2].Process.Kill())
-	_ = hosts[2].Wait()
-	for _, sender := range hosts[:2] {
-		testtool.Must(t, sender.Wait())
+	time.Sleep(3 * time.Second)
+	if _, err := os.Stat(r.results(1) + "/zero"); err == nil {
+		t.Error("time zero was announced before the last host had started")
 	}
-	for _, other := range hosts[3:] {
-		testtool.Must(t, other.Process.Signal(syscall.SIGTERM))
+	hosts[7] = r.start(7)
+	time.Sleep(time.Until(r.awaitZero(3).Add(4 * time.Second)))
+	testtool.Must(t, hosts[3].Process.Kill())
+	_ = hosts[3].Wait()
+	time.Sleep(2 * time.Second)
+	hosts[3] = r.start(3)
+	for _, host := range hosts {
+		testtool.Must(t, host.Wait())
 	}
-	for _, other := range hosts[3:] {
-		testtool.Must(t, other.Wait())
-	}
+	_ = first.Wait() // A busy machine may make the run invalid.
 
-	judge := []string{"hosts", "judge", list, "--workload", grid, "--results", results, "--faults", faults, "--clock-error", "1ms"}
-	report, _ := reported(t, judge...)
+	var report bench.Report
+	testtool.Must(t, json.Unmarshal(testtool.MustGet(os.ReadFile(dir+"/report")), &report))
 	requireTruth(t, report)
-	all := testtool.MustGet(testtool.MustGet(workload.Open(grid)).Queries())
-	if report.Queries <= len(all)/2+1 || len(report.Faults) != 1 || report.Acknowledged == 0 || report.SensorCost == 0 {
+	all := testtool.MustGet(testtool.MustGet(workload.Open(r.grid)).Queries())
+	if report.Queries <= len(all)/2+1 || len(report.Faults) != 1 || report.Acknowledged == 0 || report.SensorCost == 0 || len(report.Hosts) != 7 || report.Hosts[6].After == nil {
 		t.Errorf("a sender, the fault or a measurement is missing: %+v", report)
 	}
-	testtool.Must(t, os.Remove(results+"/field-2.totals"))
+	if flaws := strings.Join(report.Flaws, "\n"); strings.Contains(flaws, "127.0.0.") {
+		t.Errorf("the hosts' logs show flaws: %s", flaws)
+	}
+	judge := []string{"hosts", "judge", r.list, "--workload", r.grid, "--results", r.results(1), "--clock-error", "1ms"}
+	if unordered, _ := reported(t, judge...); unordered.Valid || !strings.Contains(strings.Join(unordered.Flaws, "\n"), "127.0.0.3 was down") {
+		t.Errorf("a death that nobody ordered gave the flaws %q", unordered.Flaws)
+	}
+	testtool.Must(t, os.Remove(r.results(1)+"/field-2.totals"))
 	if said, err := program(t, judge...).CombinedOutput(); err == nil || !strings.Contains(string(said), "field-2.totals") {
 		t.Errorf("a missing result gave %v: %s", err, said)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/check"
+	"halden.example/bracket/internal/lab/hostlog"
 	"halden.example/bracket/internal/lab/sim/record"
 	"halden.example/bracket/internal/lab/workload"
 )
@@ -43,6 +44,8 @@ type Report struct {
 	// Lab is what the simulated field and the sender used, in that order, if they share a machine with the servers.
 	Lab    []ServerUse   `json:"lab"`
 	Faults []FaultEffect `json:"server_faults"`
+	// Hosts are those of a run on separate machines.
+	Hosts []hostlog.Machine `json:"hosts,omitempty"`
 }
 
 // Judgement is what, besides a recording, a report is made from.
@@ -55,6 +58,9 @@ type Judgement struct {
 	Records, Totals  []string
 	Elsewhere        []check.Record
 	ClockError, Skew time.Duration
+	// Hosts and Flaws come from the logs of a run on separate machines.
+	Hosts []hostlog.Machine
+	Flaws []string
 }
 
 // NewReport judges a recording and works out its figures.
@@ -96,6 +102,10 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		}
 	}
 	report.addReplies(r.Records, from)
+	report.Hosts = j.Hosts
+	for _, flaw := range j.Flaws {
+		report.addFlaw("%s", flaw)
+	}
 	if report.SendLag.P99Ms > toleratedLagMs {
 		report.addFlaw("the sender could not keep up: 1%% of queries left more than %.0f ms after their time", report.SendLag.P99Ms)
 	}

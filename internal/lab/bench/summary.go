@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"halden.example/bracket/internal/lab/hostlog"
 )
 
 // mostDeadlines keeps the summary short when nearly every query has a deadline of its own.
@@ -43,6 +45,9 @@ func (r *Report) String() string {
 	for _, f := range r.Faults {
 		line(string(f.Kind), "at %.1f s: %d refusals, %d of them extra, the longest run %.0f ms; cost %.2f times the mean at the loss, at most %.2f",
 			f.AtS, f.Refusals, f.ExtraRefusals, f.LongestRunMs, f.LossCost, f.WorstCost)
+	}
+	for _, host := range hostlog.Notable(r.Hosts) {
+		line("host", "%s", host)
 	}
 	for _, flaw := range r.Flaws {
 		line("flaw", "%s", flaw)

@@ -15,24 +15,42 @@ import (
 	"halden.example/bracket/internal/server/admin"
 )
 
-// AssignStations lets each field host speak for its own. It waits for the servers, until ctx ends.
-func (h Hosts) AssignStations(ctx context.Context, servers client.Config, v *inventory.Inventory) error {
+// ReadySite returns once every server serves the whole inventory, divided, and each field host may speak for its stations.
+func (h Hosts) ReadySite(ctx context.Context, servers client.Config, v *inventory.Inventory) error {
 	administrator, err := client.New(servers)
 	if err != nil {
 		return err
 	}
 	defer administrator.Close()
-	for _, host := range h {
-		if host.Role != Field {
-			continue
+	for _, host := range h.With(Server) {
+		for err := serving(ctx, administrator, host, v); err != nil; err = serving(ctx, administrator, host, v) {
+			if !clock.Sleep(ctx, 200*time.Millisecond) {
+				return fmt.Errorf("the server %s is not ready: %w", host.Name, err)
+			}
 		}
+	}
+	for _, host := range h.With(Field) {
 		own := admin.NewAssignment{Process: host.Name, Move: true}
-		for i := host.Number - 1; i < len(v.Stations); i += h.Count(Field) {
-			own.Stations = append(own.Stations, v.Stations[i].Name)
-		}
+		own.Stations = h.Stations(host, v)
 		if err := assign(ctx, administrator, own); err != nil {
 			return fmt.Errorf("assign the stations of %s: %w", host.Name, err)
 		}
+	}
+	return nil
+}
+
+func serving(ctx context.Context, administrator *client.Client, server Host, v *inventory.Inventory) error {
+	if _, err := administrator.CallServer(ctx, server.Number-1, http.MethodGet, "/readyz", nil); err != nil {
+		return err
+	}
+	status, err := decodeStatus(administrator.CallServer(ctx, server.Number-1, http.MethodGet, "/v1/status", nil))
+	switch {
+	case err != nil:
+		return err
+	case status.Field == nil || status.Sensors != v.Len():
+		return fmt.Errorf("it has %d of the %d sensors", status.Sensors, v.Len())
+	case !whole(status.Field.Partitions):
+		return errors.New("some partitions lack a replica")
 	}
 	return nil
 }

@@ -45,25 +45,30 @@ func (s *System) startField() (err error) {
 		args = append(append(args, s.socketFlags()...), "--sensor-loss", fmt.Sprint(s.config.SensorLoss))
 	}
 	f, cmd := &field{}, exec.Command(s.config.Program, args...)
-	if f.input, err = cmd.StdinPipe(); err != nil {
-		return err
-	}
-	output, err := cmd.StdoutPipe()
-	if err != nil {
+	if f.input, err = pipeField(cmd, func() { f.loaded.Store(true) }); err != nil {
 		return err
 	}
 	if f.process, err = s.exits.spawn(s.config.Data, "field-1", max(mostThreads, runtime.GOMAXPROCS(0)/2), cmd); err != nil {
 		return err
 	}
 	s.field = f
+	return nil
+}
+
+// pipeField returns the input that takes the time zero of `simulate --start-on-stdin`, and calls loaded when that is awaited.
+func pipeField(cmd *exec.Cmd, loaded func()) (io.Writer, error) {
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
 	go func() {
 		for lines := bufio.NewScanner(output); lines.Scan(); {
 			if lines.Text() == "ready" {
-				f.loaded.Store(true)
+				loaded()
 			}
 		}
 	}()
-	return nil
+	return cmd.StdinPipe()
 }
 
 // giveWay lowers the field's priority. It stands in for other machines, so a burst of its work must not keep the servers or the clients from a core.

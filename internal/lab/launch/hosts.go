@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/lab/workload"
@@ -116,9 +117,39 @@ func (h Hosts) Beside(host Host) Hosts {
 	return slices.DeleteFunc(slices.Clone(h), func(other Host) bool { return host.Centre == "" || other.Centre != host.Centre })
 }
 
+// With returns the hosts that have a role.
+func (h Hosts) With(role Role) Hosts {
+	return slices.DeleteFunc(slices.Clone(h), func(host Host) bool { return host.Role != role })
+}
+
 // Files names, in dir, one result file of each host that has a role.
-func (h Hosts) Files(dir string, role Role, extension string) []string {
-	return list(h.Count(role), func(n int) string { return filepath.Join(dir, role.process(n)+extension) })
+func (h Hosts) Files(dir string, role Role, extension string) (paths []string) {
+	for _, host := range h.With(role) {
+		paths = append(paths, host.File(dir, extension))
+	}
+	return paths
+}
+
+// File names one of the host's result files in dir.
+func (h Host) File(dir, extension string) string {
+	return filepath.Join(dir, h.Role.process(h.Number)+extension)
+}
+
+// Leads reports whether this is the first sender, which announces the start and collects the results.
+func (h Host) Leads() bool { return h.Role == Sender && h.Number == 1 }
+
+// Stations names those that a field host plays.
+func (h Hosts) Stations(host Host, v *inventory.Inventory) (names []string) {
+	for i, parts := host.Number-1, h.Count(Field); i < len(v.Stations); i += parts {
+		names = append(names, v.Stations[i].Name)
+	}
+	return names
+}
+
+// Lead is the time from the announcement to time zero, in which the stations connect and get their sensor lists.
+func (h Hosts) Lead(v *inventory.Inventory) time.Duration {
+	const perHost = 10 * time.Millisecond
+	return 3*lead + time.Duration(len(h))*perHost + time.Duration(v.Len())*leadPerSensor
 }
 
 func (r Role) process(n int) string { return fmt.Sprintf("%s-%d", r, n) }
@@ -136,6 +167,12 @@ func (h Hosts) CreateSite(dir string, v *inventory.Inventory) error {
 				return fmt.Errorf("%s has %d field processes, but the workload has only %d stations for each field host", host.Name, host.Processes, each)
 			}
 			parties = append(parties, creds.Party{Name: host.Name, Assigned: true})
+		case Sender: // Only a server's certificate lets the first listen for the other hosts.
+			if host.Leads() {
+				parties = append(parties, creds.Party{Name: host.Name, Server: true, Hosts: []string{host.Name}})
+			} else {
+				parties = append(parties, creds.Party{Name: host.Name, Assigned: true})
+			}
 		}
 	}
 	if _, err := creds.Create(dir, parties...); err != nil {

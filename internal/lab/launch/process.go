@@ -23,6 +23,8 @@ type process struct {
 	cmd      *exec.Cmd
 	ended    chan struct{}
 	expected atomic.Bool
+	// unasked is set before ended closes.
+	unasked bool
 }
 
 // exits holds the first failure that nobody has read yet.
@@ -30,7 +32,7 @@ type exits chan error
 
 // spawn starts cmd with its output added to NAME.log in dir. If it ends unasked, that is reported.
 func (e exits) spawn(dir, name string, threads int, cmd *exec.Cmd) (*process, error) {
-	log, err := os.OpenFile(filepath.Join(dir, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(filepath.Join(dir, name+LogFile), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -47,8 +49,9 @@ func (e exits) spawn(dir, name string, threads int, cmd *exec.Cmd) (*process, er
 	p := &process{cmd: cmd, ended: make(chan struct{})}
 	go func() {
 		_ = cmd.Wait()
+		p.unasked = !p.expected.Load()
 		close(p.ended)
-		if !p.expected.Load() {
+		if p.unasked {
 			e.report(fmt.Errorf("%s ended (%v). Its log ends:\n%s", name, cmd.ProcessState, tail(log.Name())))
 		}
 	}()

@@ -163,7 +163,11 @@ func (s *System) partitionsReady(ctx context.Context) bool {
 		return false
 	}
 	s.split = len(status.Field.Partitions) > 0
-	return !slices.ContainsFunc(status.Field.Partitions, func(p census.Partition) bool { return !p.Whole() })
+	return whole(status.Field.Partitions)
+}
+
+func whole(partitions []census.Partition) bool {
+	return !slices.ContainsFunc(partitions, func(p census.Partition) bool { return !p.Whole() })
 }
 
 func (s *System) serversReady(ctx context.Context) bool {

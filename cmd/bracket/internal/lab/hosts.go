@@ -1,25 +1,19 @@
 package lab
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
+	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"halden.example/bracket/client"
 	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/hostlog"
 	"halden.example/bracket/internal/lab/launch"
-	"halden.example/bracket/internal/transport/creds"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 type hostsCommand struct {
 	Prepare hostsPrepare `cmd:"" help:"Write the credentials and the inventory that the hosts need."`
-	Run     hostsRun     `cmd:"" help:"Play this host's role. A sender ends with the workload, and the others on Ctrl-C or SIGTERM."`
-	Judge   hostsJudge   `cmd:"" help:"Check every reply, once all the hosts' results are in one folder."`
+	Run     hostsRun     `cmd:"" help:"Play this host's role. The first sender announces the start, collects the results and judges them."`
+	Judge   hostsJudge   `cmd:"" help:"Judge a run again, from the results that the first sender collected."`
 }
 
 type hostsArgument struct {
@@ -41,80 +35,44 @@ func (c *hostsPrepare) Run() error {
 	return hosts.CreateSite(c.Site, w.Inventory)
 }
 
-type hostsRun struct {
-	hostsArgument
-	trafficFlags
-	callerFlags
-	As      string `help:"This host's name in the list." required:"" placeholder:"NAME"`
-	Site    string `help:"The folder from 'hosts prepare'." required:"" type:"existingdir" placeholder:"DIR"`
-	StartAt int64  `help:"The workload's time zero, the same on every host." required:"" placeholder:"UNIX_MS"`
-	Results string `help:"Folder for logs, and for the files that 'hosts judge' reads." default:"results" type:"path" placeholder:"DIR"`
-	Data    string `help:"A server's own folder." default:"data" type:"path" placeholder:"DIR"`
-	Listen  string `help:"The address at which a server listens. By default, all of this host's." placeholder:"HOST"`
-	Port    int    `help:"The servers' HTTP port. They also use the ports 20 and 40 above it." default:"7400"`
-
-	ServerFlags []string `arg:"" optional:"" help:"Further flags for 'bracket server', after a --."`
+// hostsEvidence is what the judge is told of a run, besides its results.
+type hostsEvidence struct {
+	reportFlag
+	outsideFlags
+	Ordered string   `help:"File with a line for each fault that you ordered: 'TIME kill SERVER', 'TIME cut FIELD...' or 'TIME blackout'." type:"path" placeholder:"FILE"`
+	Lost    []string `help:"Servers or field hosts that were lost for good, with their results." placeholder:"NAME"`
+	Results string   `help:"Folder for logs and results." default:"results" type:"path" placeholder:"DIR"`
 }
 
-func (c *hostsRun) Run(ctx context.Context) error {
-	hosts, errHosts := launch.ReadHosts(c.List)
-	program, errProgram := os.Executable()
-	if err := errors.Join(errHosts, errProgram, os.MkdirAll(c.Results, 0o750)); err != nil {
-		return err
+func (f *hostsEvidence) orders(hosts launch.Hosts) ([]hostlog.Order, error) {
+	if f.Ordered == "" {
+		return nil, nil
 	}
-	host, listed := hosts.Find(c.As)
-	if !listed {
-		return fmt.Errorf("%s does not list %q", c.List, c.As)
-	}
-	if host.Role == launch.Sender {
-		return c.sendShare(ctx, hosts, host)
-	}
-	run := launch.HostRun{
-		Program: program, Hosts: hosts, Host: host, Site: c.Site, Data: c.Data, Results: c.Results,
-		Listen: c.Listen, Port: c.Port, WorkloadFlags: c.arguments(), ZeroUnixMs: c.StartAt, ServerFlags: c.ServerFlags,
-	}
-	return run.Run(ctx)
+	return hostlog.ReadOrders(f.Ordered, hosts)
 }
 
-func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, host launch.Host) error {
-	share := part{host.Number, hosts.Count(launch.Sender)}
-	zero, admin := launch.Zero(c.StartAt), filepath.Join(c.Site, creds.AdminFolder)
-	token, errToken := os.ReadFile(filepath.Join(admin, creds.TokenFile))
-	w, queries, errWorkload := c.open()
-	if err := errors.Join(errToken, errWorkload); err != nil {
+func (f *hostsEvidence) judge(hosts launch.Hosts, w *workload.Workload) error {
+	run, errRun := hostlog.ReadRun(f.Results, hosts, f.Lost)
+	orders, errOrders := f.orders(hosts)
+	j, errFaults := f.outside(w)
+	if err := errors.Join(errRun, errOrders, errFaults); err != nil {
 		return err
 	}
-	if err := launch.CheckSite(c.Site, w.Inventory); err != nil {
+	recording, err := bench.ReadAllSaved(hosts.Files(f.Results, launch.Sender, launch.RepliesFile))
+	if err != nil {
 		return err
 	}
-	servers := client.Config{
-		Servers: hosts.Servers(c.Port), Near: hosts.Beside(host).Servers(c.Port),
-		Token: strings.TrimSpace(string(token)), CAFile: filepath.Join(admin, creds.AuthorityFile),
-	}
-	tasks, ctx := errgroup.WithContext(ctx)
-	ctx, sent := context.WithCancel(ctx)
-	if host.Number == 1 { // Only senders have the administrator's token.
-		tasks.Go(func() error { return hosts.AssignStations(ctx, servers, w.Inventory) })
-	}
-	tasks.Go(func() error {
-		defer sent()
-		own, err := c.share(w, queries, share)
-		if err != nil {
-			return err
-		}
-		sender := senderFlags{callerFlags: c.callerFlags, Save: hosts.Files(c.Results, launch.Sender, launch.RepliesFile)[share.index-1]}
-		_, err = sender.send(ctx, servers, bench.Load{Queries: own, Zero: zero}, share)
-		return err
-	})
-	return tasks.Wait()
+	faults, flaws := run.Faults(orders, w.Inventory)
+	j.Struck, j.Hosts = append(j.Struck, faults...), run.Machines()
+	j.Flaws = slices.Concat(flaws, hostlog.ClockFlaws(j.Hosts, j.ClockError, j.Skew))
+	j.Records, j.Totals = run.Present().Files(f.Results, launch.Field, launch.RecordFile), run.Present().Files(f.Results, launch.Field, launch.TotalsFile)
+	return f.conclude(recording, j)
 }
 
 type hostsJudge struct {
 	hostsArgument
 	gridFlags
-	reportFlag
-	outsideFlags
-	Results string `help:"Folder with the results of every host." default:"results" type:"existingdir" placeholder:"DIR"`
+	hostsEvidence
 }
 
 func (c *hostsJudge) Run() error {
@@ -123,11 +81,5 @@ func (c *hostsJudge) Run() error {
 	if err := errors.Join(errHosts, errWorkload); err != nil {
 		return err
 	}
-	recording, errRecording := bench.ReadAllSaved(hosts.Files(c.Results, launch.Sender, launch.RepliesFile))
-	j, errFaults := c.outside(w)
-	if err := errors.Join(errRecording, errFaults); err != nil {
-		return err
-	}
-	j.Records, j.Totals = hosts.Files(c.Results, launch.Field, launch.RecordFile), hosts.Files(c.Results, launch.Field, launch.TotalsFile)
-	return c.conclude(recording, j)
+	return c.judge(hosts, w)
 }
