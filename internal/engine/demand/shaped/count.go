@@ -22,6 +22,8 @@ const (
 	costLevels, costRatio = 6, 3
 	// slackMemory is how many episodes the worth of slack is averaged over.
 	slackMemory = 8
+	// leastPaid is the share of its cost that a sensor is charged for straddling a threshold that has needed no probes.
+	leastPaid = 0.02
 	// rateMemory is the most episodes that a threshold's rate rests on.
 	rateMemory = 40
 	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
@@ -38,6 +40,7 @@ const (
 // thresholds is the counts that are asked of one set: the thresholds seen so far, and where new ones tend to fall.
 type thresholds struct {
 	novelty
+	strangers strangers
 	// own is nil unless each sensor's thresholds are these times a number of its own.
 	own  *query.OwnTest
 	seen []threshold
@@ -56,6 +59,8 @@ type threshold struct {
 	// A dear sensor is left in the slack, and pays only for the cheaper one that it displaces.
 	paid    [costLevels]float32
 	dearest float64
+	// returned says that it has been asked more than once.
+	returned bool
 }
 
 func (t *thresholds) find(at float64) (int, bool) {
@@ -68,17 +73,30 @@ func (t *thresholds) asked(now clock.Time, test query.Comparison) {
 		return
 	}
 	i, found := t.find(at)
-	if !found {
+	returned := found || t.strangers.has(at)
+	if !returned {
 		t.note(now, test)
+		had := t.strangers.prevail()
+		if t.strangers.came(at, followReach*t.limits.Width()); t.strangers.prevail() {
+			if t.strangers.add(at); !had {
+				t.forget(func(s threshold) bool { return !s.returned })
+			}
+			return
+		}
+	}
+	if !found {
 		if len(t.seen) >= maxThresholds {
 			t.forgetOlderHalf()
 			i, _ = t.find(at)
 		}
 		t.seen = slices.Insert(t.seen, i, threshold{at: at, first: now, last: now, episodes: 1})
 		t.places, t.prices = slices.Insert(t.places, i, at), slices.Insert(t.prices, i, t.price(now, &t.seen[i]))
-		return
 	}
 	s := &t.seen[i]
+	if returned && !s.returned {
+		s.returned = true
+		t.strangers.cameBack()
+	}
 	if now.Sample(t.period) != s.last.Sample(t.period) {
 		s.paid, s.dearest = s.shares(), 0
 		s.episodes++
@@ -96,8 +114,12 @@ func (t *thresholds) forgetOlderHalf() {
 		lasts[i] = t.seen[i].last
 	}
 	slices.Sort(lasts)
+	t.forget(func(s threshold) bool { return s.last <= lasts[len(lasts)/2] })
+}
+
+func (t *thresholds) forget(which func(threshold) bool) {
 	// The lists are made anew, so that their memory is given back.
-	t.seen = slices.Clone(slices.DeleteFunc(t.seen, func(s threshold) bool { return s.last <= lasts[len(lasts)/2] }))
+	t.seen = slices.Clone(slices.DeleteFunc(t.seen, which))
 	t.places, t.prices, t.pricedAt = make([]float64, len(t.seen)), make([][costLevels]float32, len(t.seen)), -clock.Never
 	for i := range t.seen {
 		t.places[i] = t.seen[i].at
@@ -107,6 +129,8 @@ func (t *thresholds) forgetOlderHalf() {
 func (t *thresholds) probed(test query.Comparison, dearest float64) {
 	if i, found := t.find(test.Cut()); found {
 		t.seen[i].dearest = max(t.seen[i].dearest, dearest)
+	} else if t.strangers.prevail() {
+		t.strangers.probed(dearest)
 	}
 }
 
@@ -134,7 +158,7 @@ func (t *thresholds) price(now clock.Time, s *threshold) (price [costLevels]floa
 		paid = s.shares()
 	}
 	for i := range price {
-		if price[i] = rate * max(paid[i], 0.02); s.episodes == 1 && now.Sub(s.first) < t.period {
+		if price[i] = rate * max(paid[i], leastPaid); s.episodes == 1 && now.Sub(s.first) < t.period {
 			// Nothing is known yet of a threshold that is being asked for the first time, and it may well stay.
 			price[i] = float32(0.25 / t.period.Seconds())
 		}
@@ -191,6 +215,9 @@ func (t *thresholds) near(now clock.Time, near interval.Interval, cost float64, 
 	level := math.Log(cost) / math.Log(costRatio)
 	below := min(int(level), costLevels-2)
 	between, seconds := float32(min(1, level-float64(below))), period.Seconds()
+	if paid := &t.strangers.paid; t.strangers.prevail() {
+		price *= max(float64(paid[below]+(paid[below+1]-paid[below])*between), leastPaid)
+	}
 	t.reprice(now)
 	priceOf := func(i int) float64 {
 		price := &t.prices[i]
