@@ -51,6 +51,7 @@ type race struct {
 	best     *api.Reply // the tightest refusal so far
 	interim  atomic.Pointer[interim]
 	written  map[*api.Reply][]byte // nil unless the replies' JSON is wanted
+	tried    func(server int)      // nil unless WithTries gave one
 
 	askedAnother, hastened bool
 }
@@ -66,6 +67,7 @@ func newRace(p *pool, request api.Request, deadline time.Time) *race {
 
 // run returns neither a reply nor an error if no server replied.
 func (r *race) run(ctx context.Context) (*api.Reply, error) {
+	r.tried, _ = ctx.Value(triesKey{}).(func(int))
 	changed := &listener{signal: newSignal()}
 	r.pool.races.join(changed)
 	defer r.pool.races.leave(changed)
@@ -243,6 +245,9 @@ func (r *race) send(server int) bool {
 		return false
 	}
 	r.standing[server] = running
+	if r.tried != nil {
+		r.tried(server)
+	}
 	// The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
 	request := r.request
 	// It is rounded down, since any time spent marks a second try.

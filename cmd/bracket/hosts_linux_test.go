@@ -98,6 +98,7 @@ func TestHostsRunTheirRolesAndAreJudgedTogether(t *testing.T) {
 	if flaws := strings.Join(report.Flaws, "\n"); strings.Contains(flaws, "127.0.0.") {
 		t.Errorf("the hosts' logs show flaws: %s", flaws)
 	}
+	testtool.MustGet(os.Stat(r.results(1) + "/sender-2.late"))
 	judge := []string{"hosts", "judge", r.list, "--workload", r.grid, "--results", r.results(1), "--clock-error", "1ms"}
 	if unordered, _ := reported(t, judge...); unordered.Valid || !strings.Contains(strings.Join(unordered.Flaws, "\n"), "127.0.0.3 was down") {
 		t.Errorf("a death that nobody ordered gave the flaws %q", unordered.Flaws)

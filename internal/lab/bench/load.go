@@ -56,7 +56,9 @@ type Load struct {
 	// Plain says that the Caller has no client library.
 	Plain bool
 	// Whole keeps the parts of replies that only the audit reads.
-	Whole    bool
+	Whole bool
+	// Tries notes which servers each late query went to.
+	Tries    bool
 	Progress io.Writer
 }
 
@@ -65,6 +67,8 @@ type Recording struct {
 	Records []check.Record `json:"-"`
 	// Lags says how long after its time each query was sent.
 	Lags []time.Duration `json:"-"`
+	// Tries has those of each late query, if the load noted them.
+	Tries [][]Try `json:"-"`
 	// Length is the time over which queries were sent, in whole seconds.
 	Length  time.Duration `json:"length_ns"`
 	Field   Meter         `json:"field"`
@@ -96,6 +100,9 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 		Lags:    make([]time.Duration, len(l.Queries)),
 		Length:  last.Truncate(time.Second) + time.Second,
 	}
+	if l.Tries {
+		r.Tries = make([][]Try, len(l.Queries))
+	}
 	stopWitness, err := startWitness(l.Program, l.Zero)
 	if r.Witnessed = err == nil; !r.Witnessed {
 		fmt.Fprintf(l.Progress, "No freeze will be excused, since a witness needs real-time priority: %v\n", err)
@@ -107,7 +114,10 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	onlookers.Go(func() { r.Usage, r.LabUsage = l.watch(ctx, r.Length, &count) })
 	send := func(i int) {
 		time.Sleep(l.Queries[i].At - time.Since(l.Zero))
-		r.Records[i] = l.ask(ctx, l.Queries[i].Request)
+		var tries []Try
+		if r.Records[i], tries = l.ask(ctx, l.Queries[i].Request); tries != nil && missed(&r.Records[i]) {
+			r.Tries[i] = tries
+		}
 		r.Lags[i] = r.Records[i].Sent - l.Queries[i].At
 		count.add(&r.Records[i])
 	}
@@ -192,7 +202,16 @@ func (l *Load) skipMissed() error {
 	return nil
 }
 
-func (l *Load) ask(ctx context.Context, request api.Request) check.Record {
+func (l *Load) ask(ctx context.Context, request api.Request) (check.Record, []Try) {
+	if !l.Tries {
+		return l.record(ctx, request), nil
+	}
+	var tries []Try
+	r := l.record(noteTries(ctx, &tries), request)
+	return r, tries
+}
+
+func (l *Load) record(ctx context.Context, request api.Request) check.Record {
 	r := check.Record{Request: request, Sent: time.Since(l.Zero)}
 	reply, err := l.Caller.Ask(ctx, request)
 	r.Received = time.Since(l.Zero)

@@ -105,7 +105,11 @@ func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error
 			if err != nil {
 				return nil, err
 			}
-			p.servers[(first+asked)%len(p.servers)].post(body, end.Add(lingering), outcomes)
+			server := (first + asked) % len(p.servers)
+			if tried, wanted := ctx.Value(triesKey{}).(func(int)); wanted {
+				tried(server)
+			}
+			p.servers[server].post(body, end.Add(lingering), outcomes)
 			asked, open, wait = asked+1, open+1, min(time.Until(end)-fallbackMargin, deadline/tries)
 		}
 		if open == 0 || wait <= 0 && len(outcomes) == 0 {

@@ -110,7 +110,11 @@ func (s *hostsSender) sendShare(ctx context.Context) error {
 		return err
 	}
 	sender := senderFlags{callerFlags: s.flags.callerFlags, Save: s.member.Host.File(s.flags.Results, launch.RepliesFile)}
-	if _, err := sender.send(ctx, s.servers, bench.Load{Queries: s.own, Zero: zero}, s.share); err != nil {
+	recording, err := sender.send(ctx, s.servers, bench.Load{Queries: s.own, Zero: zero, Tries: true}, s.share)
+	if err != nil {
+		return err
+	}
+	if err := recording.WriteLate(s.member.Host.File(s.flags.Results, launch.LateFile), s.share.index); err != nil {
 		return err
 	}
 	return s.member.Finish(ctx)
