@@ -90,3 +90,23 @@ func TestOnlyARestartOfMostServersPutsANoInsideTheMarginInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// The search under any faults must allow an unknown inside the margin. This one allows none.
+func TestOneFaultAtATimeLeavesNoDoubtInsideTheMargin(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := newWorld(seed, troubles{})
+		s := newShift(w)
+		w.shift, w.unsure, s.leaderless, s.diskless, s.calm = s, false, true, true, true
+		s.expect("before any fault", cool, api.StateNo)
+		for _, id := range plant {
+			s.values[id] = warm
+		}
+		for w.now < settledAt {
+			w.step()
+		}
+		if s.expect("after the faults", warm, api.StateNo); w.mistake != nil {
+			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
+		}
+	}
+}
