@@ -26,8 +26,16 @@ The pings are not counted as field bytes, but they do take some of each server m
 
 **A clock fails the run only when it is proved wrong.** An offset is known to half a round trip, which between centres is more than the allowance. Too small an allowance can only make the judge stricter.
 
+## Two trials on one machine
+
+Each had 10,000 sensors and 300 queries a second, and was run once.
+
+- With 45 hosts and a divided site, one server was killed, then all three, and then a field host for good. The kills at 32 and 42 s were logged at 31.9 to 42.0 s. With `--lost` the run was valid.
+- With 24 hosts, one in a network namespace of its own, that host's link was down for 15 s. The log had the start 17 ms late, and the end 6 ms late. The run was valid. Without its order it failed, with 1,858 bad refusals.
+
 ## What is left
 
-- All this was tried on loopback addresses only. A parting was tested in the pings and in the rule, but never through a whole run.
+- None of this has run on separate machines, nor through a real loss of power.
+- A station's link that drops while the pings still pass is not logged. It excuses nothing, but fails the run only through the replies that it spoils.
 - If a field host is lost within a second before its server loses power, its last ping is not logged. It is then judged as cut off too early, and replies that used it count as dropped.
 - A server that the kernel kills for lack of memory, within the window of an order that has not yet struck it, uses up that order. The ordered outage then has none, so the run still fails, unless the two overlap.
