@@ -17,6 +17,8 @@ type group struct {
 	*layout
 	index  int
 	memory memory
+	// subtotals is the reader's, if the group uses them.
+	subtotals []subtotal
 	// Each part is in one of these. exact joins those that nothing could tighten, and the open ones await something.
 	exact tally.Tally
 	partLists
@@ -68,7 +70,7 @@ type group struct {
 func (rd *reader) readAll(now clock.Time, r *round, g *group) {
 	a := r.lane.Arithmetic
 	rd.spend(maxPart)
-	g.bar, g.skimmed = math.Inf(1), false
+	g.bar, g.skimmed, g.subtotals = math.Inf(1), false, rd.subtotalsFor(now, r, g)
 	g.exact, g.rested, g.open, g.loose = a.Empty(), a.Empty(), g.open[:0], g.loose[:0]
 	if g.idle = g.idle[:0]; r.lane.detailed && g.listed == nil {
 		g.listed = make([]listed, len(g.members))

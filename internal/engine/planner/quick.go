@@ -127,7 +127,7 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	var held bool
 	if counting {
 		vouched, held = rd.joinSome(a, summary.row, members, unread, &t)
-	} else if vouched, held = rd.joinAll(a, summary.row, members, &t); vouched != 0 || summary.carries && slices.ContainsFunc(members, rd.carried) {
+	} else if vouched, held = rd.joinShared(r, g, part, summary, &t); vouched != 0 || summary.carries && slices.ContainsFunc(members, rd.carried) {
 		stride = 1
 	}
 	inexact := t.unsettled

@@ -16,6 +16,7 @@ type reader struct {
 	// needs is the last that was noted of each sample group.
 	needs        []evidence.Need
 	sampleGroups []sampleGroupSummary
+	subtotals    subtotals
 	// indexes counts from zero, as far as any layout has parts.
 	indexes []int32
 	terms   [maxPart]interval.Interval
@@ -33,6 +34,7 @@ type readerRoom struct {
 // startAfresh is for a new store.
 func (rd *reader) startAfresh(sampleGroups int) {
 	rd.needs, rd.sampleGroups = make([]evidence.Need, sampleGroups), make([]sampleGroupSummary, sampleGroups)
+	rd.subtotals = subtotals{wanted: -clock.Never}
 }
 
 func (rd *reader) forgetIdle(now clock.Time) {

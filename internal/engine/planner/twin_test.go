@@ -303,3 +303,20 @@ func (told toldNeeds) add(requests *evidence.Requests) (news bool) {
 	requests.Needs = nil
 	return news
 }
+
+func TestSumsThatShareSubtotalsAgreeWithTheSlowTwin(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 7))
+	p, told := newPlant(random, motley(random, 3*manyParts/2), Config{}), toldNeeds{}
+	p.ticked = func() { told.add(p.Requests) }
+	p.run(4 * time.Second)
+	for range 300 {
+		p.run(time.Duration(random.IntN(20)) * ms)
+		p.disturb()
+		// The sets differ in about a tenth of their sensors, so many parts do too.
+		text := fmt.Sprintf(`%s(temperature{id!~".*%d[0-4]|t%07d"})`, []string{"sum", "avg", "max"}[random.IntN(3)], random.IntN(5), random.IntN(len(p.sensors)))
+		testtool.Must(t, compareWithTwin(p, told, new(shortCuts), text))
+	}
+	if !slices.ContainsFunc(p.reader.subtotals.bySampleGroup, func(s subtotal) bool { return s.of.members != 0 }) {
+		t.Error("no subtotal was kept")
+	}
+}

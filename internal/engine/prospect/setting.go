@@ -58,7 +58,11 @@ func (r Round) VouchDeadline(began clock.Time) time.Duration {
 		return deadline
 	}
 	// Each new figure costs a station's link a new lease, so a few milliseconds of doubt about a clock must not change it.
-	return min(deadline, (r.ReplyBy.Sub(began) + 2*evidence.Slack).Round(20*time.Millisecond))
+	const grain = 20 * time.Millisecond
+	if left := r.ReplyBy.Sub(began) + 2*evidence.Slack; left < deadline+grain {
+		return min(deadline, left.Round(grain))
+	}
+	return deadline // This spares most parts of a large round a division.
 }
 
 // Setting is one sample group at a round's instant, as seen now. Like its view, it is good until the store takes a batch.
