@@ -24,7 +24,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 	doubted := s.displaced
 	s.opening = s.incarnation == 0 && h.Generation == 0
 	if list := o.SensorList; list != nil {
-		doubted = doubted || len(s.members) > 0 && list.Roster > s.roster+1
+		doubted = doubted || len(s.members) > 0 && wire.RosterCount(list.Roster) > wire.RosterCount(s.roster)+1
 		kept := s.enrol(list, sampling, true)
 		if s.idle = s.idle || !s.welcomed && s.readsDevices(); !s.idle {
 			h.Driver.Enrol(index, list.Sensors, kept)

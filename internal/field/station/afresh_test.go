@@ -26,8 +26,9 @@ func TestRealSensorsAreReadAfreshWhenAnotherProcessMayHaveSpokenForThem(t *testi
 		happen func(*yard)
 		afresh bool
 	}{
-		"the next roster": {roster(1), false},
-		"a missed roster": {roster(2), true},
+		"the next roster":              {roster(1), false},
+		"the next roster, with a lead": {roster(wire.RosterAbove(1, 9)), false},
+		"a missed roster":              {roster(2), true},
 		"a second copy has ended": {func(y *yard) {
 			y.order(wire.Order{Displaced: true})
 			y.order(wire.Order{Incarnation: firstIncarnation + 2})

@@ -3,6 +3,8 @@ package inventory
 import (
 	"maps"
 	"slices"
+
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Rosters counts for each station, by name, the changes that have given it other sensors or another partition. A station that finds that it
@@ -52,6 +54,36 @@ func (s *Site) rostersAfter(old *Site) Rosters {
 	maps.Copy(rosters, old.rosters)
 	maps.Copy(rosters, changed)
 	return rosters
+}
+
+// Outranking returns s, which follows old, with each roster that has changed ranked above all of old's.
+// So a sensor's incarnation rises when it goes to another station, whether by one edit or by several.
+func (s *Site) Outranking(old *Site) *Site {
+	if s == old || maps.Equal(s.rosters, old.rosters) {
+		return s
+	}
+	var highest uint64
+	for _, roster := range old.rosters {
+		highest = max(highest, wire.RosterRank(roster))
+	}
+	next := newSite(slices.Clone(s.slices), maps.Clone(s.rosters))
+	for station, roster := range s.rosters {
+		if roster != old.rosters[station] {
+			next.rosters[station] = wire.RosterAbove(roster, highest)
+		}
+	}
+	next.groups = s.groups
+	next.giveRosters(old)
+	return next
+}
+
+// giveRosters hands the site's to each slice that old does not share.
+func (s *Site) giveRosters(old *Site) {
+	for partition, v := range s.slices {
+		if !old.Shares(s, uint64(partition)) {
+			s.slices[partition] = v.WithRosters(s.rosters)
+		}
+	}
 }
 
 // runOf gives an empty one for a station that the site lacks.

@@ -17,11 +17,7 @@ func (s *Site) WithSlices(all []*Inventory) (*Site, error) {
 		return nil, err
 	}
 	next.rosters, next.groups = next.rostersAfter(s), s.groups
-	for partition, v := range all {
-		if !s.Shares(next, uint64(partition)) {
-			next.slices[partition] = v.WithRosters(next.rosters)
-		}
-	}
+	next.giveRosters(s)
 	return next, nil
 }
 

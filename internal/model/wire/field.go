@@ -98,7 +98,7 @@ const (
 // FirstIncarnation is above all that a station had in an earlier generation, or under an earlier roster.
 // Moving to another partition raises the roster. That partition knows nothing else of the station's past.
 func FirstIncarnation(generation, roster uint64) uint64 {
-	return (generation + roster) << GenerationShift
+	return (generation + RosterRank(roster)) << GenerationShift
 }
 
 // Rank orders the servers for one process, highest first. The loss of one server moves only its own processes.
@@ -230,7 +230,7 @@ type Order struct {
 // SensorList is a station's sensors, in the order that frames number them.
 type SensorList struct {
 	Digest uint64
-	// Roster rises by one with each inventory that gives the station other sensors, or another partition.
+	// Roster rises by one with each inventory that gives the station other sensors, or another partition. See RosterRank.
 	Roster  uint64
 	Sensors []Spec
 }

@@ -16,6 +16,7 @@ import (
 	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/standing/alarms"
 	"halden.example/bracket/internal/server/trail"
 )
@@ -341,6 +342,9 @@ func (s *State) after(data []byte) (State, error) {
 	next.EarlierChanges = append(slices.Clip(s.EarlierChanges[max(0, len(s.EarlierChanges)+1-maxEarlierChanges):]), s.LastChange)
 	if next.Site, err = c.appliedTo(s.Site); err != nil {
 		return next, err
+	}
+	if next.LevelInForce() >= wire.Level2 {
+		next.Site = next.Site.Outranking(s.Site)
 	}
 	if len(c.Groups) > 0 {
 		next.Site, next.GroupsVersion = next.Site.WithGroups(s.Site.Groups().With(c.Groups)), s.InventoryVersion+1

@@ -44,7 +44,7 @@ var hostBugs = []bug{
 	},
 	{
 		"a move does not raise a station's incarnation",
-		[]edit{{"model/wire/field.go", "(generation + roster)", "(generation + 0*roster)"}},
+		[]edit{{"model/wire/field.go", "(generation + RosterRank(roster))", "(generation + 0*roster)"}},
 		scenario("TestStationThatMovesWhileItIsDownNeverGoesBackwards"),
 	},
 	{
