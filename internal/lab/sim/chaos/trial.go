@@ -47,7 +47,7 @@ const (
 	// HealingSeeds may be added to a trial with partitions. It then has five to seven servers, loses two at a time, and heals quickly.
 	HealingSeeds = 10_000_000_000_000_000
 	// PulseSeeds may be added to a trial with partitions. Its nodes then take their turns in pulses, however few they are.
-	PulseSeeds = 100_000_000_000_000_000
+	PulseSeeds = 1_000_000_000_000_000_000
 	// WhenAskedSeeds may be added to any trial. Some of its sensors are then read when asked.
 	WhenAskedSeeds = 100_000_000_000_000_000
 )
@@ -64,10 +64,10 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 
 // trial takes away the distance between the centres if they are to be sideBySide.
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
-	whenAsked := seed >= WhenAskedSeeds
-	seed %= WhenAskedSeeds
 	pulsed := seed >= PulseSeeds
 	seed %= PulseSeeds
+	whenAsked := seed >= WhenAskedSeeds
+	seed %= WhenAskedSeeds
 	heals := seed >= HealingSeeds
 	seed %= HealingSeeds
 	age := agesOf(seed)
