@@ -25,7 +25,7 @@ const (
 	// The uplink is measured from measureFrom, and narrowed at narrowFrom. Seconds count from the first query.
 	measureFrom, narrowFrom, burstFrom = 14, 17, 22
 	// A site has recoverIn seconds after a burst's last deadline, and is watched for watchFor.
-	recoverIn, watchFor = 5, 15
+	recoverIn, watchFor = 5, 25
 	// The shares that are answered are taken over so many seconds.
 	window = 5
 	// A run is given up once a second's station cost is stormCost times the usual, since playing it out takes many minutes.
