@@ -9,23 +9,22 @@ import (
 
 // terseScene has steady meters, so that all their frames are routine.
 func terseScene(t *testing.T) scene {
-	s := sceneWith(t, *firstSeed, 3, 12, loneMeters(12, 0, twenty), func(site *Site) { site.ManyLinks = 1 })
-	s.pester(1, 22) // By then every first band has been renewed.
-	return s
+	return sceneWith(t, *firstSeed, 3, 12, loneMeters(12, 0, twenty), func(site *Site) { site.ManyLinks = 1 })
 }
 
 func TestTerseLinkThatIsPartedIsLeftAfterItsNextFrame(t *testing.T) {
 	s := terseScene(t)
-	snapshots, parted := s.countSnapshots(), s.leader()
 	var slowest time.Duration
+	newest := map[string]uint64{}
 	s.watchFrames(func(_ *wire.Up, f *wire.Frame) {
-		if f.Vouch == nil {
-			return
+		if f.Vouch != nil && f.Seq > newest[f.Station] { // A move sends again some that had arrived.
+			slowest = max(slowest, f.Sampling.Sub(f.Vouch.Through))
 		}
-		if age := f.Sampling.Sub(f.Vouch.Through); age < time.Second { // The older ones had arrived before.
-			slowest = max(slowest, age)
-		}
+		newest[f.Station] = max(newest[f.Station], f.Seq)
 	})
+	s.pester(1, 15)
+	slowest = 0
+	snapshots, parted := s.countSnapshots(), s.leader()
 	for _, p := range s.processes {
 		s.sever([]route{{p.machine.number, parted}, {parted, p.machine.number}})
 	}
@@ -39,6 +38,7 @@ func TestTerseLinkThatIsPartedIsLeftAfterItsNextFrame(t *testing.T) {
 
 func TestTerseLinksThatFallIdleAreNeverOverdue(t *testing.T) {
 	s, heard := terseScene(t), map[uint64]time.Duration{}
+	s.pester(1, 15)
 	s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
 		if last := heard[up.Process]; last > 0 && s.Now()-last > wire.IdlePing+100*time.Millisecond {
 			t.Errorf("a process was silent for %v", s.Now()-last)
