@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/wire"
 )
 
 func answersAroundARestart(t *testing.T, seed uint64, perReport time.Duration) []float64 {
-	return answersAround(t, seed, perReport, func(s scene) {
+	return answersAround(t, seed, perReport, nil, func(s scene) {
 		for _, m := range s.machines {
 			s.after(100*time.Millisecond, m.strike(workload.Fault{Kind: KillField}))
 		}
@@ -22,13 +23,13 @@ func answersAroundARestart(t *testing.T, seed uint64, perReport time.Duration) [
 }
 
 // answersAround gives the share that is answered in each 5 s. Twenty field processes share one queue,
-// which takes so long over each report. The event comes after the first 5 s.
-func answersAround(t *testing.T, seed uint64, perReport time.Duration, event func(scene)) (shares []float64) {
+// which takes so long over each report. The event comes after the first 5 s. timed is as in a meter.
+func answersAround(t *testing.T, seed uint64, perReport time.Duration, timed sim.Reads, event func(scene)) (shares []float64) {
 	const stations, each = 80, 25
 	var meters []meter
 	for i := range stations * each {
 		meters = append(meters, meter{
-			id: fmt.Sprint("m", i), station: fmt.Sprint("s", i/each), phase: time.Duration(i/each) * time.Second / stations,
+			id: fmt.Sprint("m", i), station: fmt.Sprint("s", i/each), phase: time.Duration(i/each) * time.Second / stations, timed: timed,
 			reads: func(second int) float64 { return 50 + math.Sin(float64(i+second)/9) },
 		})
 	}
@@ -87,11 +88,21 @@ func TestOverloadDoesNotOutlastARestartOfTheField(t *testing.T) {
 	}
 }
 
-// Every station moves at once. That must not cost a report of each sensor, which would take 8 s.
+func divideInFour(s scene) { s.publish(inventory.SiteOf(s.Inventory).Split(500)) }
+
+// Every station moves at once. Simulated sensors keep their promises, so that costs no report of each, which would take 8 s.
 func TestDividingANearlyFullSiteCostsFewAnswers(t *testing.T) {
 	t.Parallel()
-	shares := answersAround(t, *firstSeed, 4*time.Millisecond, func(s scene) { s.publish(inventory.SiteOf(s.Inventory).Split(500)) })
+	shares := answersAround(t, *firstSeed, 4*time.Millisecond, nil, divideInFour)
 	if slices.Min(shares) < 0.8 {
 		t.Errorf("it answered %.2f", shares)
+	}
+}
+
+// This shows an open bug, and is expected to fail. Real devices are read afresh, which takes 8 s, but most queries are refused for about 35.
+func TestKnownBugDividingANearlyFullSiteOfRealDevicesStopsItsAnswers(t *testing.T) {
+	t.Parallel()
+	if shares := answersAround(t, 1, 4*time.Millisecond, sim.Reads{{}}, divideInFour); shares[0] < 0.8 || slices.Min(shares[3:]) > 0.5 {
+		t.Errorf("it no longer shows the bug: %.2f", shares)
 	}
 }
