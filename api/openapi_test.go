@@ -63,6 +63,8 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 400, "DELETE /v1/sign-in", "")
 	d.call(t, 200, "PUT /v1/questions/hot", `{"query": "max(temperature) > 0", "every_ms": 100, "for_ms": 1, "severity": "info", "labels": {"desk": "north"}}`)
 	testtool.Eventually(t, "it holds", func() bool { return strings.Contains(d.call(t, 200, "GET /v1/questions/hot", ""), `"holds"`) })
+	d.call(t, 200, "GET /v1/questions/hot/summary?since=2s", "")
+	d.call(t, 200, "GET /v1/questions/hot/summary?since=1h", "")
 	d.call(t, 409, "POST /v1/questions/hot/acknowledge", `{"holds": [1]}`)
 	d.call(t, 200, "POST /v1/questions/hot/acknowledge", "{}")
 	for _, path := range []string{"/v1/costs", "/v1/questions", "/v1/status", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {

@@ -48,6 +48,8 @@ func TestAnOperatorsDay(t *testing.T) {
 		{"question add busy sum(load)>5 --for 10s", 0, "asks busy every 1s"},
 		{"question add total sum(load) --for 10s --accuracy 1", 1, "needs a decision"},
 		{"question list", 0, "busy cannot tell"},
+		{"history --question busy --since 1h --summary", 0, "unknown refused: missing reply"},
+		{"history --question busy --summary", 2, "needs --since"},
 		{"backup site.json", 0, "Saved"},
 		{"inventory apply second.csv --dry-run", 0, "added c edited a max moved a from north to south retired b"},
 		{"inventory apply second.csv --if-version 1", 1, "at version 2, not 1"},

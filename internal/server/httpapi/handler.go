@@ -123,6 +123,7 @@ func New(c Config) *Handler {
 	h.route("GET /v1/costs", registry.Reader, h.bulky(gathered, history.summary(costsOf)))
 	h.route("GET /v1/questions", registry.Reader, h.bulky(vast, h.listQuestions))
 	h.route("GET /v1/questions/{name}", registry.Reader, h.bulky(gathered, h.showQuestion))
+	h.route("GET /v1/questions/{name}/summary", registry.Reader, h.bulky(vast, h.summarize(history)))
 	h.route("GET /v1/groups", registry.Reader, h.bulky(vast, h.listGroups))
 	h.route("GET /v1/inventory", registry.Reader, h.bulky(streamed, h.exportInventory))
 	h.route(metricsRoute, registry.Reader, compressed(h.bulky(gathered, h.scrape)))

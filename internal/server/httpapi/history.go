@@ -62,6 +62,7 @@ func newHistorian(c *Config, peers *admin.Peers) *historian {
 	peers.Handle(findOperation, h.findOwnReply)
 	peers.Handle(searchOperation, h.searchOwnReplies)
 	peers.Handle(summaryOperation, h.sumOwnReplies)
+	peers.Handle(foldOperation, h.foldOwnReplies)
 	return h
 }
 
@@ -72,7 +73,7 @@ type part[T any] struct {
 }
 
 // fromEveryRecord makes a call of all servers, and returns what those that answered found.
-func fromEveryRecord[T any](h *historian, r *http.Request, operation string) (found []T, gaps Gaps, _ error) {
+func fromEveryRecord[T any](ctx context.Context, h *historian, operation, parameters string) (found []T, gaps Gaps, _ error) {
 	members := h.Cluster.Status().Members
 	if len(members) == 0 {
 		return nil, gaps, rpc.Unavailable("this server does not know the others yet")
@@ -86,7 +87,7 @@ func fromEveryRecord[T any](h *historian, r *http.Request, operation string) (fo
 	}
 	h.peers.OnEveryServer(func(member cluster.MemberStatus) {
 		var p part[T]
-		err := h.readRecord(r.Context(), member.Server, &rpc.Call{Operation: operation, Parameters: r.URL.RawQuery}, &p)
+		err := h.readRecord(ctx, member.Server, &rpc.Call{Operation: operation, Parameters: parameters}, &p)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
@@ -160,7 +161,7 @@ func (h *historian) searchReplies(w http.ResponseWriter, r *http.Request, _ *reg
 	if err != nil {
 		return err
 	}
-	found, gaps, err := fromEveryRecord[[]record.Record](h, r, searchOperation)
+	found, gaps, err := fromEveryRecord[[]record.Record](r.Context(), h, searchOperation, r.URL.RawQuery)
 	if err != nil {
 		return err
 	}
@@ -198,7 +199,7 @@ func (h *historian) summary(choose func(*record.Summary, Gaps) any) endpoint {
 		if _, err := readSince(r.URL.RawQuery); err != nil {
 			return err
 		}
-		found, gaps, err := fromEveryRecord[*record.Summary](h, r, summaryOperation)
+		found, gaps, err := fromEveryRecord[*record.Summary](r.Context(), h, summaryOperation, r.URL.RawQuery)
 		if err != nil {
 			return err
 		}

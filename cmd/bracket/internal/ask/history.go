@@ -24,12 +24,16 @@ type historyCommand struct {
 	Client   string        `placeholder:"NAME" help:"Only those to this token, or to callers of this name."`
 	Question string        `placeholder:"TEXT" help:"Only those to this standing question, or whose query has this text in it."`
 	Refused  bool          `help:"Only refusals."`
-	Limit    int           `default:"20" help:"The most to show, up to 10,000."`
+	Summary  bool          `help:"Bound the max, min and change of a standing question's groups, and say whether it was ever yes. It needs --question and --since."`
+	Limit    int           `default:"20" help:"The most replies to show, up to 10,000."`
 	JSON     bool          `name:"json" help:"Print JSON."`
 	cli.ConnectionFlags
 }
 
 func (c *historyCommand) Run(ctx context.Context) error {
+	if c.Summary {
+		return c.summarize(ctx)
+	}
 	if c.ID != "" {
 		return c.showOne(ctx)
 	}

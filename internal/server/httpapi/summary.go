@@ -1,0 +1,154 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/server/record"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/summary"
+)
+
+const (
+	foldOperation = "fold replies"
+	// A summary covers at most longestSummary, and says how far it got after summarizeFor.
+	longestSummary, summarizeFor = 31 * 24 * time.Hour, 2 * time.Minute
+	// The records are read in pieces that take about pieceFor, so that other searches get their turns.
+	firstPiece, shortestPiece, pieceFor = 5 * time.Minute, 30 * time.Second, searchFor / 4
+)
+
+// QuestionSummary is the result of GET /v1/questions/{name}/summary.
+type QuestionSummary struct {
+	summary.Summary
+	Gaps
+}
+
+// foldRequest is the parameters of a foldOperation, as JSON.
+type foldRequest struct {
+	Name    string
+	Subject summary.Subject
+	// Left is when the replies to fold left their servers.
+	Left summary.Stretch
+}
+
+func readSummaryTime(rawQuery string, now time.Time) (fromMs, untilMs int64, _ error) {
+	var since time.Duration
+	untilMs = now.UnixMilli()
+	err := rpc.Parameters{"since": &since, "until_ms": &untilMs}.Read(rawQuery)
+	switch {
+	case err != nil:
+	case since < time.Millisecond || since > longestSummary:
+		err = rpc.Mistake("bad_parameter", "a summary needs since, a length of time such as 15m, of at most %.0fh; it is %v", longestSummary.Hours(), since)
+	case untilMs <= since.Milliseconds():
+		err = rpc.Mistake("bad_parameter", "until_ms must be a time in Unix milliseconds, not %d", untilMs)
+	case untilMs-since.Milliseconds() > now.UnixMilli():
+		err = rpc.Mistake("bad_parameter", "that time has not begun yet")
+	}
+	return untilMs - since.Milliseconds(), untilMs, err
+}
+
+func (h *Handler) summarize(history *historian) endpoint {
+	return func(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+		fromMs, untilMs, err := readSummaryTime(r.URL.RawQuery, time.Now())
+		if err != nil {
+			return err
+		}
+		question, found := h.Registry.State().Question(r.PathValue("name"))
+		if !found {
+			return admin.NoSuchQuestion(r.PathValue("name"))
+		}
+		subject := summary.SubjectOf(question, fromMs, untilMs)
+		fold, gaps, err := history.foldAll(r.Context(), question.Name, subject)
+		if err != nil {
+			return err
+		}
+		missing := len(gaps.MissingServers) > 0 || gaps.Damaged || gaps.StoppedAtMs != 0 || gaps.KeptFromMs > fromMs
+		sum, err := fold.Summary(&subject, missing, h.presentOf(question))
+		if err != nil {
+			return rpc.Conflict("%v", err)
+		}
+		writeJSON(w, QuestionSummary{*sum, gaps})
+		return nil
+	}
+}
+
+func (h *Handler) presentOf(standing *api.Standing) *summary.Present {
+	q, err := adminHost{h}.Check(standing.Request)
+	if err != nil || !q.Resolved() {
+		return &summary.Present{}
+	}
+	p := &summary.Present{Decision: q.Decision != nil, Grouped: q.Grouped, InventoryVersion: q.InventoryVersion, Sensors: map[string]int{}}
+	for _, set := range q.Sets {
+		p.Sensors[set.Value] = set.Size()
+	}
+	edits, touched := h.Registry.State().History, map[uint64]map[string]bool{}
+	p.Untouched = func(group string, version uint64) bool {
+		groups, seen := touched[version]
+		if !seen {
+			if ids, known := edits.EditedBetween(version, q.InventoryVersion, standing.SkipOutOfService); known {
+				groups = q.GroupsWith(ids)
+			}
+			touched[version] = groups
+		}
+		return groups != nil && !groups[group]
+	}
+	return p
+}
+
+// foldAll goes back through the time piece by piece. Each reply left in exactly one.
+func (h *historian) foldAll(ctx context.Context, name string, whole summary.Subject) (*summary.Fold, Gaps, error) {
+	all, gaps := new(summary.Fold), Gaps{MissingServers: []int{}}
+	giveUp, length := clock.Now().Add(summarizeFor), firstPiece
+	piece := summary.Stretch{UntilMs: whole.UntilMs + whole.OverdueMs} // A reply leaves after its instant.
+	for piece.UntilMs >= whole.FromMs && gaps.StoppedAtMs == 0 {
+		began := clock.Now()
+		if began > giveUp || ctx.Err() != nil {
+			gaps.StoppedAtMs = piece.UntilMs
+			break
+		}
+		piece.FromMs = max(whole.FromMs, piece.UntilMs-length.Milliseconds())
+		parameters, _ := json.Marshal(foldRequest{name, whole, piece}) // It has nothing that can fail.
+		folds, lacks, err := fromEveryRecord[*summary.Fold](ctx, h, foldOperation, string(parameters))
+		if err != nil {
+			return nil, gaps, err
+		}
+		if lacks.StoppedAtMs != 0 && length > shortestPiece {
+			length /= 4
+			continue
+		}
+		for _, fold := range folds {
+			all.Merge(fold)
+		}
+		gaps.Coverage, gaps.MissingServers = gaps.With(lacks.Coverage), append(gaps.MissingServers, lacks.MissingServers...)
+		// The wait for a server that is away says nothing of the work.
+		if piece.UntilMs = piece.FromMs - 1; clock.Now().Sub(began) < pieceFor || len(lacks.MissingServers) > 0 {
+			length *= 2
+		}
+	}
+	slices.Sort(gaps.MissingServers)
+	gaps.MissingServers = slices.Compact(gaps.MissingServers)
+	return all, gaps, nil
+}
+
+func (h *historian) foldOwnReplies(ctx context.Context, call *rpc.Call) (any, error) {
+	var request foldRequest
+	if err := json.Unmarshal([]byte(call.Parameters), &request); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchFor)
+	defer cancel()
+	filter := record.Filter{Standing: request.Name, FromMs: request.Left.FromMs, UntilMs: request.Left.UntilMs}
+	fold := new(summary.Fold)
+	coverage := h.Record.Each(ctx, filter, func(r *record.Record) {
+		fold.Add(&request.Subject, (*api.Reply)(&r.Reply), r.SkipOutOfService, r.AtMs)
+	})
+	fold.JoinRuns(&request.Subject)
+	return part[*summary.Fold]{fold, coverage}, nil
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/summary"
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+func TestASummaryClaimsOnlyWhatTheRecordsShow(t *testing.T) {
+	s := newSite(t, 3, false)
+	s.startField()
+	put := func(query string) {
+		s.do(1, "PUT /v1/questions/busy", fmt.Sprintf(`{"query": %q, "every_ms": 100, "deadline_ms": 20000}`, query), nil)
+	}
+	var sum httpapi.QuestionSummary
+	began := time.Now()
+	await := func(what string, holds func(one, two summary.Group) bool) {
+		t.Helper()
+		testtool.Eventually(t, what, func() bool {
+			sum = httpapi.QuestionSummary{}
+			err := s.callServer(s.admin, 1, fmt.Sprintf("GET /v1/questions/busy/summary?since=%dms", time.Since(began).Milliseconds()), "", &sum)
+			return err == nil && len(sum.Groups) >= 2 && holds(sum.Groups[0], sum.Groups[1])
+		})
+	}
+	within := func(b summary.Bounds, truth float64) bool {
+		return b.Low != nil && b.High != nil && *b.Low <= truth && truth <= *b.High
+	}
+	put("sum(load) by (feeder) > 5")
+	await("both feeders are bounded", func(one, two summary.Group) bool {
+		return within(one.Max, 3) && within(two.Min, 3) && one.Ever == api.No && two.Change != nil && within(two.Change.Bounds, 0)
+	})
+
+	s.do(1, "POST /v1/inventory/set?new_value=true", `{"where": "{id=\"a\"}", "set": {"feeder": "3"}}`, nil)
+	await("only the feeder that lost a sensor has no change", func(one, two summary.Group) bool {
+		return one.ChangeRefused == summary.SensorsChanged && within(one.Max, 3) && within(one.Min, 2) && two.Change != nil
+	})
+	s.do(1, "PATCH /v1/inventory", "id,feeder\nb,2\nc,1\n", nil)
+	await("a swap is seen, though it keeps the count", func(_, two summary.Group) bool { return two.ChangeRefused == summary.SensorsChanged })
+
+	unbounded := func(g summary.Group) bool {
+		return g.Max.Low != nil && g.Max.High == nil && g.Min.Low == nil && g.Ever == api.Unknown
+	}
+	s.stops[3]()
+	await("a server is missed", func(one, _ summary.Group) bool { return unbounded(one) && slices.Equal(sum.MissingServers, []int{3}) })
+
+	put("sum(load) by (feeder) > 1")
+	await("the edited question's replies are apart", func(one, _ summary.Group) bool {
+		return sum.Edited > 0 && one.Ever == api.Yes && one.Max.High == nil
+	})
+
+	for path, says := range map[string]string{
+		"busy/summary": "needs since", "busy/summary?since=-1m": "needs since", "busy/summary?since=9999h": "at most 744h",
+		"busy/summary?since=1m&until_ms=99999999999999": "not begun", "busy/summary?since=1m&until_ms=-9223372036854775808": "until_ms must",
+		"idle/summary?since=1m": "no standing question",
+	} {
+		if err := s.callServer(s.admin, 1, "GET /v1/questions/"+path, "", nil); err == nil || !strings.Contains(err.Error(), says) {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
