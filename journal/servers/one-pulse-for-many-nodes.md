@@ -32,6 +32,18 @@ Only the last of those four loaded runs was valid. The idle figures include a fi
 
 The three chores showed only with nine servers. A silent peer connection was polled 100 times a second, and a server has about a hundred. Each partition worked out the home of every earlier one ten times a second. And a gateway weighed the queue of every process that owed it nothing.
 
+## A million sensors gained nothing
+
+Five servers on 32 cores had a million sensors and 30,000 queries a second for 45 s, and one was killed at 37 s. The builds took turns.
+
+| build | cores of the four survivors | valid | seconds that the cores waited for their host |
+| --- | --- | --- | --- |
+| d92c87f0 | no result in 130 s, 10.6, 10.9 | no result, yes, yes | 53, 271, 313 |
+| a26be9e5 | 9.7, 10.9, 11.2 | no, no, yes | 497, 297, 194 |
+
+No reply was wrong. The first run of a26be9e5 refused 12% of all queries and had 19,150 late replies, and the second had 6 late. The first also lost the most time to its host, but we did not show that to be the cause.
+Ten partitions on five servers make seven nodes on each, so **this site has no pulse**. The aim of a third less CPU was missed. A lower `fewNodes` is the next thing to try there.
+
 ## What the simulation found
 
 Its sites have at most four partitions, so `PulseSeeds` makes any split site use the pulse. Three of the first 150 seeds refused a query on a healed site, with most of its 2 s left.
