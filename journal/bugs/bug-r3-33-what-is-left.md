@@ -1,6 +1,6 @@
 # Bug 33: what is known of its open cases
 
-None of these was fixed at the time. [The report numbers](report-numbers-fell-after-a-move.md) have been since.
+None of these was fixed at the time. [The report numbers](report-numbers-fell-after-a-move.md) and [most of the division](unreachable-counted-too-few.md) have been since.
 
 **`dividing-uncounts-a-dead-meter`** failed 7 runs of 36 on a busy machine. Four lost one reply, and three lost 5 s. All the replies that we looked at came from the last server to restart, beginning with its first.
 By reading, a server that helps to found a generation serves before `recollect` has brought the others' traces, which would explain the single replies.

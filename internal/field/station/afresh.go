@@ -26,6 +26,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 	if list := o.SensorList; list != nil {
 		doubted = doubted || len(s.members) > 0 && wire.RosterCount(list.Roster) > wire.RosterCount(s.roster)+1
 		kept := s.enrol(list, sampling, true)
+		s.recallSilences()
 		if s.idle = s.idle || !s.welcomed && s.readsDevices(); !s.idle {
 			h.Driver.Enrol(index, list.Sensors, kept)
 		}
@@ -47,16 +48,10 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 	if !s.local && !s.idle && !s.readsDevices() {
 		return
 	}
-	old := s.members
+	s.noteSilences(sampling)
 	s.enrol(&wire.SensorList{Digest: s.digest, Roster: s.roster, Sensors: s.sensorList}, sampling, false)
+	s.recallSilences()
 	h.Driver.Enrol(index, nil, nil)
-	for i := range old {
-		s.members[i].unansweredSince = old[i].unansweredSince
-		// One that has missed a period behind a read that hangs has had no reply either. Only a read would end that.
-		if m := &old[i]; (m.reads > 0 || s.sensorList[i].Source != "") && !s.idle && m.kind == wire.Periodic && !m.awaitsRead(sampling) && m.silentFor(sampling) > 0 {
-			s.members[i].unansweredSince = sampling.Add(-m.silentFor(sampling))
-		}
-	}
 	s.idle = true
 }
 

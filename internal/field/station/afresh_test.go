@@ -166,3 +166,28 @@ func TestSilentSensorThatTakesItsOwnSamplesIsHeardAgainAfterARival(t *testing.T)
 		t.Errorf("it told %+v", told)
 	}
 }
+
+// A server that was away during the move has no other way to learn of that silence.
+func TestDeadDeviceStaysSilentWhenItsStationMovesToAnotherPartition(t *testing.T) {
+	for source, kept := range map[string]bool{"meter": true, "another": false} {
+		y := newYard()
+		y.stations[0].local, y.stations[0].sensorList[1].Source = true, "meter"
+		list := &wire.SensorList{Digest: 2, Sensors: []wire.Spec{{ID: "b", Source: source, Max: 100, Period: time.Second}}}
+		y.Unanswered(y.now, 0, 1, 1)
+		y.now = y.now.Add(9 * time.Second)
+		for range 2 { // Its first new home sends it on.
+			y.order(wire.Order{Unlisted: true, Redirected: true, Home: wire.SitePartition})
+		}
+		y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: list})
+		y.pass(gatherFor + time.Millisecond)
+		frames := y.frames()
+		snapshot := frames[slices.IndexFunc(frames, func(f wire.Frame) bool { return f.Snapshot })]
+		if (snapshot.Health[0].SilentFor >= 9*time.Second) != kept {
+			t.Errorf("with the source %q, the snapshot has %+v", source, snapshot.Health)
+		}
+		y.Reading(y.now, 0, 0, 10, y.now, 0, 1)
+		if y.Signal(y.now, 0, 0, wire.Signal{Sample: 10}); y.stations[0].members[0].silentFor(y.now) > 0 {
+			t.Errorf("with the source %q, it is silent after a reading", source)
+		}
+	}
+}

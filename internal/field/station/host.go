@@ -201,6 +201,9 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 	case o.Unlisted:
 		// Sensors that have the same samples for every process keep their promises through a move, which then costs only a snapshot.
 		if !o.Redirected || s.local || s.readsDevices() {
+			if s.noteSilences(sampling); !o.Redirected {
+				s.silences = nil // It may be out of the inventory for any length of time.
+			}
 			h.Driver.Enrol(index, nil, s.enrol(&wire.SensorList{}, sampling, false))
 		}
 		if s.welcomed, s.knockAt = false, sampling.Add(unlistedKnock); o.Redirected {

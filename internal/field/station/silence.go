@@ -3,6 +3,7 @@ package station
 import (
 	"time"
 
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -41,4 +42,33 @@ func (s *station) watchSilence(sampling clock.Time) {
 			s.watchAt = min(s.watchAt, sampling.Add(max(tellSilenceAfter-overdue, wire.NoticeDelay)))
 		}
 	}
+}
+
+// noteSilences comes before the members are dropped. Beginning them anew brings back no device.
+func (s *station) noteSilences(sampling clock.Time) {
+	for i, spec := range s.sensorList {
+		m := &s.members[i]
+		since := m.unansweredSince
+		// One that has missed a period behind a read that hangs has had no reply either. Only a read would end that.
+		if (m.reads > 0 || spec.Source != "") && !s.idle && m.kind == wire.Periodic && !m.awaitsRead(sampling) && m.silentFor(sampling) > 0 {
+			since = sampling.Add(-m.silentFor(sampling))
+		}
+		if since == clock.Never {
+			continue
+		}
+		if s.silences == nil {
+			s.silences = map[breach.Key]clock.Time{}
+		}
+		s.silences[pointOf(spec)] = since
+	}
+}
+
+// recallSilences gives the new members what noteSilences kept.
+func (s *station) recallSilences() {
+	for i, spec := range s.sensorList {
+		if since, silent := s.silences[pointOf(spec)]; silent && spec.Kind == wire.Periodic {
+			s.members[i].unansweredSince = since
+		}
+	}
+	s.silences = nil
 }

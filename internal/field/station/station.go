@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -33,6 +34,8 @@ type station struct {
 	members        []member
 	excursions     excursions
 	trails         trails
+	// silences is since when the devices of members that were dropped have not answered, until it has members again.
+	silences map[breach.Key]clock.Time
 	// periods is those of the periodic members. onDemand says that there are others.
 	periods  []time.Duration
 	onDemand bool
