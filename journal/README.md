@@ -209,6 +209,9 @@ Three changes outdated many entries, which are marked:
 - [Where the round on pressure stands](checking/where-the-round-on-pressure-stands.md)
 - [A limit on CPU in the simulation](checking/a-limit-on-cpu-in-the-simulation.md)
 - [Nine servers, in the round on pressure](checking/nine-servers-under-pressure.md)
+- [One command for a run on many machines](checking/one-command-on-many-machines.md)
+- [Testing healing, ages and the shortcut](checking/testing-healing-ages-and-the-shortcut.md)
+- [Tests that were changed](checking/tests-that-were-changed.md)
 
 ## Bugs
 
@@ -597,3 +600,5 @@ These were found at d92c87f0, or since.
 - [Two releases made different ledgers of one log](bugs/two-releases-part-their-ledgers.md)
 - [Replies rested on limits that nobody had checked](bugs/unchecked-limits.md)
 - [A no inside a margin, after a crash](bugs/no-inside-a-margin-after-a-crash.md)
+- [A sensor's report numbers fell when it moved](bugs/report-numbers-fell-after-a-move.md)
+- [Replies counted too few unreachable sensors](bugs/unreachable-counted-too-few.md)
