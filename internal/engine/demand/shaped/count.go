@@ -78,7 +78,7 @@ func (t *thresholds) asked(now clock.Time, test query.Comparison) {
 		t.note(now, test)
 		had := t.strangers.prevail()
 		if t.strangers.came(at, followReach*t.limits.Width()); t.strangers.prevail() {
-			if t.strangers.add(at); !had {
+			if t.strangers.add(at, t.pace(now, 1)*t.period.Seconds()); !had {
 				t.forget(func(s threshold) bool { return !s.returned })
 			}
 			return

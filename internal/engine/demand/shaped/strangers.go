@@ -13,8 +13,9 @@ const (
 	followReach = 0.002
 	// So many of the latest are kept, to tell when one does come back.
 	strangersKept = 1024
-	// strangerMemory is how many of them the cost of the next is expected from.
-	strangerMemory = 512
+	// The cost of the next is expected from the last strangerMemory, or from those of strangerSamples if they are more.
+	// Bands take samples to follow a price, and one that moved faster would swing between too wide and too narrow.
+	strangerMemory, strangerSamples = 512, 5
 	// A count that probes also keeps its caller waiting, and takes several times the planner's time. Bands that are a
 	// little narrower spare most of that, so they are priced in full once one stranger in probedWeight probes.
 	probedWeight = 32
@@ -27,8 +28,9 @@ type strangers struct {
 	last [4]float64
 	// latest is a hash table in which a newcomer takes the place of another.
 	latest *[strangersKept]float64
-	// paid is as for a threshold, over the latest strangers.
-	paid [costLevels]float32
+	// paid is as for a threshold, over the latest strangers. Each counts for weight.
+	paid   [costLevels]float32
+	weight float32
 }
 
 func (s *strangers) prevail() bool { return s.latest != nil }
@@ -70,17 +72,17 @@ func (s *strangers) placeOf(at float64) *float64 {
 
 func (s *strangers) has(at float64) bool { return s.prevail() && *s.placeOf(at) == at }
 
-func (s *strangers) add(at float64) {
-	*s.placeOf(at) = at
+func (s *strangers) add(at, perSample float64) {
+	*s.placeOf(at), s.weight = at, float32(1/max(strangerMemory, strangerSamples*perSample))
 	for i := range s.paid {
-		s.paid[i] -= s.paid[i] / strangerMemory
+		s.paid[i] -= s.paid[i] * s.weight
 	}
 }
 
 func (s *strangers) probed(dearest float64) {
 	cost := 1.0
 	for i, was := range s.paid {
-		s.paid[i] = min(1, was+float32(probedWeight*min(1, dearest/cost))/strangerMemory)
+		s.paid[i] = min(1, was+float32(probedWeight*min(1, dearest/cost))*s.weight)
 		cost *= costRatio
 	}
 }
