@@ -15,6 +15,17 @@
 **Still open.** The case itself then lost a single reply in one of its first eight runs, so it stays among the known ones. We did not trace that reply.
 By reading, a server that has just started can refuse before either the station's snapshot or the others' traces have come. It would have to wait for those, which delays its return.
 
+## A loss of the majority uncounted a lost station
+
+**How we knew.** A scene lost a station, and then restarted two of three servers. Twelve of the next 25 refusals counted too few, since a new generation began each station's 5 s again.
+
+**Fix.** A server carries its lost stations into the new generation, and adds them to its answer when another asks for traces. They count there until the station is first heard. An older server skips the addition.
+Only a loss from while the server was present counts. To one that was paused or cut off, every station looks lost.
+
+**Tests.** `TestLostStationStaysUnreachableThroughALossOfTheMajority` failed without the fix. `TestServersOwnAbsenceMakesNoStationUnreachable` fails if a server's absence is ignored.
+
+**Still open.** If every server restarts, none remembers the loss, and it counts 5 s after their return. Mending that needs each loss to be stored.
+
 ## What the contract cannot ask
 
 **An idle station that is cut off while its process still speaks** (`idle-station-not-counted`). It owes the servers nothing, so nothing of it is overdue until it is asked. It counts 5 s after that.

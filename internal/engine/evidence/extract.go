@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file extract.go -o extract_gen.go -io=false -tests=false
-//msgp:vartuple Lead Extract ProcessExtract SensorExtract Trace AnchorExtract
+//msgp:vartuple Lead Extract ProcessExtract SensorExtract Trace AnchorExtract LostStation
 //msgp:replace clock.Time with:int64
 
 // Extract is what a store knew of one station at some time. It holds no reading of the store's own clock.
@@ -94,6 +94,12 @@ type SensorExtract struct {
 	Measured       bool
 	MeasuredSample int64
 	MeasuredAt     clock.Time
+}
+
+// LostStation is one whose sensors were unreachable at some time.
+type LostStation struct {
+	Name      string
+	SilentFor time.Duration
 }
 
 // Export returns one of the Cursors as of an instant by which this server's clock has been checked.

@@ -732,8 +732,8 @@ func (z Recollect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recollection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt(o, z.From)
 	o = msgp.AppendInt(o, z.Next)
 	o = msgp.AppendBool(o, z.Last)
@@ -742,6 +742,14 @@ func (z *Recollection) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Traces[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Traces", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0002 := range z.Lost {
+		o, err = z.Lost[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0002)
 			return
 		}
 	}
@@ -802,6 +810,27 @@ func (z *Recollection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if cap(z.Lost) >= int(zb0003) {
+			z.Lost = (z.Lost)[:zb0003]
+		} else {
+			z.Lost = make([]evidence.LostStation, zb0003)
+		}
+		for za0002 := range z.Lost {
+			bts, err = z.Lost[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -819,6 +848,10 @@ func (z *Recollection) Msgsize() (s int) {
 	s = 1 + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Traces {
 		s += z.Traces[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Lost {
+		s += z.Lost[za0002].Msgsize()
 	}
 	return
 }

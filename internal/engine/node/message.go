@@ -77,4 +77,5 @@ type Recollection struct {
 	From, Next int
 	Last       bool
 	Traces     []evidence.Trace
+	Lost       []evidence.LostStation
 }

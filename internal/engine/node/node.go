@@ -133,6 +133,8 @@ type Node struct {
 	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time
 	// awayAt is when this server was last paused or not ready, or Never once it has worked off what it missed.
 	awayAt clock.Time
+	// presentAt is when it was last neither away nor out of touch. A silence since then may be its own.
+	presentAt clock.Time
 	// copiedAt is when it last finished copying a peer's evidence.
 	copiedAt, startedAt clock.Time
 	// budgetsKnown is false until this start has found that the site is new, or has allowed for its past.
@@ -155,7 +157,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
+	n := &Node{Config: config, newPolicy: maker, tickedAt: now, presentAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
 	n.copiedAt, n.startedAt = -clock.Never, now
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
@@ -205,6 +207,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	store.Open(now)
 	if n.keeper.RestartLedgers(); n.store != nil {
 		store.Inherit(n.store)
+		store.AdoptLost(n.presentAt, n.store.LostAmong(n.presentAt, 0, n.store.NumStations()))
 	}
 	n.use(store, n.newPolicy(store), nil)
 }
@@ -278,7 +281,7 @@ func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
 	case m.Answered != nil:
 		n.takeAnswered(m.Answered)
 	case m.Recollect != nil:
-		n.Out.ToPeer(from, &Message{Recollection: (*Recollection)(n.keeper.Recollect(m.Recollect.From)), TracedAt: now})
+		n.Out.ToPeer(from, &Message{Recollection: (*Recollection)(n.keeper.Recollect(m.Recollect.From, n.presentAt)), TracedAt: now})
 	case m.Recollection != nil:
 		n.keeper.TakeRecollection(from, m.TracedAt, (*keeper.Recollection)(m.Recollection))
 	case m.Era == n.era && m.Amendment != nil:

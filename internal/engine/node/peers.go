@@ -20,6 +20,9 @@ func (n *Node) watchPeers() {
 		n.lackedMajorityAt = now
 	}
 	n.settle(now.Sub(before) > longestTick)
+	if n.awayAt == clock.Never && n.touchedAt == now {
+		n.presentAt = now
+	}
 	accepting := n.Ready(now) && n.withSite(now) > now.Add(-siteLease)
 	n.gateway.SetState(now, accepting, accepting && !n.leaving && r.WantsLinks())
 	n.gateway.SetDistant(r.Distant())

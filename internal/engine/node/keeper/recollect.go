@@ -23,6 +23,7 @@ type Recollection struct {
 	From, Next int
 	Last       bool
 	Traces     []evidence.Trace
+	Lost       []evidence.LostStation
 }
 
 // Moved begins again if the store of a new layout may lack some traces.
@@ -49,13 +50,13 @@ func (k *Keeper) AskTraces(copied bool) {
 	}
 }
 
-// Recollect answers another server, from one station on.
-func (k *Keeper) Recollect(from int) *Recollection {
+// Recollect answers another server, from one station on. Its lost stations are as of presentAt, when it could last have heard them.
+func (k *Keeper) Recollect(from int, presentAt clock.Time) *Recollection {
 	r := &Recollection{From: from, Next: max(0, from)}
 	for ; r.Next < k.store().NumStations() && k.store().Inventory.Stations[r.Next].First < k.store().Inventory.Stations[max(0, r.From)].First+int32(k.config.PartSensors); r.Next++ {
 		r.Traces = append(r.Traces, k.store().Recollect(k.now(), k.config.Partition, int32(r.Next))...)
 	}
-	r.Last = r.Next >= k.store().NumStations()
+	r.Last, r.Lost = r.Next >= k.store().NumStations(), k.store().LostAmong(presentAt, max(0, from), r.Next)
 	return r
 }
 
@@ -65,7 +66,9 @@ func (k *Keeper) TakeRecollection(from int, tracedAt clock.Time, part *Recollect
 	if part.From != r.from || r.askAt == clock.Never {
 		return
 	}
-	k.store().Adopt(k.dateTraces(from, tracedAt), k.config.Partition, part.Traces)
+	at := k.dateTraces(from, tracedAt)
+	k.store().Adopt(at, k.config.Partition, part.Traces)
+	k.store().AdoptLost(at.Latest, part.Lost)
 	if r = (recollecting{from: part.Next, askAt: k.now().Add(k.config.PartGap)}); part.Last {
 		r.askAt = clock.Never
 	}
