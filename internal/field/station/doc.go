@@ -5,7 +5,8 @@
 //
 // docs/field-link.md gives the outline. A process leaves its server, or returns to it, by these rules.
 //
-//   - The link closes, its server stops serving, or another server calls it over: It moves at once.
+//   - The link closes, its server stops serving, or another server calls it over: It moves at once. With many replies on their way, it
+//     first pings the caller, since they may only be in a queue.
 //   - Acknowledgements are 30 ms later than usual: It pings its server, then all of them, and then each in turn. It moves to one that is
 //     much quicker.
 //   - A ping has had no answer for 10 s: It dials that link again.

@@ -17,6 +17,8 @@ const (
 	firstElsewhere, lastElsewhere = 3 * time.Second, 30 * time.Second
 	// enoughServers always include one of the majority, in a cluster of up to five.
 	enoughServers = 3
+	// With manyReplies on their way, a ping costs far less than a needless move.
+	manyReplies = 20
 )
 
 // checkLinks sends the pings that are due, and returns when the next are.
@@ -62,6 +64,22 @@ func (r *route) checkLinks(now clock.Time) clock.Time {
 		return min(r.homeAt, r.answeredAt.Add(wire.IdlePing))
 	}
 	return min(r.homeAt, r.pingAt)
+}
+
+// mayBeQueued reports whether the link in use may be late only because of the replies that are on it.
+// A server cannot tell that from a cut, and a move would put them all in the same queue again.
+func (r *route) mayBeQueued() bool {
+	replies := 0
+	for _, i := range r.riders {
+		for _, frame := range r.host.stations[i].unacked {
+			for k := range frame.Reports {
+				if !frame.Reports[k].Pushed {
+					replies++
+				}
+			}
+		}
+	}
+	return replies >= manyReplies && r.waits.since != clock.Never
 }
 
 // lookElsewhere dials afresh when servers answer but none serves. An address may be a balancer's, or a name for all

@@ -166,6 +166,9 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 		if r.usable(l) && bare && wasPinged && !down.Call {
 			r.checkStations(now, down.Stations)
 		}
+	case r.inUse != none && r.usable(l) && down.Call && r.mayBeQueued():
+		r.pings = max(r.pings, 2) // It moves, as after a search, if this ping is answered quickly.
+		r.send(now, index, nil)
 	case r.inUse != none && r.usable(l) && (down.Call || bare && wasPinged && (r.pings > 1 && 2*took < r.waited(now) || now <= r.homeBy && r.prefers(index, r.inUse))):
 		r.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
 	case r.inUse != none && now < r.settledAt && !wasUsable && index == r.best(r.usable):

@@ -268,3 +268,23 @@ func TestRestartedHostUsesNoGenerationBelowTheOneThatItRemembers(t *testing.T) {
 		}
 	}
 }
+
+func TestCalledHostWithManyRepliesOnTheirWayMovesOnlyToAQuickerLink(t *testing.T) {
+	for pingTakes, moves := range map[time.Duration]bool{time.Millisecond: true, 50 * time.Millisecond: false} {
+		y := newYard()
+		first, spare := y.inUse, (y.inUse+1)%3
+		for range manyReplies {
+			y.Report(y.now, 0, &wire.Report{Seq: y.stations[0].members[0].seq + 1, Values: []float64{1}})
+			y.pass(time.Millisecond)
+		}
+		call := status(spare)
+		call.Call = true
+		if y.Receive(y.now, spare, call); y.inUse != first || !slices.Contains(y.pinged(), spare) {
+			t.Fatalf("it uses link %d, and pinged %v", y.inUse, y.pinged())
+		}
+		y.pass(pingTakes)
+		if y.Receive(y.now, spare, status(spare)); (y.inUse == spare) != moves {
+			t.Errorf("after a ping of %v it uses link %d, and began on %d", pingTakes, y.inUse, first)
+		}
+	}
+}

@@ -99,10 +99,10 @@ func TestDividingANearlyFullSiteCostsFewAnswers(t *testing.T) {
 	}
 }
 
-// This shows an open bug, and is expected to fail. Real devices are read afresh, which takes 8 s, but most queries are refused for about 35.
-func TestKnownBugDividingANearlyFullSiteOfRealDevicesStopsItsAnswers(t *testing.T) {
+// Real devices are read afresh, which takes 8 s, and the site has 5 s more.
+func TestOverloadDoesNotOutlastADivisionOfRealDevices(t *testing.T) {
 	t.Parallel()
-	if shares := answersAround(t, 1, 4*time.Millisecond, sim.Reads{{}}, divideInFour); shares[0] < 0.8 || slices.Min(shares[3:]) > 0.5 {
-		t.Errorf("it no longer shows the bug: %.2f", shares)
+	if shares := answersAround(t, *firstSeed, 4*time.Millisecond, sim.Reads{{}}, divideInFour); shares[0] < 0.8 || slices.Min(shares[3:]) < 0.8 {
+		t.Errorf("it answered %.2f", shares)
 	}
 }
