@@ -6,7 +6,7 @@ A reader who wrote none of them went through the tests and judges that changed b
 
 | test | what was wrong | now |
 | --- | --- | --- |
-| `TestDividingANearlyFullSiteCostsFewAnswers` | It replaced a known bug, but the gain is the lab's alone. See below. | It stays, beside `TestKnownBugDividingANearlyFullSiteOfRealDevicesStopsItsAnswers`. |
+| `TestDividingANearlyFullSiteCostsFewAnswers` | It replaced a known bug, but the gain is the lab's alone. See below. | It stays, beside a test of real devices, which has since been mended. |
 | `TestPromisesHoldWhenNodesTurnInPulses` | `PulseSeeds` equalled `WhenAskedSeeds`, so no trial had a pulse. A panic in the pulse's path went unnoticed. | It has its own number. 200 trials pass. |
 | `TestTerseLinkThatIsPartedIsLeftAfterItsNextFrame` | Its warm-up went from 15 to 22 s, after a vouch came 635 ms late. Of warm-ups from 5 to 30 s, only 15 failed. We guessed at a slow move, but that vouch had arrived before the cut, and was sent again. The test had told such frames by their age. | It has 15 s again, and tells them by their numbers. It fails if receipts are ignored. |
 | the search of bursts | It watched for 15 s after a burst, not 25. | 25 s. Twelve bursts pass. |
@@ -19,7 +19,7 @@ A station keeps its promises through a move only if none of its sensors has a so
 | real devices | 0.5 ms | 57%, then all | 59%, then all |
 | real devices | 4 ms | none for 25 s | 8%, none for 25 s, 19%, then all |
 
-That is no regression, but users gain nothing. Reading every device takes 8 s, and the same site recovers from a restart in 10 s. We did not trace why a division takes 35.
+That is no regression, but users gain nothing. Reading every device takes 8 s, and the same site recovers from a restart in 10 s. Why a division took 35 was [traced and mended later](../bugs/a-call-doubled-the-queue.md).
 
 ## Sound
 
