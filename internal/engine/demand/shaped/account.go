@@ -47,6 +47,8 @@ type account struct {
 	beats      [beats]wire.Beat
 	// drawn says that it has a table.
 	drawn bool
+	// priced says that this policy has given it terms.
+	priced bool
 	// regrow says that a frequent question rests on a promise that was only a guess.
 	regrow bool
 	// asked is the hazard of a question in a sample, and askedAtStills the part of that which no push would serve.

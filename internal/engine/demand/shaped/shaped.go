@@ -26,6 +26,8 @@ const (
 	pushShare, minLease, slowLease = 0.6, 60, 1000
 	// A server that has just started needs warmSamples to see the demand that the sensors' terms came from.
 	warmSamples = 3
+	// A probe shows that those terms may not serve, so it leaves them alone only for warmUp.
+	warmUp = 3 * time.Second
 )
 
 // Policy keeps no state that a server cannot learn again in a few samples.
@@ -171,9 +173,10 @@ func (p *Policy) Probed(_ clock.Time, asked *evidence.Asked) {
 func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	state, a := p.store.Sensor(sensor), &p.accounts[sensor]
 	period := p.store.SampleGroup(state.SampleGroup).Period
-	if pushed && now.Add(-warmSamples*period) < p.born {
+	if pushed && now.Add(-warmSamples*period) < p.born || p.keepsTerms(now, sensor) {
 		return wire.Terms{Rule: wire.Unchanged}
 	}
+	a.priced = true
 	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, state, period)}
 	marks, price := p.claims.marks(now, sensor, state, period)
 	if summed := a.price.float() / state.Limits.Width(); summed > 0 {
@@ -197,6 +200,13 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 		terms.PushFor = max(wanted, minLease)
 	}
 	return terms
+}
+
+// keepsTerms reports whether a sensor's promise came from a policy that knew more than this one does yet, as after a blackout.
+// Prices that are too low would have it probed again, and those probes would drive the prices too high.
+func (p *Policy) keepsTerms(now clock.Time, sensor int32) bool {
+	a := &p.accounts[sensor]
+	return now.Add(-warmUp) < p.born && !a.priced && !a.regrow && p.store.Expected(p.store.Sensor(sensor)).Live()
 }
 
 // bearablePrice is the most that sums may charge a sensor, if its pushes are to leave room on its link.

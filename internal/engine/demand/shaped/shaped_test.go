@@ -229,6 +229,28 @@ func TestNewServerLeavesTermsAloneUntilItCouldHaveSeenTheDemand(t *testing.T) {
 	}
 }
 
+func TestProbeAfterABlackoutKeepsTheTermsOfALivePromise(t *testing.T) {
+	s := newSite(t, 3)
+	s.pass(5, func() { s.Asked(s.now, sum, set(0, 3), 1, time.Second) })
+	s.store.Sensor(1).Promise = wire.Promise{}
+	s.Policy = New(s.store)
+	s.Work(s.now, math.MaxInt32)
+	s.accounts[2].regrow = true
+	soon := s.now.Add(time.Second)
+	for sensor, want := range []wire.Rule{wire.Unchanged, wire.Priced, wire.Priced} {
+		if got := s.Terms(soon, int32(sensor), false).Rule; got != want {
+			t.Errorf("sensor %d gets rule %v, want %v", sensor, got, want)
+		}
+	}
+	s.store.Sensor(1).Promise = s.store.Sensor(0).Promise
+	if s.Terms(soon, 1, false).Rule != wire.Priced {
+		t.Error("the new policy does not correct its own first terms")
+	}
+	if s.Terms(s.now.Add(4*time.Second), 0, false).Rule != wire.Priced {
+		t.Error("the old terms are still kept after 4 s")
+	}
+}
+
 func TestEverySensorIsMetOnce(t *testing.T) {
 	s := newSite(t, 3)
 	s.store.Sensor(1).Seq = 0
