@@ -8,7 +8,7 @@ var dnp3Bugs = []bug{
 	{
 		"a DNP3 read follows no marker",
 		[]edit{{dnp3Driver, "markers := 0; !o.clear;", "markers := 0; false;"}},
-		oldValue,
+		catcher{"field/device/dnp3", "NewProcessIsNeverGivenARepeatedReply", `reading 0 is \d+, <nil>; want`},
 	},
 	{
 		"a DNP3 reply may have any number",
