@@ -96,6 +96,8 @@ Three changes outdated many entries, which are marked:
 - [One queue for a divided site](planning/one-queue-for-a-divided-site.md)
 - [Switching off two heuristics](planning/switching-off-two-heuristics.md)
 - [The second wave of a cold start](planning/the-second-wave-of-a-cold-start.md)
+- [Prices after a blackout](planning/prices-after-a-blackout.md)
+- [Thresholds that never recur](planning/thresholds-that-never-recur.md)
 
 ## The field
 
@@ -147,6 +149,7 @@ Three changes outdated many entries, which are marked:
 - [Serving scripts in other languages](callers/serving-other-languages.md)
 - [A shortcut past net/http](callers/a-shortcut-past-net-http.md)
 - [Why plain callers were late in a crowd](callers/late-plain-callers.md)
+- [Summaries over time](callers/summaries-over-time.md)
 
 ## Operating a site
 
@@ -602,3 +605,4 @@ These were found at d92c87f0, or since.
 - [A no inside a margin, after a crash](bugs/no-inside-a-margin-after-a-crash.md)
 - [A sensor's report numbers fell when it moved](bugs/report-numbers-fell-after-a-move.md)
 - [Replies counted too few unreachable sensors](bugs/unreachable-counted-too-few.md)
+- [A call doubled the queue](bugs/a-call-doubled-the-queue.md)
