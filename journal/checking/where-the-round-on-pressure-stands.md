@@ -37,9 +37,21 @@ These alternated with d92c87f0 on 32 quiet cores, three times each, at cf0c92ca.
 Sites 8301 to 8306 were replayed at a tenth of their size, at e3f0140e. Calm, they cost 0.96 to 1.01 of d92c87f0's. With faults they cost 0.86 to 1.00, with a mean of 0.96. The share answered moved by at most 0.04 points.
 Small `failover` cost 1.33 on the one seed tried. We took that for a regression, but it was [an old overshoot](../planning/prices-after-a-blackout.md) that a change of timing had set off.
 
+A million sensors had five servers and 30,000 queries a second for 45 s, on seed 8501, and one server was killed at 37 s. All six runs were valid.
+An [earlier build](../servers/one-pulse-for-many-nodes.md) had been valid once in three, on a host that took more of its time.
+
+| | d92c87f0 | 7cf8b808 |
+| --- | --- | --- |
+| field cost | 47,713 to 48,136 | 51,537 to 51,743 |
+| field kB/s | 739 to 748 | 835 to 862 |
+| refusals, nearly all in the cold start | 1,255 to 2,299 | 92 to 2,939 |
+| p99, ms | 148 to 154 | 140 to 152 |
+| cores of the four survivors | 11.4 to 11.8 | 10.9 to 11.5 |
+| seconds that the cores waited for their host | 31 to 181 | 33 to 252 |
+
 ## What to take up next
 
-- **A million sensors on five servers** was valid in [one run of three](../servers/one-pulse-for-many-nodes.md) on a noisy host, where d92c87f0 was valid twice. It saved no CPU.
+- **A million sensors on five servers** saves no CPU, and costs 8% more than at d92c87f0. That rise is not traced: small `day` in four or ten partitions is 1 to 2% cheaper in replay.
 - **Five million** is [near, but not valid](nine-servers-under-pressure.md). Ten million has not been run.
 - **`bracket hosts run`** now agrees its own start and logs its faults, but has run on one machine only. Rehearse it on 20 before 1,000.
 - **Lateness.** `late-in-a-flood` still fails, and `late-in-a-cold-start` holds about half the time. `market` is not valid for [plain callers](../callers/late-plain-callers.md), and [stalls](../servers/servers-that-stall.md) of 40 ms were valid in one run of two.
