@@ -16,15 +16,19 @@ import (
 	"halden.example/bracket/internal/transport/creds"
 )
 
+// TestMain hides the machine's name servers, so that only a test's proxy knows far.test.
+// A test could not do that for itself, because the dials of earlier tests may outlive them.
+func TestMain(m *testing.M) {
+	net.DefaultResolver = testtool.Resolver(func(string) time.Duration { return 0 })
+	m.Run()
+}
+
 func TestRevokedServerGetsNoToken(t *testing.T) {
 	t.Run("directly", func(t *testing.T) { revokeAServerAt(t, "127.0.0.1") })
 	t.Run("through the company's proxy", func(t *testing.T) {
 		t.Setenv("HTTPS_PROXY", testtool.CompanyProxy(t))
 		t.Setenv("NO_PROXY", "other.test")
 		t.Setenv("no_proxy", "")
-		usual := net.DefaultResolver
-		net.DefaultResolver = testtool.Resolver(func(string) time.Duration { return 0 }) // Only the proxy knows the name.
-		t.Cleanup(func() { net.DefaultResolver = usual })
 		revokeAServerAt(t, "far.test")
 	})
 }

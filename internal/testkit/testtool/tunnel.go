@@ -18,8 +18,7 @@ func CompanyProxy(tb testing.TB) string {
 			w.WriteHeader(http.StatusProxyAuthRequired)
 			return
 		}
-		// Tests replace the default resolver while tunnels are open.
-		far, err := (&net.Dialer{Resolver: new(net.Resolver)}).DialContext(r.Context(), "tcp", "127.0.0.1:"+r.URL.Port())
+		far, err := new(net.Dialer).DialContext(r.Context(), "tcp", "127.0.0.1:"+r.URL.Port())
 		if err != nil {
 			w.WriteHeader(http.StatusBadGateway)
 			return
