@@ -19,6 +19,8 @@ const toleratedLagMs = 100
 // Report is a run's judgement and figures. Rates and reply times leave out the warm-up.
 type Report struct {
 	*check.Result
+	// Notes are outages that nobody ordered. They excuse no refusal.
+	Notes []string `json:"notes,omitempty"`
 	// Flaws are faults of the run itself. Any makes it invalid.
 	Flaws        []string `json:"flaws"`
 	Sensors      int      `json:"sensors"`
@@ -58,9 +60,9 @@ type Judgement struct {
 	Records, Totals  []string
 	Elsewhere        []check.Record
 	ClockError, Skew time.Duration
-	// Hosts and Flaws come from the logs of a run on separate machines.
-	Hosts []hostlog.Machine
-	Flaws []string
+	// Hosts, Flaws and Notes come from the logs of a run on separate machines.
+	Hosts        []hostlog.Machine
+	Flaws, Notes []string
 }
 
 // NewReport judges a recording and works out its figures.
@@ -102,7 +104,7 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		}
 	}
 	report.addReplies(r.Records, from)
-	report.Hosts = j.Hosts
+	report.Hosts, report.Notes = j.Hosts, j.Notes
 	for _, flaw := range j.Flaws {
 		report.addFlaw("%s", flaw)
 	}

@@ -49,6 +49,9 @@ func (r *Report) String() string {
 	for _, host := range hostlog.Notable(r.Hosts) {
 		line("host", "%s", host)
 	}
+	for _, note := range r.Notes {
+		line("note", "%s", note)
+	}
 	for _, flaw := range r.Flaws {
 		line("flaw", "%s", flaw)
 	}

@@ -24,10 +24,12 @@ type verdict struct {
 	open   []Order
 	faults []workload.Fault
 	flaws  []string
+	notes  []string
 }
 
-// Faults gives each order the times that the logs show. An outage without an order is no fault but a flaw, as is an order without an outage.
-func (r *Run) Faults(orders []Order, v *inventory.Inventory) (faults []workload.Fault, flaws []string) {
+// Faults gives each order the times that the logs show. An outage without an order excuses nothing, and an order without an outage is a flaw.
+// So is a server's outage without an order, since the server may have caused it. A field host's is only noted.
+func (r *Run) Faults(orders []Order, v *inventory.Inventory) (faults []workload.Fault, flaws, notes []string) {
 	d := &verdict{Run: r, open: slices.DeleteFunc(slices.Clone(orders), func(o Order) bool { return r.lost(o.Host) })}
 	d.fields(d.servers(), v)
 	for _, host := range r.Present() {
@@ -43,7 +45,7 @@ func (r *Run) Faults(orders []Order, v *inventory.Inventory) (faults []workload.
 		d.flaw("the %s of %s that was ordered at %v is not in its log", o.Kind, o.Host, o.At)
 	}
 	slices.SortStableFunc(d.faults, func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
-	return d.faults, d.flaws
+	return d.faults, d.flaws, d.notes
 }
 
 func (d *verdict) flaw(format string, args ...any) {
@@ -114,7 +116,7 @@ func (d *verdict) fields(noneUp spans, v *inventory.Inventory) {
 		for _, parting := range d.partings(field.Name) {
 			own := spans{parting}.outside(noneUp)
 			if len(own) > 0 && d.ordered(field.Name, own[0]) == "" {
-				d.flaw("%s reached no server %v, with no fault ordered", field.Name, parting)
+				d.notes = append(d.notes, fmt.Sprintf("%s reached no server %v, which was not ordered and excuses nothing", field.Name, parting))
 				continue
 			}
 			for _, s := range own {

@@ -56,9 +56,9 @@ func TestOnlyOrderedOutagesAreFaults(t *testing.T) {
 	dark := logs{"a": down(50, 60), "b": down(51, 61), "c": down(52, 62), "x": parted(52, 60), "y": parted(52, 60)}
 	v := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: 0.02})).Inventory
 	for name, c := range map[string]struct {
-		events               logs
-		orders, faults, flaw string
-		lost                 []string
+		events                     logs
+		orders, faults, flaw, note string
+		lost                       []string
 	}{
 		"calm":            {},
 		"kill":            {events: logs{"b": down(64, 70)}, orders: "60s kill b", faults: "kill 64-70"},
@@ -73,18 +73,21 @@ func TestOnlyOrderedOutagesAreFaults(t *testing.T) {
 		"all die":         {events: dark, flaw: "a was down"},
 		"cut":             {events: logs{"x": parted(100, 115)}, orders: "90s cut x", faults: "cut 100-115"},
 		"cut to the end":  {events: logs{"x": {at(Parted, 100)}}, orders: "90s cut x", faults: "cut 100-300"},
-		"drop":            {events: logs{"x": parted(100, 115)}, flaw: "x reached no server"},
+		"drop":            {events: logs{"x": parted(100, 115)}, note: "x reached no server"},
 		"nobody reaches":  {events: logs{"x": parted(100, 115), "y": parted(100, 115)}, orders: "90s cut x y", faults: "cut 100-115, cut 100-115", flaw: "no field host reached"},
 		"lost":            {events: logs{"a": {at(LastHeard, 20)}, "b": {at(LastHeard, 162)}}, lost: []string{"y"}, faults: "cut 162-300"},
 	} {
 		run := testtool.MustGet(ReadRun(logged(t, c.events, c.lost...), sixHosts(t), c.lost))
-		faults, flaws := run.Faults(testtool.MustGet(ReadOrders(write(t, c.orders), run.Hosts)), v)
+		faults, flaws, notes := run.Faults(testtool.MustGet(ReadOrders(write(t, c.orders), run.Hosts)), v)
 		var got []string
 		for _, f := range faults {
 			got = append(got, fmt.Sprintf("%s %v-%v", f.Kind, f.At.Seconds(), (f.At+f.For).Seconds()))
 		}
 		if strings.Join(got, ", ") != c.faults || (c.flaw == "") != (flaws == nil) || !strings.Contains(strings.Join(flaws, "\n"), c.flaw) {
 			t.Errorf("%s gave the faults %q and the flaws %q", name, got, flaws)
+		}
+		if (c.note == "") != (notes == nil) || !strings.Contains(strings.Join(notes, "\n"), c.note) {
+			t.Errorf("%s gave the notes %q", name, notes)
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (m *Member) watch(ctx context.Context, child *launch.Child) error {
 			return err
 		}
 		if m.Host.Role == launch.Field {
-			tasks.Go(func() error { return m.ping(ctx, zero) })
+			tasks.Go(func() error { return m.ping(ctx) })
 		}
 		if err := child.Begin(zero); err != nil {
 			return err

@@ -59,7 +59,7 @@ func TestPartingAndLossAreLoggedWhenTheyHappen(t *testing.T) {
 		return func() { cancel(); testtool.Must(t, <-ended) }
 	}
 	began := time.Now()
-	stopPings := run(func(ctx context.Context) error { return field.ping(ctx, began) })
+	stopPings := run(field.ping)
 	parted := field.await(t, hostlog.Parted)
 	mended := time.Now()
 	defer run(server.echo)()

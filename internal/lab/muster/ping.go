@@ -10,14 +10,13 @@ import (
 
 	"halden.example/bracket/internal/lab/hostlog"
 	"halden.example/bracket/internal/lab/launch"
-	"halden.example/bracket/internal/model/clock"
 )
 
 // Pings pass between the hosts' keepers and not the programs under test, so that no failure of those can look like one of the network.
 // A ping is the field host's number, and its echo is one byte.
 const (
 	pingBytes = 4
-	// A host pings one server. Only while that goes unanswered does it ping them all, and faster.
+	// A host pings the servers in turn, which also keeps firewalls and tunnels from forgetting any of them. It pings faster while none answers.
 	pingEvery, searchEvery = 100 * time.Millisecond, 25 * time.Millisecond
 	// It counts searches and not time, so that a freeze of its own is no parting.
 	leastSearches = int(hostlog.LeastParting / searchEvery)
@@ -52,8 +51,8 @@ func (m *Member) echo(ctx context.Context) error {
 	return nil
 }
 
-// ping logs each time, from zero on, in which this field host reaches no server.
-func (m *Member) ping(ctx context.Context, zero time.Time) error {
+// ping logs each time in which this field host reaches no server.
+func (m *Member) ping(ctx context.Context) error {
 	var servers []net.Addr
 	for _, address := range m.Hosts.Servers(m.Port + portOffset) {
 		server, err := net.ResolveUDPAddr("udp", address)
@@ -67,33 +66,31 @@ func (m *Member) ping(ctx context.Context, zero time.Time) error {
 		return err
 	}
 	defer func() { _ = conn.Close() }()
-	ask := func(wait time.Duration, whom ...net.Addr) (answered net.Addr) {
-		for _, server := range whom {
-			_, _ = conn.WriteTo(binary.BigEndian.AppendUint32(nil, uint32(m.Host.Number)), server) // A failure shows as silence.
-		}
+	echoed := func(wait time.Duration) bool {
 		_ = conn.SetReadDeadline(time.Now().Add(wait))
-		if _, from, err := conn.ReadFrom(make([]byte, 1)); err == nil {
-			return from
-		}
-		return nil
+		_, _, err := conn.ReadFrom(make([]byte, 1))
+		return err == nil
 	}
-	// Echoes that came late would hide the start of a parting.
-	drain := func(until time.Time) {
-		for ask(time.Until(until)) != nil {
-		}
+	turn := m.Host.Number
+	ask := func(wait time.Duration) bool {
+		turn++
+		_, _ = conn.WriteTo(binary.BigEndian.AppendUint32(nil, uint32(m.Host.Number)), servers[turn%len(servers)]) // A failure shows as silence.
+		return echoed(wait)
 	}
-	clock.Sleep(ctx, time.Until(zero))
-	for server := servers[m.Host.Number%len(servers)]; ctx.Err() == nil && err == nil; {
+	for ctx.Err() == nil && err == nil {
 		sent, searches := time.Now(), 0
-		for server = ask(pingEvery, server); server == nil && ctx.Err() == nil; server = ask(searchEvery, servers...) {
+		reached := ask(pingEvery)
+		for ; !reached && ctx.Err() == nil; reached = ask(searchEvery) {
 			if searches++; searches == leastSearches {
 				err = m.log.Add(hostlog.Event{Kind: hostlog.Parted, At: sent})
 			}
 		}
-		if searches >= leastSearches && server != nil {
+		if searches >= leastSearches && reached {
 			err = errors.Join(err, m.log.Note(hostlog.Reached))
 		}
-		drain(time.Now().Add(pingEvery))
+		// Echoes that came late would hide the start of a parting.
+		for next := time.Now().Add(pingEvery); echoed(time.Until(next)); {
+		}
 	}
 	return err
 }

@@ -62,8 +62,8 @@ func (f *hostsEvidence) judge(hosts launch.Hosts, w *workload.Workload) error {
 	if err != nil {
 		return err
 	}
-	faults, flaws := run.Faults(orders, w.Inventory)
-	j.Struck, j.Hosts = append(j.Struck, faults...), run.Machines()
+	faults, flaws, notes := run.Faults(orders, w.Inventory)
+	j.Struck, j.Hosts, j.Notes = append(j.Struck, faults...), run.Machines(), notes
 	j.Flaws = slices.Concat(flaws, hostlog.ClockFlaws(j.Hosts, j.ClockError, j.Skew))
 	j.Records, j.Totals = run.Present().Files(f.Results, launch.Field, launch.RecordFile), run.Present().Files(f.Results, launch.Field, launch.TotalsFile)
 	return f.conclude(recording, j)
