@@ -68,3 +68,22 @@ func TestASummaryClaimsOnlyWhatTheRecordsShow(t *testing.T) {
 		}
 	}
 }
+
+func TestASummaryThatEndsNowHasTheReplyThatWasJustShown(t *testing.T) {
+	s := newSite(t, 1, false)
+	s.startField()
+	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) by (feeder) > 5", "every_ms": 100, "deadline_ms": 20000}`, nil)
+	for seen := map[int64]bool{}; len(seen) < 5; {
+		var shown api.StandingStatus
+		testtool.Eventually(t, "a new reply", func() bool {
+			s.do(1, "GET /v1/questions/busy", "", &shown)
+			return shown.Reply != nil && shown.Reply.InstantMs != 0 && !seen[shown.Reply.InstantMs]
+		})
+		seen[shown.Reply.InstantMs] = true
+		var sum httpapi.QuestionSummary
+		s.do(1, fmt.Sprint("GET /v1/questions/busy/summary?since=1ms&until_ms=", shown.Reply.InstantMs), "", &sum)
+		if sum.Replies == 0 && !sum.Awaited && sum.StoppedAtMs == 0 && len(sum.MissingServers) == 0 {
+			t.Fatalf("the summary neither has the reply nor misses it: %+v", sum)
+		}
+	}
+}

@@ -18,7 +18,7 @@ A search holds a server's one searching turn for at most 3 s, so a summary goes 
 
 The record's own coverage is not enough: when no majority is up nobody asks, and every record is whole. So the folds carry the runs of their instants, and a pause beyond the question's `OverdueAfter` is a missing reply. A shorter pause, as in a change of server, is an instant that was not asked.
 A record does not hold `every_ms`, so the present setting is used. After an edit from 1 s to 60 s, an older silence of under a minute goes unseen. The bounds are still true of the instants asked.
-A decision's no is recorded only once it has been shown, so the last tenths of a second may not be in a summary that ends now.
+A round may be under way, and a decision's no is recorded only once it has been shown. At first such replies were left out unsaid, and a tester was given a complete maximum that lay below a reply that had just been shown. Each server now waits up to 1.5 s for its own, and otherwise says `awaited`.
 
 ## Whether a group's sensors changed
 

@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/server/summary"
 )
 
@@ -22,6 +23,8 @@ const (
 	longestSummary, summarizeFor = 31 * 24 * time.Hour, 2 * time.Minute
 	// The records are read in pieces that take about pieceFor, so that other searches get their turns.
 	firstPiece, shortestPiece, pieceFor = 5 * time.Minute, 30 * time.Second, searchFor / 4
+	// A server waits this long for its replies that are not yet in its record.
+	awaitRecordsFor = (searchTimeout - searchFor) * 3 / 4
 )
 
 // QuestionSummary is the result of GET /v1/questions/{name}/summary.
@@ -79,8 +82,8 @@ func (h *Handler) summarize(history *historian) endpoint {
 	}
 }
 
-func (h *Handler) presentOf(standing *api.Standing) *summary.Present {
-	q, err := adminHost{h}.Check(standing.Request)
+func (h *Handler) presentOf(question *api.Standing) *summary.Present {
+	q, err := adminHost{h}.Check(question.Request)
 	if err != nil || !q.Resolved() {
 		return &summary.Present{}
 	}
@@ -92,7 +95,7 @@ func (h *Handler) presentOf(standing *api.Standing) *summary.Present {
 	p.Untouched = func(group string, version uint64) bool {
 		groups, seen := touched[version]
 		if !seen {
-			if ids, known := edits.EditedBetween(version, q.InventoryVersion, standing.SkipOutOfService); known {
+			if ids, known := edits.EditedBetween(version, q.InventoryVersion, question.SkipOutOfService); known {
 				groups = q.GroupsWith(ids)
 			}
 			touched[version] = groups
@@ -142,13 +145,30 @@ func (h *historian) foldOwnReplies(ctx context.Context, call *rpc.Call) (any, er
 	if err := json.Unmarshal([]byte(call.Parameters), &request); err != nil {
 		return nil, err
 	}
+	// Only the newest piece can have a reply that is still to come.
+	fold := &summary.Fold{Awaited: request.Left.UntilMs > request.Subject.UntilMs && !h.awaitRecords(ctx, request.Name, request.Subject.UntilMs)}
 	ctx, cancel := context.WithTimeout(ctx, searchFor)
 	defer cancel()
 	filter := record.Filter{Standing: request.Name, FromMs: request.Left.FromMs, UntilMs: request.Left.UntilMs}
-	fold := new(summary.Fold)
 	coverage := h.Record.Each(ctx, filter, func(r *record.Record) {
 		fold.Add(&request.Subject, (*api.Reply)(&r.Reply), r.SkipOutOfService, r.AtMs)
 	})
 	fold.JoinRuns(&request.Subject)
 	return part[*summary.Fold]{fold, coverage}, nil
+}
+
+// awaitRecords reports whether the record has come to hold every round that this server has asked, and that can speak of an instant by untilMs.
+func (h *historian) awaitRecords(ctx context.Context, name string, untilMs int64) bool {
+	ago := time.Since(time.UnixMilli(untilMs)) - standing.TickEvery // A reply's instant is rounded down, by far less than a tick.
+	if question, found := h.Registry.State().Question(name); found {
+		ago -= time.Duration(question.MaxAgeMs) * time.Millisecond
+	}
+	ctx, cancel := context.WithTimeout(ctx, awaitRecordsFor)
+	defer cancel()
+	for askedBy := clock.Now().Add(-max(0, ago)); h.Standing.MayYetRecord(name, askedBy); {
+		if !clock.Sleep(ctx, standing.TickEvery) {
+			return false
+		}
+	}
+	return true
 }

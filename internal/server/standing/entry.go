@@ -22,6 +22,7 @@ type entry struct {
 	// together and share their probes.
 	digest, hash uint64
 	own, begun   bool
+	begunAt      clock.Time
 	rounds       int
 	// namedLimit says that it may be judged by a group's number.
 	namedLimit bool

@@ -2,7 +2,7 @@ package standing
 
 import "slices"
 
-// unrecorded is a reply of this server's that says no. The history would show it, so its record waits until some server does.
+// unrecorded is a reply of this server's. If it says no, the history would show that, so its record waits until some server does.
 // One that none shows is a round that was never asked.
 type unrecorded struct {
 	asked  int64
@@ -17,7 +17,7 @@ func appendRecent[T any](rounds []T, round T) []T {
 
 func (b *Scheduler) record(e *entry, asked int64) {
 	if i := slices.IndexFunc(e.unrecorded, func(u unrecorded) bool { return u.asked == asked }); i >= 0 {
-		b.records = append(b.records, e.unrecorded[i].record)
+		b.records = append(b.records, e.unrecorded[i])
 		e.unrecorded = slices.Delete(e.unrecorded, i, i+1)
 	}
 }

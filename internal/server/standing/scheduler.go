@@ -119,8 +119,9 @@ type Scheduler struct {
 	timesAlone int
 	handover
 	// groups is the number in all entries' latest results.
-	groups  int
-	records []func()
+	groups int
+	// records is for the next Work, and handedOut went with the last.
+	records, handedOut []unrecorded
 	counting
 }
 
@@ -192,14 +193,14 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	b.share(now)
 	for _, e := range b.entries {
 		if e.own && now >= b.askFrom && !e.begun && !e.awaitsHolders(now, b.asking) && (e.due(now) || e.newestAt < b.backAt || b.hasOldLimits(e, e.latest)) {
-			e.begun = true
+			e.begun, e.begunAt = true, now
 			work.Rounds = append(work.Rounds, Round{e.question, clock.Never, e, now, b.start, b.resumedAt, b.beginWeighing(e)})
 		}
 	}
 	if len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
 		b.postedAt, work.Posts = now, b.updates(now, c)
 	}
-	work.Records, b.records, work.AskField = b.records, nil, b.asksField(now)
+	work.Records, work.AskField = b.handOutRecords(), b.asksField(now)
 	return work
 }
 
@@ -247,7 +248,7 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 		made.Cleared, made.Findings, made.Beyond = r.cleared, r.findings, r.beyond
 	}
 	if reply != nil && !made.saysNo() {
-		b.records = append(b.records, record)
+		b.records = append(b.records, unrecorded{made.Asked, record})
 	}
 	if b.byName[e.question.Name] != e || r.start != b.start || reply != nil && reply.Reason == api.NoQuorum || !made.isAfter(e.latest) {
 		return

@@ -31,6 +31,8 @@ type Fold struct {
 	// Replies counts those to the subject, and Edited those to another question of its name.
 	Replies, Edited int
 	Units           []string
+	// Awaited says that a reply of that time may not have been recorded yet.
+	Awaited bool
 	// Runs covers the instants of Replies. None has a pause within it that is overdue.
 	Runs []Stretch
 	// Whole is from the replies that have no groups.
@@ -85,6 +87,7 @@ func (f *Fold) Add(s *Subject, r *api.Reply, skipOutOfService bool, atMs int64) 
 // Merge takes a fold of other replies.
 func (f *Fold) Merge(other *Fold) {
 	f.Replies, f.Edited, f.Runs = f.Replies+other.Replies, f.Edited+other.Edited, append(f.Runs, other.Runs...)
+	f.Awaited = f.Awaited || other.Awaited
 	for _, unit := range other.Units {
 		f.addUnit(unit)
 	}

@@ -20,6 +20,8 @@ type Summary struct {
 	Replies int `json:"replies"`
 	// Edited counts the replies that are left out because the question was another then.
 	Edited int `json:"edited,omitempty"`
+	// Awaited says that a reply of that time was still being made or agreed.
+	Awaited bool `json:"awaited,omitempty"`
 	// Silences has the first maxSilences times in which a reply was overdue.
 	Silences []Stretch `json:"silences,omitempty"`
 	// Groups has one with no value if the question has none.
@@ -81,7 +83,7 @@ func (f *Fold) Summary(s *Subject, recordsMissing bool, present *Present) (*Summ
 	}
 	silences := f.silences(s)
 	sum := &Summary{
-		Query: s.Query, Stretch: Stretch{s.FromMs, s.UntilMs}, Replies: f.Replies, Edited: f.Edited,
+		Query: s.Query, Stretch: Stretch{s.FromMs, s.UntilMs}, Replies: f.Replies, Edited: f.Edited, Awaited: f.Awaited,
 		Silences: silences[:min(len(silences), maxSilences)], Groups: []Group{},
 	}
 	if len(f.Units) == 1 {
@@ -96,7 +98,7 @@ func (f *Fold) Summary(s *Subject, recordsMissing bool, present *Present) (*Summ
 	}
 	for _, value := range slices.Sorted(maps.Keys(all)) {
 		series := all[value]
-		complete := !recordsMissing && len(silences) == 0 && f.Edited == 0 && series.Replies == f.Replies && f.Replies > 0
+		complete := !recordsMissing && !f.Awaited && len(silences) == 0 && f.Edited == 0 && series.Replies == f.Replies && f.Replies > 0
 		g := series.extremes(complete)
 		if g.Value = value; present.Decision || series.Yes+series.No > 0 {
 			g.Ever = series.ever(complete)

@@ -61,6 +61,9 @@ func summaryText(s *summary.Summary) string {
 	if s.Edited > 0 {
 		fmt.Fprintf(&text, "The question has been edited, so %d other replies are left out.\n", s.Edited)
 	}
+	if s.Awaited {
+		text.WriteString("A reply of that time is still on its way. Ask again in a moment.\n")
+	}
 	const mostSilences = 3
 	for _, silence := range s.Silences[:min(len(s.Silences), mostSilences)] {
 		fmt.Fprintf(&text, "There is no reply from %s to %s.\n", cli.DateText(silence.FromMs), cli.DateText(silence.UntilMs))
