@@ -129,10 +129,35 @@ interface Explained {
   timeoutMs: number;
 }
 
+interface Partition {
+  partition: number;
+  sensors: number;
+  stations: number;
+  servers: number[];
+  ready: number[];
+}
+
+interface Move {
+  /** Zero while it is under way. */
+  at_ms: number;
+  partition: number;
+  from: number[];
+  to: number[];
+  rebuilt: boolean;
+}
+
+interface Healing {
+  enabled: boolean;
+  hold?: { until_ms: number; by: string; reason: string };
+  absent: { server: number; partitions: number; returns_in_ms: number }[];
+  moving: Move[];
+  moves: Move[];
+}
+
 interface Field {
   stations: number;
   stations_synced: number;
-  partitions?: { partition: number; sensors: number; stations: number; servers: number[]; ready: number[] }[];
+  partitions?: Partition[];
   unreachable: number;
   unreachable_sensors?: { sensor: string; station: string; silent_ms: number }[];
   out_of_range: number;
@@ -159,6 +184,7 @@ interface Status {
   out_of_service: number;
   servers?: { server: number; address: string; role: string; reachable: boolean; lag: number; disk_fault?: string; centre?: string; http?: string }[];
   field?: Field;
+  healing?: Healing;
 }
 
 interface Catalog {

@@ -1,6 +1,7 @@
 // Servers, stations, and field cost against streaming.
 import { find, findAs, setText, showFigures } from "./dom.js";
 import { counted, duration, number, someOf } from "./format.js";
+import { showHealing } from "./healing.js";
 import { Plot, WINDOW_MS } from "./plot.js";
 import { showTable } from "./table.js";
 
@@ -19,7 +20,7 @@ export function showCluster(status) {
   showConnection(status);
   showCost(status);
   showStations(status?.field);
-  showPartitions(status?.field);
+  showHealing(status);
   showTable("#servers table", ["Server", "Peer address", "Role", "State", "Entries behind"], status?.servers ?? [],
     ({ server, address, role, reachable, lag, disk_fault, centre }) => [
       server === status?.server ? `${server} (this page)` : `${server}`, centre ? `${address} in ${centre}` : address, role,
@@ -91,16 +92,6 @@ function showStations(field) {
   }
   showTable("#stations table", ["Station", "Silent for", "Unreachable sensors"], [...stations],
     ([station, { ids, silentMs }]) => [`✕ ${station}`, duration(silentMs), someOf(ids)], () => true);
-}
-
-/** @param {Field | undefined} field */
-function showPartitions(field) {
-  find("#partitions").hidden = !field?.partitions;
-  showTable("#partitions table", ["Partition", "Sensors", "Stations", "Servers", "Ready on"], field?.partitions ?? [],
-    ({ partition, sensors, stations, servers, ready }) => [
-      `${partition}`, number(sensors), number(stations), servers.join(", "), ready.join(", ") || "✕ none: its sensors stand at their limits",
-    ],
-    ({ servers, ready }) => ready.length === 0 || ready.length < servers.length);
 }
 
 export function drawCost() {

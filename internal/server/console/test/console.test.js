@@ -269,6 +269,29 @@ async function sensorsOf(query) {
   return /** @type {Explanation[]} */ ((await (await page.request.post(`${home}/v1/query`, { data })).json()).explain);
 }
 
+test("a hold of healing shows on every view until it ends", async () => {
+  assert.ok((await page.request.put(`${home}/v1/healing/hold`, { data: { for_ms: 600_000, reason: "<b>new disk</b>" } })).ok());
+  await page.click("header >> text=Healing is held");
+  await shows("#partitions", /Healing is held until \d.*: <b>new disk<\/b>/);
+  assert.ok((await page.request.delete(`${home}/v1/healing/hold`)).ok());
+  await page.locator("#healing-brief").waitFor({ state: "hidden" });
+  assert.ok(await page.isHidden("#partitions"));
+});
+
+test("lost partitions, absent servers and moves are shown, with the latest move first", async () => {
+  const move = { partition: 1, from: [1, 2, 3], to: [1, 3, 4], rebuilt: false, at_ms: Date.now() };
+  await doctor("v1/status", ({ field }) => ({
+    field: { ...field, partitions: [{ partition: 2, sensors: 9, stations: 1, servers: [1, 4, 5], ready: [] }] },
+    healing: {
+      enabled: true, moves: [move], moving: [{ ...move, partition: 2, to: [], rebuilt: true, at_ms: 0 }],
+      absent: [{ server: 2, partitions: 1, returns_in_ms: 0 }, { server: 3, partitions: 0, returns_in_ms: 540_000 }],
+    },
+  }));
+  await page.click("header >> text=✕ 1 partition lost · ◐ 1 partition moving");
+  await shows("#partitions", /Server 2 is absent. It has 1 partition yet to move.Server 3 is back.* in 9 min.*stand at their limits/);
+  await shows("#moves", /–rebuilt from the field◐ not yet.*1, 3, 4copied\d/);
+});
+
 test("rankings put the worst blockers first, tell of gaps, and go with the server", async () => {
   const sensors = [{ name: "once", refusals: 1, alone: 1 }, { name: "together", refusals: 1500 }];
   await doctor("v1/refusals", () => ({ sensors, stations: [{ name: "north", refusals: 1500 }], kept_from_ms: Date.now() - 60_000 }));
