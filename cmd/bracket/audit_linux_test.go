@@ -122,7 +122,7 @@ func TestAuditTrailOutlivesTheLeader(t *testing.T) {
 		}
 	}
 	for _, server := range []int{second, third} {
-		expect("a survivor", summaries(t, s.run(s.admin, server, "audit", "--json", "--since", "1h")), 0, 1, 2, 3, 4, 5)
+		expect("a survivor", summaries(t, s.run(s.admin, server, "audit", "--json", "--since", "7d")), 0, 1, 2, 3, 4, 5)
 	}
 	expect("--by", summaries(t, s.run(s.admin, third, "audit", "--json", "--by", "op9")), 2, 4)
 	expect("--sensor", summaries(t, s.run(s.admin, third, "audit", "--json", "--sensor", "t2"))[1:], 3)

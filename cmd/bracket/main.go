@@ -51,6 +51,7 @@ func newParser(ctx context.Context, args ...string) *kong.Kong {
 		grammar = &askingCommands{}
 	}
 	return kong.Must(grammar, append(cli.Paths(),
+		cli.Durations(),
 		kong.Name("bracket"),
 		kong.Description("Bounded answers, on time, over sensors that are costly to contact."),
 		kong.Vars{"version": version()},

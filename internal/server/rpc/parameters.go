@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"halden.example/bracket/internal/model/clock"
 )
 
 // Parameters maps the name of each URL parameter to where its value goes.
@@ -51,7 +53,7 @@ func parseInto(target any, text string) (err error) {
 	case *int64:
 		*target, err = strconv.ParseInt(asInteger(text), 10, 64)
 	case *time.Duration:
-		*target, err = time.ParseDuration(text)
+		*target, err = clock.ParseDuration(text)
 	default:
 		err = target.(encoding.TextUnmarshaler).UnmarshalText([]byte(text))
 	}
