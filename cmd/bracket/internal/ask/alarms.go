@@ -31,26 +31,58 @@ func (c *questionShowCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return cli.PrintJSON(s)
 	}
-	fmt.Printf("%s: %s\n", s.Name, s.Query)
+	fmt.Print(describeAlarms(&s))
+	return nil
+}
+
+func describeAlarms(s *api.StandingStatus) string {
+	text := cli.TerminalSafe(s.Name+": "+s.Query) + "\n"
 	if settings := alarmSettings(&s.Standing); settings != nil {
-		fmt.Println(strings.Join(settings, ", "))
+		text += strings.Join(settings, ", ") + "\n"
 	}
 	if s.Reply == nil {
-		fmt.Printf("There is no reply: %s.\n", s.Problem)
+		return text + "There is no reply: " + cli.TerminalSafe(s.Problem) + ".\n" + alarmTable(s, "")
 	}
-	bounds, rows := standing.Bounds(&s), make([][]any, len(s.Parts))
-	for i, part := range s.Parts {
-		latest, hold := "", ""
+	unit := s.Reply.Unit
+	if s.Each {
+		unit = "" // The reply's is that of the count.
+	}
+	text += alarmTable(s, unit)
+	if s.Reply.Status != api.Answer {
+		text += fmt.Sprintf("\nThe latest reply was refused, because %s.\n", refusalMeanings[s.Reply.Reason]) + sensorNames("OUT OF RANGE", s.Reply.OutOfRange) + blockerTable(s.Reply)
+	}
+	return text
+}
+
+func alarmTable(s *api.StandingStatus, unit string) string {
+	bounds, rows := standing.Bounds(s), make([]int, len(s.Parts))
+	for i := range rows {
+		rows[i] = i
+	}
+	natural := naturalOrder()
+	slices.SortStableFunc(rows, func(i, j int) int {
+		a, b := s.Parts[i], s.Parts[j]
+		return cmp.Or(cmp.Compare(calmness(a), calmness(b)), natural(a.Name(), b.Name()))
+	})
+	return cli.Table("", "ALARM\tSTATE\tLATEST\tRAISED\tHOLD\tACKNOWLEDGED", cli.RowsOf(rows, len(rows), func(i int) []any {
+		part, latest, raised, hold := s.Parts[i], "", "", ""
 		if b := bounds[i]; !math.IsInf(b.High-b.Low, 0) {
-			latest = strings.TrimSpace(intervalText(b.Low, b.High, ""))
+			latest = intervalText(b.Low, b.High, unit)
 		}
 		if part.Hold != 0 {
 			hold = fmt.Sprint(part.Hold)
 		}
-		rows[i] = []any{partName(part), stateText(part.State), latest, hold, acknowledgedText(part.Acknowledged)}
-	}
-	cli.PrintTable("ALARM\tSTATE\tLATEST\tHOLD\tACKNOWLEDGED", cli.RowsOf(rows, len(rows), func(row []any) []any { return row }))
-	return nil
+		if part.RaisedAtMs != 0 && !part.Cleared {
+			raised = time.UnixMilli(part.RaisedAtMs).Format(time.DateTime)
+		}
+		return []any{partName(part), stateText(part.State), latest, raised, hold, acknowledgedText(part.Acknowledged)}
+	}))
+}
+
+// calmness is least for the parts that most need an operator.
+func calmness(part api.Part) int {
+	on := part.Hold != 0
+	return slices.Index([]bool{on && part.Acknowledged == nil, on, part.State == api.StateUnknown, part.State == api.StatePending, true}, true)
 }
 
 func alarmSettings(q *api.Standing) (settings []string) {

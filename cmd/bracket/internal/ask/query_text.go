@@ -168,10 +168,14 @@ func groupTally(groups []api.Group) string {
 	return " (" + strings.Join(counts, "; ") + ")"
 }
 
-// inNaturalOrder has 9 before 10.
+// naturalOrder has 9 before 10.
+func naturalOrder() func(a, b string) int {
+	return collate.New(language.Und, collate.Numeric).CompareString
+}
+
 func inNaturalOrder(groups []api.Group) []api.Group {
-	order := collate.New(language.Und, collate.Numeric)
-	return slices.SortedStableFunc(slices.Values(groups), func(a, b api.Group) int { return order.CompareString(a.Value, b.Value) })
+	natural := naturalOrder()
+	return slices.SortedStableFunc(slices.Values(groups), func(a, b api.Group) int { return natural(a.Value, b.Value) })
 }
 
 func firstFew(names []string) string {
