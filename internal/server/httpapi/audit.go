@@ -54,12 +54,15 @@ func readTrailSearch(rawQuery string, now time.Time) (s trail.Search, err error)
 	since := time.Duration(forever)
 	s.Limit = usualEntries
 	switch err := (rpc.Parameters{
-		"since": &since, "from_ms": &s.FromMs, "by": &s.By, "sensor": &s.Sensor, "after": &s.After, "limit": &s.Limit, "entry": &s.Entry, "from_change": &s.FromChange,
+		"since": &since, "from_ms": &s.FromMs, "by": &s.By, "sensor": &s.Sensor, "question": &s.Question,
+		"after": &s.After, "limit": &s.Limit, "entry": &s.Entry, "from_change": &s.FromChange,
 	}).Read(rawQuery); {
 	case err != nil:
 		return s, err
 	case since <= 0:
 		return s, rpc.Mistake("bad_parameter", "since must be a time back from now, such as 24h, not %v", since)
+	case s.Sensor != "" && s.Question != "":
+		return s, rpc.Mistake("bad_parameter", "a change is to a sensor or to a question, so give only one of them")
 	case s.Limit < 1 || s.Limit > trail.MaxEntries:
 		return s, rpc.Mistake("bad_parameter", "limit must be from 1 to %d, not %d", trail.MaxEntries, s.Limit)
 	case s.FromChange < 0 || s.FromChange > 0 && s.Entry == 0:

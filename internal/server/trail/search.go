@@ -38,10 +38,10 @@ type Result struct {
 
 // Search says which entries are wanted. A zero field leaves none out.
 type Search struct {
-	FromMs     int64
-	By, Sensor string
-	After      ID
-	Limit      int
+	FromMs               int64
+	By, Sensor, Question string
+	After                ID
+	Limit                int
 	// Entry asks for that one alone, from its change with the number FromChange.
 	Entry      ID
 	FromChange int
@@ -125,7 +125,7 @@ func (s *Search) show(r *Record, list *List, most int, result *Result) (int, err
 	take := func(changes []Change, first int) {
 		for i, c := range changes {
 			switch {
-			case first+i < s.FromChange, s.Sensor != "" && (c.Kind != Sensor || c.Name != s.Sensor), s.Shows != nil && !s.Shows(c.Kind, c.Name):
+			case first+i < s.FromChange, !s.wants(&c):
 			case len(e.Changes) == most:
 				e.NextChange = first + i
 				return
@@ -139,7 +139,7 @@ func (s *Search) show(r *Record, list *List, most int, result *Result) (int, err
 		first := 0
 		for _, p := range list.Pieces {
 			if e.NextChange == 0 && first+p.Count > s.FromChange {
-				changes, err := p.changes(s.Sensor)
+				changes, err := p.changes(cmp.Or(s.Sensor, s.Question))
 				if err = cmp.Or(err, s.Pause()); err != nil {
 					return 0, err
 				}
@@ -149,17 +149,22 @@ func (s *Search) show(r *Record, list *List, most int, result *Result) (int, err
 		}
 	}
 	// What is unlisted is nearly always sensors, so it may be of those that the caller may see.
-	mayConcern := e.Unlisted > 0 && (s.Shows == nil || s.Sensor == "" || s.Shows(Sensor, s.Sensor))
-	if len(e.Changes) > 0 || mayConcern || s.Sensor == "" && s.Shows == nil {
+	mayConcern := e.Unlisted > 0 && s.Question == "" && (s.Shows == nil || s.Sensor == "" || s.Shows(Sensor, s.Sensor))
+	if len(e.Changes) > 0 || mayConcern || s.Sensor == "" && s.Question == "" && s.Shows == nil {
 		result.Entries = append(result.Entries, e)
 	}
 	return len(e.Changes), nil
 }
 
-// changes may return none if it is given a sensor that the piece does not name.
-func (p *Piece) changes(sensor string) ([]Change, error) {
+func (s *Search) wants(c *Change) bool {
+	return (s.Sensor == "" || c.Kind == Sensor && c.Name == s.Sensor) && (s.Question == "" || c.Kind == Question && c.Name == s.Question) &&
+		(s.Shows == nil || s.Shows(c.Kind, c.Name))
+}
+
+// changes may return none if it is given a name that the piece lacks.
+func (p *Piece) changes(name string) ([]Change, error) {
 	plain, err := decompressor.DecodeAll(p.Names, nil)
-	if err != nil || sensor != "" && !bytes.Contains(plain, msgp.AppendString(nil, sensor)) {
+	if err != nil || name != "" && !bytes.Contains(plain, msgp.AppendString(nil, name)) {
 		return nil, err
 	}
 	n := p.Count

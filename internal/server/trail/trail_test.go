@@ -86,6 +86,19 @@ func TestSearchesAgreeWithAPlainList(t *testing.T) {
 	}
 }
 
+func TestAQuestionIsFoundApartFromASensorOfItsName(t *testing.T) {
+	var small, large Draft
+	small.Set(Question, "s1", "query", "", "max(oil) > 95")
+	for i := range 2 * pieceChanges {
+		large.Set(Question, fmt.Sprint("s", 2*pieceChanges-i), "query", "", "max(oil) > 99")
+	}
+	kept := Trail{}.with(edit(1, "admin", 0, 3)).with(small.Finish(Head{ID: 2})).with(edit(3, "admin", 0, 0)).with(large.Finish(Head{ID: 4}))
+	got := kept.all(Search{Limit: 10, Question: "s1"})
+	if !slices.Equal(idsOf(got), []ID{2, 4}) || len(got[1].Changes) != 1 {
+		t.Errorf("it found %+v", got)
+	}
+}
+
 // noise has changes that cannot be compressed.
 func noise(id ID, by string, sensors int) *Addition {
 	var d Draft

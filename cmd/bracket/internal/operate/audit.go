@@ -24,12 +24,13 @@ import (
 const followEvery = time.Second
 
 type auditCommand struct {
-	Since  *time.Duration `placeholder:"24h" xor:"since" help:"Look no further back than this. The default is all that is kept."`
-	By     string         `placeholder:"NAME" xor:"by" help:"Only the changes that this token made."`
-	Sensor string         `placeholder:"ID" help:"Only the changes to this sensor."`
-	Entry  trail.ID       `placeholder:"ID" xor:"since,by,follow" help:"Show this one entry, with all its changes."`
-	Follow bool           `xor:"follow" help:"Go on showing new entries, until Ctrl-C."`
-	JSON   bool           `name:"json" help:"Print JSON. With --follow, each line is one object with the next entries."`
+	Since    *time.Duration `placeholder:"24h" xor:"since" help:"Look no further back than this. The default is all that is kept."`
+	By       string         `placeholder:"NAME" xor:"by" help:"Only the changes that this token made."`
+	Sensor   string         `placeholder:"ID" xor:"subject" help:"Only the changes to this sensor."`
+	Question string         `placeholder:"NAME" xor:"subject" help:"Only the changes to this standing question, and its acknowledgements."`
+	Entry    trail.ID       `placeholder:"ID" xor:"since,by,follow" help:"Show this one entry, with all its changes."`
+	Follow   bool           `xor:"follow" help:"Go on showing new entries, until Ctrl-C."`
+	JSON     bool           `name:"json" help:"Print JSON. With --follow, each line is one object with the next entries."`
 	cli.ConnectionFlags
 }
 
@@ -81,7 +82,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	r := &trailReader{call: cluster.Call, search: url.Values{"by": {c.By}, "sensor": {c.Sensor}}}
+	r := &trailReader{call: cluster.Call, search: url.Values{"by": {c.By}, "sensor": {c.Sensor}, "question": {c.Question}}}
 	var fromMs int64
 	if c.Since != nil {
 		if *c.Since <= 0 {
