@@ -76,7 +76,10 @@ func (g *GroupNumbers) cells() (all []inventory.GroupNumber, _ error) {
 }
 
 func (a *Admin) patchGroups(ctx context.Context, call *rpc.Call) (any, error) {
-	wanted, err := sheet.ReadGroups(bytes.NewReader(call.Body))
+	wanted, err := sheet.ReadGroups(bytes.NewReader(call.Body), func(name string) bool {
+		_, err := query.ValuesOf(a.Registry.State().Site, name)
+		return err == nil
+	})
 	if err == nil && len(wanted) == 0 {
 		err = errors.New("the file has a header and no groups")
 	}

@@ -23,7 +23,7 @@ import (
 
 type groupCommand struct {
 	Set    groupSetCommand    `cmd:"" help:"Give a group numbers of its own, such as a feeder's capacity."`
-	Patch  groupPatchCommand  `cmd:"" help:"Set many groups' numbers from a CSV file, in one step. Its first column is the label, and an empty cell removes a number."`
+	Patch  groupPatchCommand  `cmd:"" help:"Set many groups' numbers from a CSV file, in one step. One column is the label, and an empty cell removes a number."`
 	Remove groupRemoveCommand `cmd:"" help:"Remove some or all of a group's numbers."`
 	List   groupListCommand   `cmd:"" help:"List the groups' numbers."`
 	Export groupExportCommand `cmd:"" help:"Print the numbers of one label's groups as CSV."`

@@ -40,12 +40,17 @@ func ReadNumber(name, text string) (*float64, error) {
 	return &v, cmp.Or(err, numbers.settle())
 }
 
-// ReadGroups takes CSV whose first column is a label, and whose others are numbers. An empty cell gives an empty number.
-func ReadGroups(r io.Reader) (all []inventory.GroupNumber, err error) {
+// ReadGroups takes CSV in which one column is a label, and the others are numbers. An empty cell gives an empty number.
+func ReadGroups(r io.Reader, isLabel func(name string) bool) (all []inventory.GroupNumber, err error) {
 	in := Text(r)
-	h, label, names, err := readGroupHeader(in)
+	h, place, err := findGroupHeader(in, isLabel)
 	if err != nil {
 		return nil, err
+	}
+	label := h.columns[place].name
+	names, err := groupNumberNames(slices.Delete(slices.Clone(h.columns), place, place+1))
+	if err != nil {
+		return nil, atLine(h.line, err)
 	}
 	var numbers numberReader
 	lines := map[string]int{}
@@ -64,10 +69,12 @@ func ReadGroups(r io.Reader) (all []inventory.GroupNumber, err error) {
 		}
 		line, _ := rows.FieldPos(0)
 		numbers.line = h.line + line
-		group := inventory.Group{Label: label, Value: unguard(Tidy(cells[0]))}
+		if len(cells) < h.width() || len(cells) > h.width()+h.spare || !isBlank(cells[h.width():]) {
+			return nil, atLine(numbers.line, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator", h.width(), len(cells)))
+		}
+		group := inventory.Group{Label: label, Value: unguard(Tidy(cells[place]))}
+		cells = slices.Delete(cells, place, place+1)
 		switch {
-		case len(cells) <= len(names) || len(cells) > len(h.columns) || !isBlank(cells[1+len(names):]):
-			err = fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator", 1+len(names), len(cells))
 		case group.Value == "":
 			err = fmt.Errorf("%s is empty", label)
 		case lines[group.Value] != 0:
@@ -78,7 +85,7 @@ func ReadGroups(r io.Reader) (all []inventory.GroupNumber, err error) {
 		lines[group.Value] = numbers.line
 		for i := 0; i < len(names) && err == nil; i++ {
 			number := inventory.GroupNumber{Group: group, Name: names[i]}
-			number.Cell, err = numbers.readCell(names[i], Tidy(cells[1+i]))
+			number.Cell, err = numbers.readCell(names[i], Tidy(cells[i]))
 			all = append(all, number)
 		}
 		if err != nil {
@@ -98,42 +105,39 @@ func (r *numberReader) readCell(name, cell string) (string, error) {
 	return inventory.NumberCell(name, v)
 }
 
-func readGroupHeader(in *bufio.Reader) (h header, label string, names []string, _ error) {
-	for line := 1; h.line == 0; line++ {
-		text, err := in.ReadSlice('\n')
-		if strings.HasPrefix(string(text), zipSignature) {
-			return h, "", nil, errSpreadsheet
-		}
-		if strings.Trim(string(text), ",;\t\r\n ") == "" && err == nil {
-			continue
-		}
+// findGroupHeader passes over any titles, and returns the place of the first label in the header.
+func findGroupHeader(in *bufio.Reader, isLabel func(name string) bool) (header, int, error) {
+	if start, _ := in.Peek(len(zipSignature)); string(start) == zipSignature {
+		return header{}, 0, errSpreadsheet
+	}
+	for line := 1; line <= maxTitleLines; line++ {
+		text, _ := in.ReadSlice('\n')
 		for _, separator := range ",;\t" {
-			if split := splitHeader(string(text), line, separator); len(split.columns) >= len(h.columns) {
-				h = split
+			h := splitHeader(string(text), line, separator)
+			h.dropSpare()
+			if h.width() > inventory.MaxLabels {
+				return h, 0, atLine(line, fmt.Errorf("the header has %d columns; the most is %d", h.width(), inventory.MaxLabels))
+			}
+			if place := slices.IndexFunc(h.columns, func(c heading) bool { return isLabel(c.name) }); place >= 0 && h.width() > 1 {
+				return h, place, nil
 			}
 		}
 	}
-	headings := slices.Clone(h.columns)
-	for len(headings) > 0 && headings[len(headings)-1].name == "" {
-		headings = headings[:len(headings)-1]
-	}
-	if len(headings) < 2 || headings[0].name == "" {
-		return h, "", nil, errors.New("the first line must name a label and then its groups' numbers, as in feeder,capacity")
-	}
-	if len(headings) > inventory.MaxLabels {
-		return h, "", nil, fmt.Errorf("the header has %d columns; the most is %d", len(headings), inventory.MaxLabels)
-	}
-	for _, c := range headings[1:] {
+	return header{}, 0, errors.New("no header row: a line must name a label of the inventory and its groups' numbers, as in feeder,capacity")
+}
+
+func groupNumberNames(headings []heading) (names []string, _ error) {
+	for _, c := range headings {
 		name, err := GroupNumberName(c.name)
-		if err == nil && slices.Contains(names, name) {
-			err = fmt.Errorf("there are two columns named %s", name)
-		}
 		if err != nil {
-			return h, "", nil, atLine(h.line, err)
+			return nil, err
+		}
+		if slices.Contains(names, name) {
+			return nil, fmt.Errorf("there are two columns named %s", name)
 		}
 		names = append(names, name)
 	}
-	return h, headings[0].name, names, nil
+	return names, nil
 }
 
 // WriteGroups writes what ReadGroups takes. The numbers must be of one label.

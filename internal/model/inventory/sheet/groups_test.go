@@ -10,15 +10,18 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
+func isFeeder(name string) bool { return name == "feeder" }
+
 func TestGroupsAreReadAsPeopleSaveThem(t *testing.T) {
 	const want = "[{feeder=17 capacity 4500.5} {feeder=17 trip } {feeder=007 capacity 0} {feeder=007 trip -3}]"
 	for _, file := range []string{
 		"feeder,capacity,trip\n17,4500.5,\n007,0,-3",
 		"\ufeffFeeder;number:Capacity;Trip;;\r\n17 ;4.500,5;;;\r\n;;;;\r\n'007;0;−3;;\r\n",
 		"\n\nfeeder\tcapacity\ttrip\r17\t4 500.5\t\r007\t0\t-3\r",
+		"sep=;\nRatings for 2027;;\nMade by;Ana\n\ncapacity;feeder;trip\n4500,5;17;\n0;007;-3\n",
 	} {
 		var got []string
-		for _, n := range testtool.MustGet(ReadGroups(strings.NewReader(file))) {
+		for _, n := range testtool.MustGet(ReadGroups(strings.NewReader(file), isFeeder)) {
 			got = append(got, fmt.Sprintf("{%v %s %s}", n.Group, n.Name, n.Cell))
 		}
 		if fmt.Sprint(got) != want {
@@ -31,7 +34,8 @@ func TestMistakenFileOfGroupsNamesItsCause(t *testing.T) {
 	for file, want := range map[string]string{
 		"":                                   "must name a label",
 		"feeder\n17\n":                       "must name a label",
-		"17,4500\n18,4000\n":                 `no query could name a number "4500"`,
+		"17,4500\n18,4000\n":                 "must name a label",
+		"feeder,4500\n":                      `no query could name a number "4500"`,
 		"feeder,capacity,Capacity\n":         "two columns",
 		"feeder,capacity\n17,4,500\n":        "line 2: the header has 2 columns but this row has 3",
 		"feeder,capacity\n17\n":              "this row has 1",
@@ -42,7 +46,7 @@ func TestMistakenFileOfGroupsNamesItsCause(t *testing.T) {
 		"feeder,capacity\n17,1\n8,1\n17,2\n": "is on line 2 too",
 		zipSignature + "\n":                  "spreadsheet",
 	} {
-		if _, err := ReadGroups(strings.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ReadGroups(strings.NewReader(file), isFeeder); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", file, err)
 		}
 	}
@@ -55,7 +59,7 @@ func TestWrittenGroupsReadBack(t *testing.T) {
 	}
 	var file strings.Builder
 	testtool.Must(t, WriteGroups(&file, "feeder", numbers))
-	got := inventory.Groups{}.With(testtool.MustGet(ReadGroups(strings.NewReader(file.String()))))
+	got := inventory.Groups{}.With(testtool.MustGet(ReadGroups(strings.NewReader(file.String()), isFeeder)))
 	if !slices.Equal(got, inventory.Groups{}.With(numbers)) || strings.Contains(file.String(), "\n=") {
 		t.Errorf("%s gives %+v", &file, got)
 	}

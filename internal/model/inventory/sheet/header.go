@@ -77,9 +77,7 @@ func findHeader(in *bufio.Reader, required []*inventory.Field) (header, error) {
 			h := splitHeader(string(text), line, separator)
 			if len(h.missing(required)) == 0 {
 				err := h.takeStamp()
-				for h.columns[len(h.columns)-1].name == "" {
-					h.columns, h.spare = h.columns[:len(h.columns)-1], h.spare+1
-				}
+				h.dropSpare()
 				return h, err
 			}
 			if len(h.missing(required)) < len(closest.missing(required)) {
@@ -110,6 +108,12 @@ func splitHeader(text string, line int, separator rune) header {
 		h.columns = append(h.columns, readHeading(text))
 	}
 	return h
+}
+
+func (h *header) dropSpare() {
+	for len(h.columns) > 0 && h.columns[len(h.columns)-1].name == "" {
+		h.columns, h.spare = h.columns[:len(h.columns)-1], h.spare+1
+	}
 }
 
 func (h header) missing(required []*inventory.Field) []string {
