@@ -126,6 +126,7 @@ func TestAMistakenAlarmIsRefusedAndChangesNothing(t *testing.T) {
 	for fields, want := range map[string]string{
 		`"query": "sum(load) > 8", "clear_margin": -1`:                      "not be negative",
 		`"query": "sum(load) > 8", "clear_margin": 9`:                       "cannot reach",
+		`"query": "count(load > 8)", "each": true`:                          "each needs a decision",
 		`"query": "count(load > 8) > 0", "clear_margin": 2`:                 "unless the question has each",
 		`"query": "count(load > 8) > 0", "clear_margin": 9, "each": true`:   "could never end",
 		`"query": "max(load) > 8", "each": true`:                            "whether any sensor",

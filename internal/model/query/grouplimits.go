@@ -82,7 +82,7 @@ func (c *Catalog) findGroupLimits(q *Question, st *statement, m *meter) error {
 		return err
 	}
 	n, err := c.number(name, lacking, false, m)
-	if bad, ok := errors.AsType[*api.Error](err); ok && bad.Code == CodeMissingNumber {
+	if bad, ok := errors.AsType[*api.Error](err); ok && bad.Code == CodeMissingNumber && owner != nil {
 		return cmp.Or(c.blameGroup(name, lacking, owner), err)
 	}
 	for set := 0; set < len(q.Sets) && err == nil; set++ {
@@ -112,11 +112,14 @@ func (c *Catalog) groupOf(s *Set, owner *inventory.SiteColumn) inventory.Group {
 // blameGroup names one that lacks a number which its sensors lack too, where others of its label have it.
 func (c *Catalog) blameGroup(name string, lacking []*Set, owner *inventory.SiteColumn) error {
 	for _, s := range lacking {
-		if group := c.groupOf(s, owner); group.Value != "" {
-			if _, err := c.number(name, []*Set{s}, false, &meter{pause: neverPause}); err != nil {
-				return mistake(CodeMissingNumber, "%s %.80q has no %.80s; an administrator can give it one with `bracket group set`", group.Label, group.Value, name)
-			}
+		if _, err := c.number(name, []*Set{s}, false, &meter{pause: neverPause}); err == nil {
+			continue
 		}
+		group := c.groupOf(s, owner)
+		if group.Value == "" {
+			return mistake(CodeMissingNumber, `sensor %q has no %s, and so no %.80s; give it one, or leave such sensors out with {%[2]s!=""}`, c.inventory.ID(s.Members[0]), group.Label, name)
+		}
+		return mistake(CodeMissingNumber, "%s %.80q has no %.80s; an administrator can give it one with `bracket group set`", group.Label, group.Value, name)
 	}
 	return nil
 }

@@ -78,6 +78,8 @@ func checkFields(r *api.Request, q *Question) error {
 // CheckTimes vets a request's deadline, and how much of it has gone.
 func CheckTimes(r *api.Request) error {
 	switch {
+	case r.DeadlineMs == 0:
+		return mistake(CodeBadDeadline, "deadline_ms is required: the time allowed for a reply, from %d to %d", api.MinDeadlineMs, api.MaxDeadlineMs)
 	case r.DeadlineMs < api.MinDeadlineMs || r.DeadlineMs > api.MaxDeadlineMs:
 		return mistake(CodeBadDeadline, "deadline_ms must be from %d to %d, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, r.DeadlineMs)
 	case r.SpentMs < 0 || r.SpentMs > r.DeadlineMs:

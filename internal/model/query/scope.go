@@ -1,6 +1,7 @@
 package query
 
 import (
+	"strings"
 	"unicode/utf8"
 
 	"halden.example/bracket/internal/base/contain"
@@ -17,6 +18,9 @@ func ParseScope(text string) (_ Scope, err error) {
 		return Scope{}, mistake(CodeMalformed, "a selector must be UTF-8, of at most %d bytes", maxTextBytes)
 	}
 	p := &parser{scanner: scanner{text: text}}
+	if !strings.Contains(text, "{") {
+		return Scope{}, mistake(CodeMalformed, `a selector goes in braces, as in {id="m1"} or {feeder="17"}`)
+	}
 	p.require("{")
 	if p.readMatchers(); len(p.matchers) == 0 {
 		p.failAt(0, `a selector needs a condition, as in {region="north"}`)

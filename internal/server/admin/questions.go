@@ -3,10 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/standing"
@@ -59,7 +61,11 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 
 func (a *Admin) checkStanding(wanted *api.Standing) error {
 	question, err := a.host.Check(wanted.Request)
+	bad, _ := errors.AsType[*api.Error](err)
 	switch {
+	case wanted.Each && bad != nil && bad.Code == query.CodeBadAccuracy: // It more likely lacks its limit.
+		_, notADecision := query.Passing(wanted.Query, 0)
+		return rpc.Mistake(bad.Code, "%v", cmp.Or(notADecision, err))
 	case err != nil:
 		return err
 	case wanted.ForMs != 0 && question.Decision == nil:

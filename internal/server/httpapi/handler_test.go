@@ -215,6 +215,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{ask, `[1]`, 400, "bad_json", "object"},
 		{ask, goodQuery + `{}`, 400, "bad_json", "goes on"},
 		{ask, `{"deadline":200}`, 400, "unknown_field", "deadline_ms"},
+		{ask, `{"query":"sum(load)","accuracy":1}`, 400, "bad_deadline", "deadline_ms is required"},
 		{ask, `{"deadline_ms":"200"}`, 400, "wrong_type", "deadline_ms must be a whole number"},
 		{ask, `{"accuracy":1e999}`, 400, "bad_accuracy", "finite"},
 		{ask, `{"query":"sum(lod)","accuracy":1,"deadline_ms":200}`, 400, "unknown_quantity", "lod"},

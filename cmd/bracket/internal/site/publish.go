@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -113,7 +114,7 @@ func (c *publishCommand) print(follower *publish.Follower, rows []publish.Row) {
 	cli.PrintTable("QUESTION\tGROUP\tUNIT_ID\tREGISTERS\tSTATE\tVALUE", cli.RowsOf(rows, len(rows), func(row publish.Row) []any {
 		reading, _ := follower.Read(row.Point)
 		low, high := reading.Floats()
-		unit, registers, value := "-", "-", fmt.Sprintf("%v to %v %s", low, high, reading.Unit)
+		unit, registers, value := "-", "-", floatText(low)+" to "+floatText(high)+" "+reading.Unit
 		if c.outlet != nil {
 			unit, registers = fmt.Sprint(row.Unit), fmt.Sprint(row.Address, "-", row.Address+board.BlockSize-1)
 		}
@@ -123,6 +124,8 @@ func (c *publishCommand) print(follower *publish.Follower, rows []publish.Row) {
 		return []any{row.Question, row.Group, unit, registers, reading.State, value}
 	}))
 }
+
+func floatText(v float32) string { return strconv.FormatFloat(float64(v), 'f', -1, 32) }
 
 // tokenReader calls the site with the token that its file now holds, or with the site's own if it has no file.
 type tokenReader struct {

@@ -101,9 +101,11 @@ func (r *numberReader) doubt(assumed int, column, cell string, decimal, thousand
 	}
 	r.doubtedLine = r.line
 	if r.doubts[assumed] == nil {
-		r.doubts[assumed] = atLine(r.line, fmt.Errorf("%s is %q, which could mean %v or %v; write %s0 or %v. "+
-			"If the file is an old export whose numbers are all decimals, that one zero is enough for them all",
-			column, cell, decimal, thousands, cell, thousands))
+		advice := ""
+		if r.line > 0 {
+			advice = ". If the file is an old export whose numbers are all decimals, that one zero is enough for them all"
+		}
+		r.doubts[assumed] = atLine(r.line, fmt.Errorf("%s is %q, which could mean %v or %v; write %s0 or %v%s", column, cell, decimal, thousands, cell, thousands, advice))
 	}
 }
 
