@@ -60,6 +60,10 @@ const PromptAcksHeader = "Bracket-Prompt-Acks"
 // It holds a true refusal, for the caller to use if the reply does not come in time.
 const InterimHeader = "Bracket-Interim"
 
+// ExactClockHeader, with any value, says that each line of a stream has the very time at which it was written, on a clock that never jumps ahead.
+// A query that waited to be read may then be answered for an instant from that wait.
+const ExactClockHeader = "Bracket-Exact-Clock"
+
 // RoundTripHeader is the caller's round trip to the server in whole milliseconds, of which a proxy hides a part.
 // POST /v1/query takes that off the deadline, if it is longer than what the server sees.
 const RoundTripHeader = "Bracket-Round-Trip-Ms"

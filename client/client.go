@@ -104,7 +104,7 @@ func (c *Client) WithToken(token string) *Client {
 }
 
 func (site *site) open(ctx context.Context, stop context.CancelFunc, token, name string) *Client {
-	header := http.Header{"Content-Type": {"application/json"}, api.InterimHeader: {"1"}}
+	header := http.Header{"Content-Type": {"application/json"}, api.InterimHeader: {"1"}, api.ExactClockHeader: {"1"}}
 	if token != "" {
 		header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
 	}

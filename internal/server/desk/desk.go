@@ -83,7 +83,12 @@ func (d *Desk) Unsettled() int {
 // Begin takes a query that has been through Admit, with or without success, and sees to it that it is settled.
 func (d *Desk) Begin(now clock.Time, q *Query, question *query.Question) {
 	q.question, q.times = question, timetable.For(&q.Request, question)
-	q.covered = q.Interim != nil && len(question.Sets) <= timetable.MostInterimGroups
+	if q.covered, q.interimAt = q.Interim != nil && len(question.Sets) <= timetable.MostInterimGroups, clock.Never; q.covered {
+		q.later = q.times.Later(d.host.LongestLag(now))
+	}
+	if d.host.Status().Alone { // It may have no witness, and could then not tell how long before an earlier instant its clock had stopped.
+		q.Older = 0
+	}
 	admitted := q.Admitted() && !d.Withdrawn() && question.Resolved() && d.admitQuestion(now, q)
 	d.mutex.Lock()
 	d.lastTicket++
@@ -126,9 +131,9 @@ func (d *Desk) lookAt(at clock.Time, ticket uint64) {
 
 // advanceAndUnlock takes q through every stage that has ended. It unlocks first where it calls out, since that may take long.
 func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
-	sooner := q.times.Sooner(d.host.Lag())
+	var sooner time.Duration
 	if !q.covered { // One stall would make it late, and the mean hides those.
-		sooner = max(sooner, q.times.Sooner(d.host.LongestLag(now)*3/4))
+		sooner = q.times.Sooner(max(d.host.Lag(), d.host.LongestLag(now)*3/4))
 	}
 	var ask node.Ask
 	next := q.startAt
@@ -149,7 +154,7 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 		next = d.awaitBarrier(now, q)
 	} else if q.wantsInterim(now, d.host.Lag()) {
 		q.Interim(q.dated(now, d.interim(now, q)))
-		q.Interim = nil
+		q.interimAt = now
 	}
 	if now >= next {
 		d.settleAndUnlock(now, q)

@@ -106,12 +106,12 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 				q := &Query{Request: api.Request{DeadlineMs: 20 + random.IntN(400)}, Owner: fmt.Sprint(random.IntN(3)), Sent: now, Received: now}
 				q.Request.SpentMs = random.IntN(2) * random.IntN(q.Request.DeadlineMs+1)
 				if q.Settled, unsettled[q] = func() { settled(q) }, true; random.IntN(2) == 0 {
-					told := false
+					told := 0
 					q.Interim = func(*api.Reply) {
-						if outcomes["interim"]++; told || !unsettled[q] {
-							t.Fatalf("seed %d: an interim refusal came twice, or after the reply", seed)
+						if outcomes["interim"]++; told > 1 || told == 1 && !begun[q.Ticket()] || !unsettled[q] {
+							t.Fatalf("seed %d: an interim refusal came again with no news, or after the reply", seed)
 						}
-						told = true
+						told++
 					}
 				}
 				q.New = random.IntN(2) == 0

@@ -11,7 +11,7 @@ import (
 // when the query came. Any other instant is no older than the query's first try.
 func (q *Query) dated(now clock.Time, reply *api.Reply) *api.Reply {
 	if q.Request.MaxAgeMs > 0 && reply.Version != 0 {
-		age := max(time.Duration(reply.InstantAgeMs)*time.Millisecond, milliseconds(q.Request.AgeMs)) + now.Sub(q.Received) + q.times.Work
+		age := max(time.Duration(reply.InstantAgeMs)*time.Millisecond, milliseconds(q.ageMs())) + now.Sub(q.Received) + q.times.Work
 		reply.InstantAgeMs = clock.NoLater(0, age).Sub(0).Milliseconds() + 1
 	}
 	return reply

@@ -42,10 +42,12 @@ type Query struct {
 	// Queued is how long it may have waited behind others on its connection. New says that the catalog does not remember its text.
 	Queued time.Duration
 	New    bool
+	// It had surely been sent by Older before Received. Unlike Sent, that is no estimate, so the reply may speak of that instant.
+	Older time.Duration
 	// Settled is called once, in time for the deadline. It must not wait.
 	Settled func()
 	// Interim, unless it is nil, takes the refusal so far when the deadline is near.
-	// It is called at most once, before Settled, and must neither wait nor call the desk.
+	// It is called at most twice, before Settled, and must neither wait nor call the desk.
 	Interim func(*api.Reply)
 
 	// Work that holds memory was admitted. The query may go to the engine at startAt.
@@ -60,6 +62,9 @@ type Query struct {
 	stage    stage
 	// covered says that its caller gets an interim refusal, so that a lag cannot make it late.
 	covered bool
+	// interimAt is Never until that has been sent. The engine may go on for later after the usual time to give up.
+	interimAt clock.Time
+	later     time.Duration
 	// fallback is the engine's latest refusal, for if its reply does not come in time.
 	reply, fallback *api.Reply
 	fallbackAt      clock.Time
@@ -116,29 +121,38 @@ func (q *Query) TooLateToEncode(now clock.Time) bool { return q.Due().Sub(now) <
 // so it gets a little, and only where the servers stand apart, and the evidence takes longer to come.
 func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 	ask := node.Ask{Request: q.Request, Left: q.FirstSent().Add(q.times.Engine - sooner).Sub(now), Client: q.Owner, Priority: q.Rank, Budget: q.Budget}
-	if q.Interim != nil {
-		ask.Left, ask.Overtime = timetable.BeginInOvertime(ask.Left, q.times.Overtime()+sooner)
+	if ask.Request.AgeMs = q.ageMs(); q.Interim != nil {
+		ask.Left, ask.Overtime = timetable.BeginInOvertime(ask.Left, q.times.Overtime()+q.later)
 	} else if apart {
 		ask.Overtime = q.times.SafeOvertime()
 	}
 	return ask
 }
 
+// ageMs is how much earlier than Received the reply's instant may be.
+func (q *Query) ageMs() int { return q.Request.AgeMs + int(q.Older.Milliseconds()) }
+
+// wantsInterim holds a second time if the engine is still going on when its caller may stop waiting, and has left a newer refusal.
 func (q *Query) wantsInterim(now clock.Time, lag time.Duration) bool {
-	return q.covered && q.Interim != nil && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag))
+	if q.interimAt == clock.Never {
+		return q.covered && now >= q.FirstSent().Add(q.times.Interim(lag > starvedLag))
+	}
+	giveUp := q.FirstSent().Add(q.times.GiveUp)
+	return q.interimAt < giveUp && giveUp <= now && q.fallback != nil && q.fallbackAt > q.interimAt
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that or its interim refusal forward.
 func (q *Query) nextLook(now clock.Time, sooner time.Duration) clock.Time {
-	if soonest := q.FirstSent().Add(q.times.Interim(true)); q.Interim != nil && now < soonest {
+	if soonest := q.FirstSent().Add(q.times.Interim(true)); q.covered && now < soonest {
 		return soonest
-	}
-	if q.covered {
-		sooner = 0
 	}
 	earliest := q.FirstSent().Add(q.times.GiveUpStarved)
 	if now < earliest {
 		return earliest
 	}
-	return min(q.FirstSent().Add(q.times.GiveUp-sooner), now.Add(lagLooks))
+	giveUp := q.FirstSent().Add(q.times.GiveUp - sooner)
+	if now >= giveUp {
+		return giveUp.Add(q.later)
+	}
+	return min(giveUp, now.Add(lagLooks))
 }

@@ -65,11 +65,26 @@ func (t *transit) delay(sentUs int64, now clock.Time) time.Duration {
 }
 
 // noteNewest comes before a chunk's lines are dated. After an idle spell, only the last of them shows how long the first has waited.
-func (t *transit) noteNewest(c chunk) {
+// It returns that line's clock, or zero.
+func (t *transit) noteNewest(c chunk) (newestUs int64) {
 	lines := bytes.TrimRight(c.lines, "\r\n")
-	if newest, err := tagged.Parse(lines[bytes.LastIndexByte(lines, '\n')+1:]); err == nil {
-		t.delay(newest.Number, c.read)
+	newest, err := tagged.Parse(lines[bytes.LastIndexByte(lines, '\n')+1:])
+	if err != nil {
+		return 0
 	}
+	t.delay(newest.Number, c.read)
+	return newest.Number
+}
+
+// provenAge is how long a line had surely been sent when it was read with a newer one, if its client's clock is exact.
+// A little would gain nothing, and would part queries that could share a round.
+func provenAge(sentUs, newestUs int64) time.Duration {
+	const least = 10 * time.Millisecond
+	age := time.Duration(min(newestUs-sentUs, transitMemory.Microseconds())) * time.Microsecond
+	if sentUs <= 0 || age < least {
+		return 0
+	}
+	return age - age/driftShare
 }
 
 // lag estimates how long a goroutine waits for a core, from how late a timer fires.

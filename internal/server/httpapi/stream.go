@@ -36,12 +36,12 @@ type stream struct {
 	backlog      *backlog
 	refusalCache refusalCache
 	// examining paces the new texts that are read only to be refused.
-	examining            clock.Pace
-	conn                 *connection
-	delays               transit
-	warned, wantsInterim bool
-	gone                 <-chan struct{}
-	revoked              func() error
+	examining                        clock.Pace
+	conn                             *connection
+	delays                           transit
+	warned, wantsInterim, exactClock bool
+	gone                             <-chan struct{}
+	revoked                          func() error
 	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
 	stalledUntil clock.Time
 }
@@ -52,7 +52,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 		gone: r.Context().Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 		examining: clock.Rested,
 	}
-	s.wantsInterim = r.Header[api.InterimHeader] != nil
+	s.wantsInterim, s.exactClock = r.Header[api.InterimHeader] != nil, r.Header[api.ExactClockHeader] != nil
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
 	_ = s.control.EnableFullDuplex() // It fails only for a writer that is not net/http's.
 	if r.ProtoMajor == 1 {
@@ -121,7 +121,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 	who, denied := s.authorize(r, registry.Reader)
 	queued := clock.Now().Sub(c.waitingSince)
 	s.conn.needed(c.read)
-	s.delays.noteNewest(c)
+	newestUs := s.delays.noteNewest(c)
 	for text := range bytes.Lines(c.lines) {
 		if text = bytes.TrimRight(text, "\r\n"); len(text) == 0 {
 			continue
@@ -133,14 +133,17 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 		if line.Tag == tagged.Unasked {
 			return errors.New("tags count from 1")
 		}
-		sent := c.read.Add(-max(c.age, s.delays.delay(line.Number, c.read)))
+		came := arrival{sent: c.read.Add(-max(c.age, s.delays.delay(line.Number, c.read))), read: c.read, queued: queued}
+		if s.exactClock {
+			came.older = provenAge(line.Number, newestUs)
+		}
 		switch {
 		case len(line.Body) == 0:
 			s.owe(line.Tag, s.unready())
 		case denied != nil:
 			s.owe(line.Tag, denied)
 		default:
-			if err := s.take(who, line, arrival{sent, c.read, queued}, shed); err != nil {
+			if err := s.take(who, line, came, shed); err != nil {
 				s.owe(line.Tag, err)
 			}
 		}

@@ -18,10 +18,10 @@ const (
 	shedWait = 10 * time.Millisecond
 )
 
-// arrival is when a line was sent and read, and how long it has been in the backlog.
+// arrival is when a line was sent and read, and how long it has been in the backlog. It had surely been sent by older before it was read.
 type arrival struct {
-	sent, read clock.Time
-	queued     time.Duration
+	sent, read    clock.Time
+	queued, older time.Duration
 }
 
 // take begins a line's query or sheds it.
@@ -36,7 +36,7 @@ func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed 
 		return err
 	}
 	q := newQuery(who, s.conn, request, came.sent, came.read)
-	q.gone, q.revoked = s.gone, s.revoked
+	q.gone, q.revoked, q.Older = s.gone, s.revoked, came.older
 	q.Queued, q.New = came.queued, known == nil && !grounds.Catalog.Remembers(request.Query, request.SkipOutOfService)
 	if s.Queries.desk.Admit(now, &q.Query, desk.LineCost, 1) || q.New && s.examining.Allow(now, examineEvery, examineBurst) {
 		if shed.count > 0 && now.Sub(shed.since) > shedWait {

@@ -46,7 +46,13 @@ func (l *life) receive(c *call, q *desk.Query, replied func(*api.Reply)) {
 	if l.running() {
 		arrive(l.now())
 	} else {
-		l.unread = append(l.unread, arrive)
+		came := l.world.Now()
+		l.unread = append(l.unread, func(now clock.Time) {
+			if q.Interim != nil { // A library's stream shows how long its lines have waited, by those that came after them.
+				q.Older = min(l.world.Now()-came, time.Second/2) * 999 / 1000
+			}
+			arrive(now)
+		})
 	}
 }
 

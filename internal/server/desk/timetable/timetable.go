@@ -90,6 +90,16 @@ func (t Timetable) Sooner(lag time.Duration) time.Duration {
 	return min(max(0, 4*lag-(t.Deadline-t.GiveUp)), t.GiveUp-t.GiveUpStarved)
 }
 
+// Later is how long after GiveUp the engine may go on, on a machine that has lately stood still for that long. It is for a caller that holds
+// an interim refusal. Such a caller asks a second server when the first falls silent, and then waits almost until its deadline.
+func (t Timetable) Later(stall time.Duration) time.Duration {
+	const noticed = 10 * time.Millisecond
+	if stall < noticed {
+		return 0
+	}
+	return api.WayBack(t.Deadline) * 3 / 5
+}
+
 // Interim is when to send an interim refusal. A server that is short of CPU sends it sooner, since each of its waits can be several times the usual lag.
 // It does not for a lengthy one, which is too dear to send while an answer is still likely.
 func (t Timetable) Interim(starved bool) time.Duration {
