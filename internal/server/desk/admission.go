@@ -11,9 +11,9 @@ import (
 	"halden.example/bracket/internal/server/share"
 )
 
-// LineCost and RequestCost are the least that a query costs a server, on a stream and as a request of its own.
+// These are the least that a query costs a server: on a stream, as a request on the shortcut, and as any other.
 // They only keep some cores for the field and the other servers. What a query costs the engine is measured, at the gate.
-const LineCost, RequestCost = 15 * time.Microsecond, 60 * time.Microsecond
+const LineCost, QuickRequestCost, RequestCost = 15 * time.Microsecond, 20 * time.Microsecond, 60 * time.Microsecond
 
 const (
 	// leastPatience is as long as a busy machine may keep any goroutine waiting.

@@ -84,6 +84,9 @@ func (q *Query) Ticket() uint64 { return q.ticket }
 // ReplyMemory is what a large reply holds of the limiter's memory, and zero for a small one.
 func (q *Query) ReplyMemory() int { return q.replyWork.Memory }
 
+// Work is what its reply's size adds to the time that it takes to send. It is zero before Begin.
+func (q *Query) Work() time.Duration { return q.times.Work }
+
 // FirstSent is when its client first tried any server. The deadline counts from then.
 func (q *Query) FirstSent() clock.Time { return q.Sent.Add(-milliseconds(q.Request.SpentMs)) }
 

@@ -22,12 +22,25 @@ var errTokenInDoubt = rpc.Unavailable("this server does not know the token, but 
 
 // authorize returns who is calling, if they may, and otherwise logs the denial.
 func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Token, error) {
-	who, err := h.checkAccess(r, need)
+	who, err := h.checkAccess(r, need, h.authenticate)
 	h.noteDenial(r, err)
 	return who, err
 }
 
-func (h *Handler) checkAccess(r *http.Request, need registry.Role) (*registry.Token, error) {
+// allowedAtOnce is authorize for a caller that cannot wait. It returns nil where that would fail, or would have to ask the other servers.
+func (h *Handler) allowedAtOnce(r *http.Request, need registry.Role) *registry.Token {
+	who, _ := h.checkAccess(r, need, func(r *http.Request) (*registry.Token, error) {
+		if secret := secretOf(r); secret != "" {
+			if who, _ := h.recognize(secret); who != nil {
+				return who, nil
+			}
+		}
+		return nil, errTokenInDoubt
+	})
+	return who
+}
+
+func (h *Handler) checkAccess(r *http.Request, need registry.Role, authenticate func(*http.Request) (*registry.Token, error)) (*registry.Token, error) {
 	if fromAnotherOrigin(r) {
 		return nil, errCrossOrigin
 	}
@@ -39,7 +52,7 @@ func (h *Handler) checkAccess(r *http.Request, need registry.Role) (*registry.To
 		}
 		return connectionOf(r).local, nil
 	}
-	who, err := h.authenticate(r)
+	who, err := authenticate(r)
 	if err == nil && !who.Role.Covers(need) {
 		return nil, rpc.Fail(http.StatusForbidden, "forbidden", "this needs a token with the role %s, and %s has the role %s", need, who.Name, who.Role)
 	}

@@ -11,7 +11,6 @@ import (
 	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
-	"halden.example/bracket/internal/server/rpc"
 )
 
 // The token of a query that has waited over recheckAfter is checked again before its reply is sent.
@@ -29,7 +28,9 @@ type activeQuery struct {
 	revoked func() error
 	// watched says that the reply is to name its question.
 	watched bool
-	reply   *api.Reply
+	// shed says that it has waited at the turnstile for too long to be admitted.
+	shed  bool
+	reply *api.Reply
 }
 
 func newQuery(who *registry.Token, conn *connection, request api.Request, sent, received clock.Time) activeQuery {
@@ -44,10 +45,15 @@ func (qs *Queries) ask(ctx context.Context, q *activeQuery, deliver func([]byte)
 	if err := qs.await(ctx, q); err != nil {
 		return err
 	}
+	return qs.deliver(q, deliver)
+}
+
+// deliver is for a query that is settled.
+func (qs *Queries) deliver(q *activeQuery, send func([]byte)) error {
 	body, err := qs.encode(clock.Now(), q)
 	ready := clock.Now()
 	if err == nil {
-		deliver(body)
+		send(body)
 	}
 	qs.finish(q, q.LateAt(ready))
 	return err
@@ -57,9 +63,8 @@ func (qs *Queries) ask(ctx context.Context, q *activeQuery, deliver func([]byte)
 func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 	settled := make(chan struct{})
 	q.gone, q.Settled = ctx.Done(), func() { close(settled) }
-	q.New = !qs.Engine.Status().Catalog.Remembers(q.Request.Query, q.Request.SkipOutOfService)
-	now, entered := clock.Now(), make(chan struct{})
-	if qs.desk.Admit(now, &q.Query, desk.RequestCost, 1) && !qs.desk.Enter(now, &q.Query, func() { close(entered) }) {
+	entered := make(chan struct{})
+	if !qs.enter(clock.Now(), q, desk.RequestCost, func() { close(entered) }) {
 		<-entered
 	}
 	if err := qs.begin(q); err != nil {
@@ -72,9 +77,16 @@ func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 		qs.desk.Abandon(clock.Now(), &q.Query)
 		<-settled
 		qs.desk.Finish(clock.Now(), &q.Query)
-		// The client has gone, as the loser of a hedged pair does. That is not a refusal.
-		return rpc.Unavailable("the client closed the connection")
+		return errGone
 	}
+}
+
+// enter admits or sheds a request of its own, and reports whether it may begin at once. Otherwise it is as for Desk.Enter.
+func (qs *Queries) enter(now clock.Time, q *activeQuery, cost time.Duration, proceed func()) bool {
+	if q.New = !qs.Engine.Status().Catalog.Remembers(q.Request.Query, q.Request.SkipOutOfService); q.shed {
+		q.Queued = time.Duration(clock.Never)
+	}
+	return !qs.desk.Admit(now, &q.Query, cost, 1) || qs.desk.Enter(now, &q.Query, proceed)
 }
 
 // begin either returns an error, or sees to it that q is settled.
@@ -91,14 +103,30 @@ func (qs *Queries) begin(q *activeQuery) error {
 		qs.desk.Finish(clock.Now(), &q.Query)
 		return err
 	}
+	qs.beginWith(clock.Now(), q, question)
+	return nil
+}
+
+// beginAtOnce is begin for a caller that cannot wait. It reports false, and does nothing, for a query that is mistaken or needs a search.
+func (qs *Queries) beginAtOnce(now clock.Time, q *activeQuery) bool {
+	if qs.Registry.State().InventoryVersion == 0 {
+		return false
+	}
+	question, err := qs.Engine.Status().Catalog.CheckPausing(&q.Request, func(time.Duration) error { return query.ErrLengthy })
+	if err == nil {
+		qs.beginWith(now, q, question)
+	}
+	return err == nil
+}
+
+func (qs *Queries) beginWith(now clock.Time, q *activeQuery, question *query.Question) {
 	admitted := q.Admitted()
 	if admitted {
 		q.conn.needed(q.Due())
 	}
-	if qs.desk.Begin(clock.Now(), &q.Query, question); admitted {
+	if qs.desk.Begin(now, &q.Query, question); admitted {
 		qs.lag.sampleWhile(qs.busy)
 	}
-	return nil
 }
 
 // conclude gives a settled query its reply, and returns the record of that.

@@ -26,13 +26,13 @@ const (
 	idleTimeout = 5 * time.Minute
 )
 
-// Server returns what serves h to the connections of a listener.
+// Server returns what serves h to the connections of a listener. It comes before any request.
 func (h *Handler) Server() *shortcut.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return shortcut.Add(&http.Server{
+	web := shortcut.Add(&http.Server{
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		Handler:           h,
@@ -42,7 +42,9 @@ func (h *Handler) Server() *shortcut.Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          handshakeLog(slog.Default()),
-	}, queryPath)
+	}, shortcut.Route{Path: queryPath, Take: h.takePost, Header: contentHeader(http.Header{}, jsonType)})
+	h.turnstile = share.TurnstileForThisMachine(web.AwaitTurn)
+	return web
 }
 
 // connection is what its requests share.
@@ -56,6 +58,8 @@ type connection struct {
 	accepted    clock.Time
 	requests    atomic.Int64
 	pauses      share.Pauses
+	// trip is the least round trip, as the kernel last told it.
+	trip atomic.Int64
 	// name is for queries that give none. local is who calls from this address, on a server with no tokens.
 	name  string
 	local *registry.Token
@@ -91,9 +95,9 @@ func (c *connection) needed(until clock.Time) {
 }
 
 // took is called for each request.
-func (c *connection) took(r *http.Request) {
+func (c *connection) took(now clock.Time, r *http.Request) {
 	c.requests.Add(1)
-	c.needed(clock.Now())
+	c.needed(now)
 	if c.raw != nil && r.Header[api.PromptAcksHeader] != nil {
 		c.tuned.Do(func() { _ = socket.ResendSoon.Control("", "", c.raw) }) // It fails only on a closed connection.
 	}

@@ -2,12 +2,15 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,7 +85,14 @@ func TestOneHTTP2ConnectionTakesAThousandQueriesAtOnce(t *testing.T) {
 
 func TestConnectionOnTheShortcutIsCountedAndCheckedLikeAnyOther(t *testing.T) {
 	h, engine := newHandler(t, nil)
-	engine.asked = func(ticket uint64) { h.Queries.Reply(ticket, &api.Reply{Status: api.Answer}) }
+	testtool.MustGet(engine.catalog.Resolve("sum(load)", false))
+	var quick atomic.Int32
+	engine.asked = func(ticket uint64) {
+		if bytes.Contains(debug.Stack(), []byte("shortcut.(*loop).run")) {
+			quick.Add(1)
+		}
+		h.Queries.Reply(ticket, &api.Reply{Status: api.Answer})
+	}
 	const query = `{"query":"sum(load)","accuracy":1,"deadline_ms":60000}`
 	conn := listen(t, h)()
 	open := func() int {
@@ -98,8 +108,9 @@ func TestConnectionOnTheShortcutIsCountedAndCheckedLikeAnyOther(t *testing.T) {
 			t.Errorf("with %s it got %s, and %d connections are counted", c.header, got, open())
 		}
 	}
-	if stacks := make([]byte, 1<<22); !strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "shortcut.(*conn).serve") {
-		t.Error("the connection is not on the shortcut")
+	// Those are the first two, and the last.
+	if want := map[bool]int32{true: 3}[runtime.GOOS == "linux"]; quick.Load() != want {
+		t.Errorf("%d queries took the shortcut", quick.Load())
 	}
 	_ = conn.Close()
 	testtool.Within(t, time.Minute, "it is no longer counted", func() bool { return open() == 0 })

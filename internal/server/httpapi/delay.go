@@ -28,11 +28,17 @@ const (
 // age is how much of its deadline a request that has just been read has lost: in the socket, and to trips
 // on the network, with the one back. The first on a connection has waited for the handshakes too.
 func (c *connection) age(now clock.Time) time.Duration {
-	var waited, trips time.Duration
-	if c.raw != nil {
+	return c.ageWithin(now, time.Duration(clock.Never))
+}
+
+// ageWithin is for one that has been in the socket for at most that long. The kernel is not asked if it could not tell so short a time.
+func (c *connection) ageWithin(now clock.Time, most time.Duration) time.Duration {
+	waited, trips, first := time.Duration(0), time.Duration(c.trip.Load()), c.requests.Load() == 1
+	if c.raw != nil && (most > socket.KernelTick || trips == 0) {
 		waited, trips = socket.Delays(c.raw)
+		c.trip.Store(int64(trips))
 	}
-	if opening := now.Sub(c.accepted); c.requests.Load() == 1 && opening < longestOpening {
+	if opening := now.Sub(c.accepted); first && opening < longestOpening {
 		return max(waited, opening) + 2*trips
 	}
 	return waited + trips

@@ -11,6 +11,8 @@ import (
 var (
 	errDraining    = rpc.Fail(http.StatusServiceUnavailable, "draining", "this server is shutting down")
 	errNoInventory = rpc.Unavailable("this server has not received the inventory yet")
+	// errGone is for the loser of a hedged pair, say. That is not a refusal.
+	errGone        = rpc.Unavailable("the client closed the connection")
 	errUnconfirmed = rpc.Unavailable("the query does not fit this server's inventory, which it cannot confirm to be the latest")
 )
 

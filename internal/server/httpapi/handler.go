@@ -99,7 +99,7 @@ const (
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), bulk: share.ForThisMachine(), turnstile: share.TurnstileForThisMachine(), connections: newConnections()}
+	h := &Handler{Config: c, mux: http.NewServeMux(), bulk: share.ForThisMachine(), turnstile: share.TurnstileForThisMachine(func() { time.Sleep(time.Millisecond) }), connections: newConnections()}
 	h.metrics, h.denials.to = newMetrics(h), slog.Default()
 	h.Queries = newQueries(&h.Config, h.metrics)
 	h.StandingStatus = h.questionStatus
@@ -167,7 +167,7 @@ func New(c Config) *Handler {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer reportPanic()
 	c := connectionOf(r)
-	c.took(r)
+	c.took(clock.Now(), r)
 	if isOwn(r.URL.Path) {
 		h.mux.ServeHTTP(w, r)
 	} else {

@@ -17,6 +17,7 @@ import (
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/transport/shortcut"
 )
 
 func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
@@ -26,18 +27,34 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	conn, received := connectionOf(r), clock.Now()
-	told, _ := strconv.ParseUint(cmp.Or(r.Header.Get(api.RoundTripHeader), "0"), 10, 16) // A bad one is zero.
-	sent := began.Add(-max(conn.age(began), time.Duration(told)*time.Millisecond))
+	sent := min(sentAt(r, began, conn.age(began)), shortcut.Began(r))
 	request, err := decodeRequest(body)
 	if err != nil {
 		return err
 	}
-	// A POST costs nearly as much to refuse as to answer, so shedding alone cannot keep a flood from making others late.
-	h.turnstile.Pass(share.Caller{Owner: who.Name, Name: request.Client}, conn.pauses.Asked(sent), sent.Add(timetable.ToResolve(&request)/2))
-	defer func() { conn.pauses.Replied(clock.Now()) }()
 	q := newQuery(who, conn, request, sent, received)
-	q.revoked = h.revocationOf(r)
+	q.revoked, q.shed = h.revocationOf(r), h.turnstile.Pass(visitOf(&q, request.Client))
+	defer func() { conn.pauses.Replied(clock.Now()) }()
 	return h.Queries.ask(r.Context(), &q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
+}
+
+// sentAt is when a request left its caller, if it was that old when it began to be read.
+func sentAt(r *http.Request, began clock.Time, age time.Duration) clock.Time {
+	if told := r.Header[api.RoundTripHeader]; told != nil {
+		ms, _ := strconv.ParseUint(told[0], 10, 16) // A bad one is zero.
+		age = max(age, time.Duration(ms)*time.Millisecond)
+	}
+	return began.Add(-age)
+}
+
+// visitOf takes the name that the caller gave, if any. A POST that is refused at once comes straight back,
+// and half of its cost is the kernel's. So the excess of a flood waits at the turnstile for as long as its deadline allows.
+func visitOf(q *activeQuery, name string) share.Visit {
+	left := timetable.ToResolve(&q.Request)
+	return share.Visit{
+		Caller: share.Caller{Owner: q.Owner, Name: name}, Pace: q.conn.pauses.Asked(q.Sent),
+		AsideAt: q.Sent.Add(left / 2), ShedAt: q.Sent.Add(left), Due: q.Due(),
+	}
 }
 
 // revocationOf returns a check of a request's token. A server that has left its cluster owes a refusal, which tells nothing.

@@ -96,16 +96,21 @@ func (cs *connections) add(c *connection, now clock.Time) (closing []*connection
 // letIn is authorize for a new request. It also turns away a party that has too many connections in use.
 func (h *Handler) letIn(w http.ResponseWriter, r *http.Request, need registry.Role) (*registry.Token, error) {
 	who, err := h.authorize(r, need)
-	c := connectionOf(r)
-	if err != nil || c.known.Load() {
-		return who, err
-	}
-	closing, ok := h.connections.claim(c, party{token: who.Name, secret: who.Hash}, clock.Now())
-	if closeAll(closing); !ok {
+	if err == nil && !h.connections.hasRoom(connectionOf(r), who) {
 		w.Header().Set("Connection", "close")
 		return nil, rpc.Unavailable(fmt.Sprintf("%s has %d connections in use at this server, which is the most: reuse them, or send queries on a stream", who.Name, h.connections.mostEach()))
 	}
-	return who, nil
+	return who, err
+}
+
+// hasRoom charges a connection to the token of its first good request.
+func (cs *connections) hasRoom(c *connection, who *registry.Token) bool {
+	if c.known.Load() {
+		return true
+	}
+	closing, ok := cs.claim(c, party{token: who.Name, secret: who.Hash}, clock.Now())
+	closeAll(closing)
+	return ok
 }
 
 func (cs *connections) claim(c *connection, owner party, now clock.Time) (closing []*connection, ok bool) {

@@ -63,7 +63,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	describeContent(w, "text/plain; charset=utf-8")
+	contentHeader(w.Header(), "text/plain; charset=utf-8")
 	forbidBuffering(w)
 	read := make(chan struct{})
 	var writing sync.WaitGroup

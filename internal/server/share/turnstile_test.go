@@ -3,6 +3,7 @@ package share
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,7 @@ func TestAFloodMakesOnlyItsOwnExcessWait(t *testing.T) {
 			turnstile, began := NewTurnstile(10, func() { time.Sleep(round) }), time.Now()
 			wait := func(c Caller) time.Duration {
 				asked := time.Now()
-				turnstile.Pass(c, 1, clock.Now().Add(patience))
+				turnstile.Pass(Visit{Caller: c, Pace: 1, AsideAt: clock.Now().Add(patience), ShedAt: clock.Never})
 				return time.Since(asked)
 			}
 			var flood sync.WaitGroup
@@ -85,7 +86,7 @@ func TestAQuietCallerDoesNotQueueBehindItsTokensFlood(t *testing.T) {
 			turnstile, began := NewTurnstile(10, func() { time.Sleep(round) }), time.Now()
 			wait := func(name string, connection *Pauses) time.Duration {
 				sent := clock.Now()
-				turnstile.Pass(Caller{Owner: "scripts", Name: name}, connection.Asked(sent), sent.Add(patience))
+				turnstile.Pass(Visit{Caller: Caller{Owner: "scripts", Name: name}, Pace: connection.Asked(sent), AsideAt: sent.Add(patience), ShedAt: clock.Never})
 				connection.Replied(clock.Now())
 				return clock.Now().Sub(sent)
 			}
@@ -120,12 +121,52 @@ func TestAQuietCallerDoesNotQueueBehindItsTokensFlood(t *testing.T) {
 	}
 }
 
+// A round passes 10, and may shed 40. So 2,000 a second are served, and 8,000 more can be refused.
+func TestAFloodsExcessIsShedInTimeForAsLongAsThatCanBeDone(t *testing.T) {
+	const round, shedAfter, deadline, length = 5 * time.Millisecond, 130 * time.Millisecond, 200 * time.Millisecond, 4 * time.Second
+	for connections, allOnTime := range map[int]bool{600: true, 4000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			turnstile, began := NewTurnstile(10, func() { time.Sleep(round) }), time.Now()
+			var flood sync.WaitGroup
+			var passed, shed, late atomic.Int64
+			for range connections {
+				flood.Go(func() {
+					for time.Since(began) < length {
+						sent := clock.Now()
+						wasShed := turnstile.Pass(Visit{Caller: Caller{Owner: "scripts"}, AsideAt: sent.Add(shedAfter / 2), ShedAt: sent.Add(shedAfter), Due: sent.Add(deadline)})
+						switch took := clock.Now().Sub(sent); {
+						case took > deadline:
+							late.Add(1)
+						case !wasShed:
+							passed.Add(1)
+						case took >= shedAfter:
+							shed.Add(1)
+						default:
+							t.Errorf("one was shed after %v", took)
+						}
+					}
+				})
+			}
+			flood.Wait()
+			if passed.Load() < 4000 || shed.Load() == 0 || (late.Load() == 0) != allOnTime {
+				t.Errorf("on %d connections, %d passed in time, %d were shed and %d were late", connections, passed.Load(), shed.Load(), late.Load())
+			}
+			time.Sleep(3 * round)
+			turnstile.mu.Lock()
+			defer turnstile.mu.Unlock()
+			if len(turnstile.lines)+len(turnstile.expiring) > 0 {
+				t.Errorf("%d lines and %d visits are left", len(turnstile.lines), len(turnstile.expiring))
+			}
+		})
+	}
+}
+
 func TestACallerThatAsksOneAtATimeNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turnstile := NewTurnstile(32, func() { time.Sleep(5 * time.Millisecond) })
 		for i := range 1000 {
 			asked := time.Now()
-			if turnstile.Pass(Caller{Owner: "desk"}, 1, clock.Now()); time.Since(asked) > 0 {
+			if turnstile.Pass(Visit{Caller: Caller{Owner: "desk"}, Pace: 1, AsideAt: clock.Now(), ShedAt: clock.Never}); time.Since(asked) > 0 {
 				t.Fatalf("request %d waited", i)
 			}
 			time.Sleep(time.Millisecond)
@@ -145,7 +186,7 @@ func TestSlowRoundsDoNotHoldALightCallerUp(t *testing.T) {
 			for range 100 {
 				callers.Go(func() {
 					asked := time.Now()
-					if turnstile.Pass(Caller{Owner: "scripts"}, 1, clock.Never); time.Since(asked) > stall {
+					if turnstile.Pass(Visit{Caller: Caller{Owner: "scripts"}, Pace: 1, AsideAt: clock.Never, ShedAt: clock.Never}); time.Since(asked) > stall {
 						t.Errorf("a request waited for %v", time.Since(asked))
 					}
 				})

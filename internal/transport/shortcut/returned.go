@@ -44,7 +44,7 @@ func unread(in *bufio.Reader, hijacked net.Conn) []byte {
 func (s *Server) giveBack(o *origin, unread []byte) bool {
 	_ = o.SetDeadline(time.Time{}) // The next read reports a closed connection.
 	one := &oneConn{next: &returned{o, unread}, address: o.LocalAddr()}
-	_ = s.Serve(one) // It returns once the listener is empty, and the connection has a goroutine.
+	_ = s.Server.Serve(one) // It returns once the listener is empty, and the connection has a goroutine.
 	return one.next == nil
 }
 

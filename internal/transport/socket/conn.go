@@ -12,13 +12,14 @@ import (
 // thread, which then polls every 20 µs: that was half of a server's context switches.
 type Conn struct {
 	*net.TCPConn
-	Raw syscall.RawConn
+	Raw   syscall.RawConn
+	hurry hurry
 }
 
 func newConn(conn net.Conn) *Conn {
 	tcp := conn.(*net.TCPConn)
 	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
-	return &Conn{tcp, raw}
+	return &Conn{TCPConn: tcp, Raw: raw}
 }
 
 // Dial returns a *Conn.

@@ -12,10 +12,16 @@ import (
 // mostPerCall bounds how long a call keeps its goroutine from being preempted.
 const mostPerCall = 256 << 10
 
-func (c *Conn) Read(p []byte) (n int, err error) {
+func (c *Conn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
+	} else if c.hurry.on {
+		return c.readNow(p)
 	}
+	return c.read(p)
+}
+
+func (c *Conn) read(p []byte) (n int, err error) {
 	var errno unix.Errno
 	err = c.Raw.Read(func(fd uintptr) bool {
 		n, errno = transfer(unix.SYS_READ, fd, p)
@@ -27,7 +33,14 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-func (c *Conn) Write(p []byte) (written int, err error) {
+func (c *Conn) Write(p []byte) (int, error) {
+	if c.hurry.on {
+		return c.writeNow(p)
+	}
+	return c.write(p)
+}
+
+func (c *Conn) write(p []byte) (written int, err error) {
 	var errno unix.Errno
 	err = c.Raw.Write(func(fd uintptr) bool {
 		for errno = 0; errno == 0 && written < len(p); {

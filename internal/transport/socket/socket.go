@@ -22,6 +22,9 @@ const (
 	ResendInCrowds = Resend(50 * time.Millisecond)
 )
 
+// KernelTick is the usual unit in which the kernel counts how long ago something happened.
+const KernelTick = 4 * time.Millisecond
+
 // Listen opens a TCP port that is ready for a burst of connections. Each is a *Conn.
 func Listen(ctx context.Context, address string, resend Resend) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {

@@ -41,9 +41,6 @@ func GiveUpWhenUnheard(raw syscall.RawConn, limit time.Duration) error {
 	return errors.Join(err, refused)
 }
 
-// The kernel counts how long ago something happened in ticks, which usually last kernelTick.
-const kernelTick = 4 * time.Millisecond
-
 func infoOf(raw syscall.RawConn) (info unix.TCPInfo, ok bool) {
 	_ = raw.Control(func(fd uintptr) { // Either call fails only on a closed connection.
 		size := uint32(unix.SizeofTCPInfo)
@@ -57,7 +54,7 @@ func infoOf(raw syscall.RawConn) (info unix.TCPInfo, ok bool) {
 // Delays returns how long ago data last came on a connection, and the connection's least round trip. Both err low.
 func Delays(raw syscall.RawConn) (sinceData, roundTrip time.Duration) {
 	if info, ok := infoOf(raw); ok && info.Min_rtt <= info.Rtt {
-		return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick), time.Duration(info.Min_rtt) * time.Microsecond
+		return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-KernelTick), time.Duration(info.Min_rtt) * time.Microsecond
 	}
 	return 0, 0
 }

@@ -17,10 +17,15 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/testkit/testtool"
+	"halden.example/bracket/internal/transport/socket"
 )
 
 type numberKey struct{}
+
+// enormous is more than a socket holds.
+const enormous = 16 << 20
 
 // rig is a server whose handler tells all that it was given. Its bodies may ask it to do something else.
 type rig struct {
@@ -29,11 +34,37 @@ type rig struct {
 	trust                      *tls.Config
 	quick, opened, ended, gone atomic.Int32
 	waiting, release           chan struct{}
+	// held is how long the last request that went back had taken to come.
+	held atomic.Int64
+}
+
+// take responds in each of the ways that there are, by the length of the body.
+func (g *rig) take(c *Call) bool {
+	if c.Request.Header.Get("Deny") != "" {
+		return false
+	}
+	g.quick.Add(1)
+	r, body := c.Request.Clone(c.Request.Context()), string(c.Body)
+	r.Body, r.ContentLength = io.NopCloser(strings.NewReader(body)), int64(len(body))
+	respond := func() {
+		w := httptest.NewRecorder()
+		g.ServeHTTP(w, r)
+		c.Respond(w.Body.Bytes())
+	}
+	switch {
+	case body == "wait" || body == "last" || body == "pieces" || len(body)%3 == 0:
+		c.Serve(func(w http.ResponseWriter) { g.ServeHTTP(w, r) })
+	case len(body)%3 == 1:
+		go c.Later(respond)
+	default:
+		respond()
+	}
+	return true
 }
 
 func (g *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if _, quick := w.(*response); quick {
-		g.quick.Add(1)
+	if Began(r) != clock.Never {
+		g.held.Store(int64(clock.Now().Sub(Began(r))))
 	}
 	if r.Header.Get("Deny") != "" {
 		http.Error(w, "unread", http.StatusForbidden)
@@ -60,6 +91,8 @@ func (g *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 	case "long":
 		text = strings.Repeat(text, 1+oneWrite/len(text))
+	case "enormous":
+		text = strings.Repeat(text, enormous/len(text))
 	case "pieces":
 		w.WriteHeader(http.StatusTeapot)
 		fmt.Fprint(w, text)
@@ -71,10 +104,10 @@ func (g *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // newRig has a shortcut that nothing takes, unless path is "/q".
-func newRig(t *testing.T, path string, secure bool) *rig {
+func newRig(t *testing.T, path string, secure bool, changes ...func(*http.Server)) *rig {
 	t.Helper()
 	g := &rig{waiting: make(chan struct{}, 1), release: make(chan struct{})}
-	g.Server = Add(&http.Server{
+	web := &http.Server{
 		Handler: g, IdleTimeout: time.Minute, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
 			return context.WithValue(ctx, numberKey{}, g.opened.Add(1))
@@ -84,8 +117,12 @@ func newRig(t *testing.T, path string, secure bool) *rig {
 				g.ended.Add(1)
 			}
 		},
-	}, path)
-	listener := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0"))
+	}
+	for _, change := range changes {
+		change(web)
+	}
+	g.Server = Add(web, Route{Path: path, Take: g.take})
+	listener := testtool.MustGet(socket.Listen(t.Context(), "127.0.0.1:0", socket.ResendToAnyone))
 	if g.address = listener.Addr().String(); secure {
 		certified := httptest.NewTLSServer(nil)
 		certified.Close()
@@ -121,8 +158,8 @@ func (g *rig) onShortcut(t *testing.T) caller {
 		fmt.Fprint(c, post("hello"))
 		c.response()
 	}
-	if g.quick.Load() != before+1 {
-		t.Fatal("the second request did not take the shortcut")
+	if took := g.quick.Load() - before; took != 1 && g.trust != nil || took != 2 && g.trust == nil {
+		t.Fatalf("%d requests took the shortcut", took)
 	}
 	return c
 }
@@ -188,7 +225,7 @@ func (g *rig) play(t *testing.T, requests string, seed uint64) (responses string
 		for rest := requests; rest != ""; {
 			n := min(len(rest), 1+random.IntN(1<<(4+seed%9)))
 			if _, _ = io.WriteString(c, rest[:n]); random.IntN(200) == 0 {
-				time.Sleep(2 * wholeWithin)
+				time.Sleep(time.Millisecond)
 			}
 			rest = rest[n:]
 		}
@@ -215,6 +252,55 @@ func TestHandlerHearsOfACallerThatHasGone(t *testing.T) {
 	if second := staying.response(); !strings.Contains(first, "wait") || !strings.Contains(second, "again") || g.gone.Load() != 1 {
 		t.Errorf("the caller that stayed got %s, and then %s", first, second)
 	}
+}
+
+func TestACallerThatDoesNotReadHoldsUpNobodyElse(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		g := newRig(t, "/q", secure)
+		slow := g.onShortcut(t)
+		fmt.Fprint(slow, post("enormous")+post("hello"))
+		testtool.MustGet(slow.in.Peek(1))
+		for range g.loops {
+			g.onShortcut(t)
+		}
+		if first, second := slow.response(), slow.response(); len(first) < enormous*9/10 || !strings.Contains(second, "hello") {
+			t.Errorf("it got %d bytes, and then %.100s", len(first), second)
+		}
+	}
+}
+
+func TestASlowRequestGoesBackWithItsAge(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, "/q", false)
+	c, request := g.onShortcut(t), post("hello", "Deny: yes")
+	fmt.Fprint(c, request[:len(request)-1])
+	testtool.Within(t, time.Minute, "net/http has it", func() bool { return g.held.Load() > 0 })
+	if held := time.Duration(g.held.Swap(0)); held < sweepEvery {
+		t.Errorf("it seems to have taken %v", held)
+	}
+	fmt.Fprint(c, "o", "GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+	if c.response(); !strings.Contains(c.response(), "GET") || g.held.Load() != 0 {
+		t.Error("the next request was not served as a new one")
+	}
+}
+
+func TestConnectionsThatAreSilentIdleOrClosedByOthersEnd(t *testing.T) {
+	t.Parallel()
+	accepted := make(chan net.Conn, 3)
+	g := newRig(t, "/q", false, func(web *http.Server) {
+		count := web.ConnContext
+		web.ReadHeaderTimeout, web.IdleTimeout = sweepEvery, 2*sweepEvery
+		web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+			accepted <- c
+			return count(ctx, c)
+		}
+	})
+	fmt.Fprint(g.onShortcut(t), post("wait"))
+	<-g.waiting
+	_ = (<-accepted).Close()
+	g.onShortcut(t)
+	g.dial(t)
+	testtool.Within(t, time.Minute, "all three end", func() bool { return g.gone.Load() == 1 && g.ended.Load() == 3 })
 }
 
 func TestShutdownClosesIdleConnectionsAndLetsRequestsEnd(t *testing.T) {

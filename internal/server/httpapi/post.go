@@ -1,0 +1,142 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/desk"
+	"halden.example/bracket/internal/server/desk/timetable"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/transport/shortcut"
+)
+
+// A query whose caller has gone is abandoned if it has over abandonAbove left. Any other soon ends by itself.
+const abandonAbove = time.Second
+
+// quickPost is a query on the shortcut. It takes the same steps as in Handler.query, but as tasks of a loop that many callers share.
+// So a step that may be long goes to a goroutine.
+type quickPost struct {
+	activeQuery
+	h     *Handler
+	call  *shortcut.Call
+	visit share.Visit
+	// unwatch, unless it is nil, ends the watch for its caller's going.
+	unwatch   func() bool
+	abandoned atomic.Bool
+}
+
+// takePost leaves whoever is not plainly allowed, and whatever is not a query, to the ordinary handler.
+func (h *Handler) takePost(call *shortcut.Call) bool {
+	defer reportPanic()
+	r, now := call.Request, call.Received
+	conn, who := connectionOf(r), h.allowedAtOnce(r, registry.Reader)
+	if who == nil || !h.connections.hasRoom(conn, who) {
+		return false
+	}
+	request, err := decodeRequest(call.Body)
+	if err != nil {
+		return false
+	}
+	h.active.Add(1)
+	conn.took(now, r)
+	p := &quickPost{h: h, call: call, activeQuery: newQuery(who, conn, request, sentAt(r, call.Began, conn.ageWithin(call.Began, call.Waited)), now)}
+	p.visit = visitOf(&p.activeQuery, request.Client)
+	p.visit.Proceed = func(shed bool) {
+		p.shed = shed
+		call.Later(func() { p.enter(clock.Now()) })
+	}
+	if h.turnstile.Enter(now, &p.visit) {
+		p.enter(now)
+	}
+	return true
+}
+
+func (p *quickPost) enter(now clock.Time) {
+	defer reportPanic()
+	p.Settled = func() { p.call.Later(p.settled) }
+	if p.h.Queries.enter(now, &p.activeQuery, desk.QuickRequestCost, func() { p.call.Later(func() { p.begin(clock.Now()) }) }) {
+		p.begin(now)
+	}
+}
+
+func (p *quickPost) begin(now clock.Time) {
+	defer reportPanic()
+	qs, ctx := p.h.Queries, p.call.Request.Context()
+	if p.Due().Sub(now) > abandonAbove {
+		p.unwatch = context.AfterFunc(ctx, p.abandon)
+	}
+	if !p.New && qs.beginAtOnce(now, &p.activeQuery) {
+		p.abandonIfGone(ctx)
+		return
+	}
+	p.gone = ctx.Done()
+	go func() {
+		if err := qs.begin(&p.activeQuery); err != nil {
+			p.call.Later(func() { p.fail(err) })
+		} else {
+			p.abandonIfGone(ctx)
+		}
+	}()
+}
+
+// abandonIfGone follows Begin, before which the desk has nothing to abandon.
+func (p *quickPost) abandonIfGone(ctx context.Context) {
+	if p.unwatch != nil && ctx.Err() != nil {
+		p.abandon()
+	}
+}
+
+func (p *quickPost) abandon() {
+	p.abandoned.Store(true)
+	p.h.Queries.desk.Abandon(clock.Now(), &p.Query)
+}
+
+func (p *quickPost) settled() {
+	defer reportPanic()
+	qs, now, r := p.h.Queries, clock.Now(), p.call.Request
+	if p.abandoned.Load() {
+		qs.desk.Finish(now, &p.Query)
+		p.fail(errGone)
+		return
+	}
+	// A second check of the token may have to wait, unless this one passes.
+	if now.Sub(p.Received) > recheckAfter && p.h.allowedAtOnce(r, registry.Reader) == nil {
+		p.revoked = p.h.revocationOf(r)
+	}
+	if p.revoked != nil || p.Work() > timetable.LongestBriefReply/4 {
+		p.serve(func(w http.ResponseWriter) error {
+			return qs.deliver(&p.activeQuery, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
+		})
+		return
+	}
+	if err := qs.deliver(&p.activeQuery, func(reply []byte) { p.call.Respond(append(reply, '\n')) }); err != nil {
+		p.fail(err)
+		return
+	}
+	p.end(now)
+}
+
+func (p *quickPost) fail(err error) { p.serve(func(http.ResponseWriter) error { return err }) }
+
+func (p *quickPost) serve(write func(http.ResponseWriter) error) {
+	p.call.Serve(func(w http.ResponseWriter) {
+		defer reportPanic()
+		defer func() { p.end(clock.Now()) }()
+		if err := write(w); err != nil {
+			writeError(w, err)
+		}
+	})
+}
+
+func (p *quickPost) end(now clock.Time) {
+	if p.unwatch != nil {
+		p.unwatch()
+	}
+	p.conn.pauses.Replied(now)
+	p.conn.neededUntil.Store(int64(now)) // Its one query has ended, whatever its deadline.
+	p.h.active.Add(-1)
+}
