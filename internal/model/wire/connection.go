@@ -14,7 +14,7 @@ type Connection struct{ Up, Down Codec }
 
 // NewConnection returns codecs that share a log of the frames, so that most acknowledgements take a few bits.
 func NewConnection() *Connection {
-	log := &frameLog{latest: map[string]int64{}}
+	log := &frameLog{byName: map[string]*loggedStation{}}
 	return &Connection{Up: Codec{log: log}, Down: Codec{log: log}}
 }
 
@@ -22,49 +22,88 @@ func NewConnection() *Connection {
 // so it knows every frame that the server can name.
 type frameLog struct {
 	mu sync.Mutex
-	// frames begins with number first. latest is the number of each station's last one.
+	// frames begins with number first.
 	first  int64
 	frames []loggedFrame
-	latest map[string]int64
+	byName map[string]*loggedStation
 }
 
 type loggedFrame struct {
-	station string
+	station *loggedStation
 	seq     uint64
 }
 
-func (l *frameLog) add(f *Frame, atServer bool) {
+// loggedStation spares most frames and orders a search by name.
+type loggedStation struct {
+	name string
+	// latest is the number of its last frame, which may have been forgotten.
+	latest int64
+}
+
+func (l *frameLog) add(f *Frame, s *stationState, atServer bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	number := l.first + int64(len(l.frames))
-	if l.frames, l.latest[f.Station] = append(l.frames, loggedFrame{f.Station, f.Seq}), number; atServer {
-		l.forgetBefore(number + 1 - maxLogged)
+	if s.logged == nil {
+		if s.logged = (&loggedStation{name: f.Station}); len(l.byName) < maxNumbered {
+			l.byName[f.Station] = s.logged
+		}
+	}
+	s.logged.latest = l.first + int64(len(l.frames))
+	if l.frames = append(l.frames, loggedFrame{s.logged, f.Seq}); atServer {
+		l.forgetBefore(s.logged.latest + 1 - maxLogged)
 	}
 }
 
 func (l *frameLog) forgetBefore(number int64) {
-	for ; l.first < number; l.first, l.frames = l.first+1, l.frames[1:] {
-		if station := l.frames[0].station; l.latest[station] == l.first {
-			delete(l.latest, station)
-		}
+	if number > l.first {
+		l.first, l.frames = number, l.frames[number-l.first:]
 	}
 }
 
-// answer codes which logged frame an order acknowledges, and reports false if it is none.
-func (c *Codec) answer(o *Order) bool {
+// acknowledged returns the number of a station's latest frame, if the log has that and its Seq is ack.
+func (l *frameLog) acknowledged(s *stationState, ack uint64) (number int64, found bool) {
+	if s == nil || ack == 0 {
+		return 0, false
+	}
+	if s.logged == nil {
+		s.logged = l.byName[s.name]
+	}
+	if s.logged == nil || s.logged.latest < l.first {
+		return 0, false
+	}
+	return s.logged.latest, l.frames[s.logged.latest-l.first].seq == ack
+}
+
+// answer codes which logged frame an order acknowledges, and returns its station. That is nil if the order must name it.
+func (c *Codec) answer(o *Order) (s *stationState) {
 	l := c.log
+	if l == nil {
+		return nil
+	}
+	if !c.reading {
+		s = c.numbered(o.Station)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	number, logged := l.latest[o.Station]
-	if !c.bit(logged && o.Ack != 0 && l.frames[number-l.first].seq == o.Ack && c.byName[o.Station] != 0) {
-		return false
+	number, found := l.acknowledged(s, o.Ack)
+	if !c.bit(found) {
+		return nil
 	}
 	if number = c.delta(number, &c.answered); number < l.first || number >= l.first+int64(len(l.frames)) {
 		c.fail()
-		return false
+		return nil
 	}
 	c.answered++
-	o.Station, o.Ack = l.frames[number-l.first].station, l.frames[number-l.first].seq
-	l.forgetBefore(number - reachBack)
-	return true
+	o.Station, o.Ack = l.frames[number-l.first].station.name, l.frames[number-l.first].seq
+	if l.forgetBefore(number - reachBack); c.reading {
+		s = c.numbered(o.Station)
+	}
+	return s
+}
+
+func (c *Codec) numbered(name string) *stationState {
+	if number := c.byName[name]; number != 0 {
+		return c.stations[number-1]
+	}
+	return nil
 }

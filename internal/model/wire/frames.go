@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"sync"
+
 	"github.com/tinylib/msgp/msgp"
 
 	"halden.example/bracket/internal/model/clock"
@@ -18,7 +20,7 @@ func (c *Codec) frames(frames []Frame, left int64) []Frame {
 		}
 		f.Sampling, first = clock.Time(left+stays+c.delta(ticks(f.Sampling)-left-stays, moves))*clock.Time(Tick), false
 		if c.frame(f, s); c.log != nil {
-			c.log.add(f, c.reading)
+			c.log.add(f, s, c.reading)
 		}
 	})
 }
@@ -114,10 +116,23 @@ func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
 }
 
 func (frames Frames) appendPacked(to []byte) []byte {
-	c := Codec{coder: coder{data: make([]byte, 0, frames.Msgsize())}, unnumbered: new(stationState)}
+	c := shortCodecs.Get().(*shortCodec)
+	defer shortCodecs.Put(c)
+	c.reset(coder{data: c.room[:0]})
 	c.frames(frames, 0)
 	return msgp.AppendBytes(to, c.data)
 }
+
+// shortCodec is for one message between servers. Most are of a frame or two, and far smaller than a codec.
+type shortCodec struct {
+	Codec
+	station stationState
+	room    [1024]byte
+}
+
+var shortCodecs = sync.Pool{New: func() any { return new(shortCodec) }}
+
+func (c *shortCodec) reset(to coder) { c.Codec = Codec{coder: to, unnumbered: &c.station} }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (frames *Frames) UnmarshalMsg(from []byte) ([]byte, error) {
@@ -129,7 +144,9 @@ func (frames *Frames) UnmarshalMsg(from []byte) ([]byte, error) {
 
 func (frames *Frames) readPacked(from []byte) ([]byte, error) {
 	data, from, err := msgp.ReadBytesZC(from)
-	c := Codec{coder: coder{reading: true, data: data}, unnumbered: new(stationState)}
+	c := shortCodecs.Get().(*shortCodec)
+	defer shortCodecs.Put(c)
+	c.reset(coder{reading: true, data: data})
 	if *frames = c.frames(nil, 0); !c.finished() {
 		err = ErrMalformed
 	}

@@ -25,6 +25,8 @@ type Codec struct {
 	// site is also used for a partition that has yet to be named.
 	site  partitionState
 	named []partitionState
+	// numbers repeats theirs, so that a search reads little memory.
+	numbers []uint64
 	// In ticks, clock is the server's clock in the last message, and ahead how far the process's was ahead of that.
 	// skew is what its stations' clocks have gained on the process's together.
 	clock, ahead, skew int64
@@ -61,6 +63,8 @@ type stationState struct {
 	lease    [3]time.Duration
 	readings []readingState
 	sensors  []sensorState
+	// logged is shared with the other direction. It is nil until the log has had a frame of the station.
+	logged *loggedStation
 }
 
 // AppendUp appends a message, after its length.
@@ -170,8 +174,11 @@ func (c *Codec) station(name *string) *stationState {
 		*c.unnumbered = stationState{}
 		return c.unnumbered
 	}
-	number := c.bits(uint64(c.byName[*name]), bits.Len(uint(len(c.stations))))
-	if number > uint64(len(c.stations)) {
+	var number uint64
+	if !c.reading {
+		number = uint64(c.byName[*name])
+	}
+	if number = c.bits(number, bits.Len(uint(len(c.stations)))); number > uint64(len(c.stations)) {
 		c.fail()
 	} else if number > 0 {
 		*name = c.stations[number-1].name

@@ -12,9 +12,8 @@ import (
 const maxSensorList = 64 << 20
 
 func (c *Codec) order(o *Order) {
-	var s *stationState
-	if c.log != nil && c.answer(o) && c.byName[o.Station] != 0 {
-		s = c.stations[c.byName[o.Station]-1]
+	s := c.answer(o)
+	if s != nil {
 		s.seq = o.Ack - 1
 	} else {
 		s = c.station(&o.Station)

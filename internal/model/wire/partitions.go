@@ -3,6 +3,7 @@ package wire
 import (
 	"math/bits"
 	"slices"
+	"time"
 )
 
 // All partitions share a process's link to a server. The first message of each spells it out, in an addition.
@@ -11,16 +12,24 @@ import (
 // maxNamed bounds the partitions that a link remembers. Any more are spelled out each time.
 const maxNamed = 255
 
-// partitionState is the last message of one partition, of which only the fields that seldom change are kept.
+// partitionState is the fields that seldom change of one partition's last message.
 type partitionState struct {
 	number uint64
-	up     Up
-	down   Down
+	up     struct{ Generation, Process, Machine, Move uint64 }
+	down   struct {
+		Generation       uint64
+		Server           int
+		Gap              time.Duration
+		Serving, Distant bool
+	}
 }
 
 // partition leaves the number zero, unless it must be spelled out.
 func (c *Codec) partition(number *uint64) *partitionState {
-	place := uint64(1 + slices.IndexFunc(c.named, func(p partitionState) bool { return p.number == *number }))
+	var place uint64
+	if !c.reading {
+		place = uint64(1 + slices.Index(c.numbers, *number))
+	}
 	if place = c.bits(place, bits.Len(uint(len(c.named)))); place > uint64(len(c.named)) {
 		c.fail()
 	} else if place > 0 {
@@ -36,7 +45,7 @@ func (c *Codec) name(chosen *partitionState, spelled uint64) uint64 {
 		return chosen.number
 	}
 	if len(c.named) < maxNamed {
-		c.named = append(c.named, partitionState{number: spelled})
+		c.named, c.numbers = append(c.named, partitionState{number: spelled}), append(c.numbers, spelled)
 	}
 	return spelled
 }

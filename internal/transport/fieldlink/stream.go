@@ -133,6 +133,11 @@ func readMessage(in *bufio.Reader, receive func([]byte) error) error {
 	if size > maxMessage {
 		return fmt.Errorf("%w: %d bytes, and the limit is %d", wire.ErrMalformed, size, maxMessage)
 	}
+	if int(size) <= in.Buffered() {
+		body, _ := in.Peek(int(size)) // Neither can fail for what is buffered.
+		defer in.Discard(len(body))   //nolint:errcheck // As above.
+		return receive(body)
+	}
 	body := buffers.Get().(*bytes.Buffer)
 	defer recycle(body)
 	// The buffer grows only as bytes arrive, so a false length reserves nothing.
