@@ -28,6 +28,9 @@ type fieldShare struct {
 	from     *registry.Processes
 	share    *fieldlink.Share
 	stations []string
+	// heard is those that the link has spoken for. A process may have tens of thousands, and searching them took a fiftieth of a server.
+	// It belongs to the link's reader, which alone brings frames.
+	heard map[string]bool
 }
 
 // fieldGuard is nil for a plain site.
@@ -51,7 +54,7 @@ func (r *fieldRights) under(processes *registry.Processes) *fieldShare {
 		}
 	}
 	share := fieldlink.NewShare(processes.StationsOf(r.party.Name), taken)
-	next := &fieldShare{processes, share, share.Stations(r.party.Stations)}
+	next := &fieldShare{processes, share, share.Stations(r.party.Stations), map[string]bool{}}
 	r.last.Store(next)
 	return next
 }
@@ -60,13 +63,24 @@ func (r *fieldRights) Allow(frames []wire.Frame) error {
 	if r.identity.Revoked(r.tls) {
 		return errors.New("the certificate of " + r.party.Name + " has been revoked")
 	}
-	stations := r.under(r.server.registry.State().Processes).stations
+	share := r.under(r.server.registry.State().Processes)
 	for i := range frames {
-		if _, found := slices.BinarySearch(stations, frames[i].Station); !found {
+		if !share.allows(frames[i].Station) {
 			return fmt.Errorf("%s may not speak for station %.100q", r.party.Name, frames[i].Station)
 		}
 	}
 	return nil
+}
+
+func (s *fieldShare) allows(station string) bool {
+	if s.heard[station] {
+		return true
+	}
+	_, found := slices.BinarySearch(s.stations, station)
+	if found {
+		s.heard[station] = true
+	}
+	return found
 }
 
 // Share is nil while this server's registry may be empty or old. The registry has applied all that the cluster shows, so that is read first.

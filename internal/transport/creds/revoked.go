@@ -35,7 +35,9 @@ func (r revocations) with(fingerprints ...string) revocations {
 	return all
 }
 
-func (r revocations) hold(c *x509.Certificate) bool { return r[fingerprintOf(c.SerialNumber)] }
+func (r revocations) hold(c *x509.Certificate) bool {
+	return len(r) > 0 && r[fingerprintOf(c.SerialNumber)]
+}
 
 // Revoke ends credentials that this party's folder may not list. Nothing undoes it.
 func (i *Identity) Revoke(fingerprints []string) {
