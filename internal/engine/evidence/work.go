@@ -36,10 +36,10 @@ func (s *Store) vouchWork(f *wire.Frame) int {
 // Batches divides arrivals, in their order, so that no batch takes long to apply. A frame is never divided.
 func (s *Store) Batches(arrivals []Arrival) (batches []*Batch) {
 	room := 0
-	for _, a := range arrivals {
+	for i, a := range arrivals {
 		for rest, first := a.Frames, true; first || len(rest) > 0; first = false {
 			if room <= 0 {
-				batches, room = append(batches, new(Batch)), batchWork
+				batches, room = append(batches, &Batch{Arrivals: make([]Arrival, 0, min(len(arrivals)-i, batchWork))}), batchWork
 			}
 			fit := 0
 			for ; fit < len(rest) && room > 0; fit++ {

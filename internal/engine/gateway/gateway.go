@@ -98,6 +98,9 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 	}
 	old := g.needs
 	g.dropHeldAcks()
+	for _, l := range g.outbox.links {
+		l.orders = nil
+	}
 	g.offering = offering{}
 	g.departures, g.unacknowledged = nil, map[int32]*wire.Report{}
 	g.store, g.needs, g.outbox = store, make([]vouchNeed, store.NumSampleGroups()), outbox{slots: make([]int32, store.NumStations())}

@@ -37,6 +37,8 @@ type link struct {
 	// It has been told that it is terse, and in its last message to keep a gap.
 	terse, toldGap bool
 	held           heldAcks
+	// orders is those in the outbox that are ready for it.
+	orders []wire.Order
 	// move is the process's latest Move on this link. spare is the link that its orders took before this one, if any.
 	move  uint64
 	spare *link
@@ -45,6 +47,8 @@ type link struct {
 type arrival struct {
 	at clock.Time
 	up *wire.Up
+	// frames is those of up that are for the stream.
+	frames []wire.Frame
 }
 
 // claim is a generation that a field process has seen.
@@ -124,19 +128,25 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	if up.Generation != g.generation || up.Move == 0 || !g.accepting || !timely {
 		return
 	}
-	passed := *up
-	passed.Frames = make([]wire.Frame, 0, len(up.Frames))
-	for i := range up.Frames {
-		f := &up.Frames[i]
-		if _, listed := g.store.Find(f.Station); g.implausible(f) {
-			continue // No server gave it that, and it would shut out every later start of the station.
-		} else if f.Hello || !listed {
+	g.arrivals = append(g.arrivals, arrival{arrived, up, g.sift(now, l, up.Frames)})
+}
+
+// sift hears the hellos among some frames, and returns those that are for the stream. That is nearly always all, which are then not copied.
+func (g *Gateway) sift(now clock.Time, l *link, frames []wire.Frame) (passed []wire.Frame) {
+	passed = frames[:0:0]
+	for i := range frames {
+		f := &frames[i]
+		switch _, listed := g.store.Find(f.Station); {
+		case g.implausible(f): // No server gave it that, and it would shut out every later start of the station.
+		case f.Hello || !listed:
 			g.hear(now, hello{station: f.Station, link: l, digest: f.Digest, floor: f.Incarnation, knocked: f.Hello, displaced: f.Displaced})
-		} else {
-			passed.Frames = append(passed.Frames, *f)
+		case len(passed) == i:
+			passed = frames[: i+1 : i+1]
+		default:
+			passed = append(passed, *f)
 		}
 	}
-	g.arrivals = append(g.arrivals, arrival{arrived, &passed})
+	return passed
 }
 
 // route sends a process's orders down the link that it uses. It may have several to this server, and any may have gone silent.
@@ -151,9 +161,10 @@ func (g *Gateway) route(l *link, up *wire.Up) {
 
 // Arrivals returns what has come since the last call, for a batch that is sealed now.
 func (g *Gateway) Arrivals(now clock.Time) (all []evidence.Arrival) {
+	all = slices.Grow(all, len(g.arrivals))
 	for _, a := range g.arrivals {
 		all = append(all, evidence.Arrival{
-			Process: a.up.Process, Move: a.up.Move, Frames: a.up.Frames, Age: now.Sub(a.at), EchoAge: now.Sub(a.up.Echo), Held: a.up.Held,
+			Process: a.up.Process, Move: a.up.Move, Frames: a.frames, Age: now.Sub(a.at), EchoAge: now.Sub(a.up.Echo), Held: a.up.Held,
 			DeviceRequests: a.up.Devices.Requests, DeviceBytes: a.up.Devices.Bytes,
 		})
 	}

@@ -14,8 +14,8 @@ type outbox struct {
 	// slots has, for each station, one more than the index of its order, or zero.
 	slots []int32
 
-	links  []*link
-	byLink map[*link][]wire.Order
+	// links is those that have orders.
+	links []*link
 }
 
 // orderFor returns the station's next order. The pointer is good until the next call.
@@ -30,13 +30,10 @@ func (g *Gateway) orderFor(station int32) *wire.Order {
 }
 
 func (box *outbox) add(l *link, order wire.Order) {
-	if box.byLink == nil {
-		box.byLink = map[*link][]wire.Order{}
-	}
-	if box.byLink[l] == nil {
+	if l.orders == nil {
 		box.links = append(box.links, l)
 	}
-	box.byLink[l] = append(box.byLink[l], order)
+	l.orders = append(l.orders, order)
 }
 
 // sendOrders keeps back those of the links whose gap has not passed. Later orders for the same stations join them.
@@ -44,6 +41,7 @@ func (box *outbox) add(l *link, order wire.Order) {
 func (g *Gateway) sendOrders(now clock.Time) {
 	g.releaseAcks(now)
 	box, gap := &g.outbox, g.Gap(now)
+	g.requests.Leases = slices.Grow(g.requests.Leases, len(box.stations))
 	waits := func(l *link) bool { return now.Sub(l.orderedAt) < gap && !l.spoke }
 	kept := 0
 	for i, station := range box.stations {
@@ -65,8 +63,8 @@ func (g *Gateway) sendOrders(now clock.Time) {
 		if waits(l) {
 			return false
 		}
-		g.sendTo(now, l, box.byLink[l])
-		delete(box.byLink, l)
+		g.sendTo(now, l, l.orders)
+		l.orders = nil
 		return true
 	})
 }
