@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/model/breach"
@@ -125,7 +126,7 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 
 func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 	own := &s.Inventory.Stations[station]
-	x.Vouched, x.QuietFor, x.Sensors = s.stations[station].Vouched, max(0, at.Sub(s.stations[station].SpokeAt)), x.Sensors[:0]
+	x.Vouched, x.QuietFor, x.Sensors = s.stations[station].Vouched, max(0, at.Sub(s.stations[station].SpokeAt)), slices.Grow(x.Sensors[:0], int(own.End-own.First))
 	for i := own.First; i < own.End; i++ {
 		sensor := &s.sensors[i]
 		one := SensorExtract{
@@ -153,6 +154,9 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener) {
 	s.now = now
 	c := s.cursor(x.Name)
+	if c.station >= 0 {
+		s.relist(c.station)
+	}
 	if !c.Synced {
 		s.restoreTraces(at, x.Traces)
 	}

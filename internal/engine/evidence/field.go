@@ -132,7 +132,7 @@ func (s *Store) bind(now clock.Time, f *Field) {
 		if state.station = int32(i); state.Process != nil {
 			state.Process.Stations++
 		}
-		s.trouble.stations[i].until = -clock.Never
+		s.relist(int32(i))
 		state.Link = Link{OwedSince: now, ReplyDue: now, AskedAt: -clock.Never, HopedUntil: -clock.Never, LeaseUntil: -clock.Never}
 	}
 }

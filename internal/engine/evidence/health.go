@@ -34,6 +34,10 @@ func (s *Store) refreshHealth(index int32, wasLag time.Duration) {
 	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
 	sampleGroup.unhealthy += int32(bit(sensor.isUnhealthy())) - int32(bit(sensor.countedUnhealthy))
 	sampleGroup.Troubled, sensor.countedUnhealthy, s.lagsMs[index] = sampleGroup.unhealthy > 0, sensor.isUnhealthy(), sensor.lagMs()
+	if sampleGroup.Troubled {
+		s.trouble.noneCanLapse = false
+		s.relist(sampleGroup.Station)
+	}
 	if sensor.Lag >= sampleGroup.SlowestLag {
 		sampleGroup.SlowestLag = sensor.Lag
 	} else if wasLag == sampleGroup.SlowestLag {

@@ -19,6 +19,9 @@ func (s *Store) CheckCaches() {
 	for b := range s.sampleGroups {
 		s.checkSummary(&s.sampleGroups[b])
 	}
+	for station := range int32(len(s.stations)) {
+		s.checkTrouble(station)
+	}
 	for i := range int32(len(s.sensors)) {
 		var k sketch
 		s.drawSketch(&k, &s.sensors[i], i)
@@ -39,6 +42,15 @@ func (s *Store) checkSummary(sampleGroup *SampleGroup) {
 		s.mustBeFresh("summary", i, sampleGroup.Carries || !sensor.Carried())
 	}
 	s.mustBeFresh("summary", sampleGroup.First, unhealthy == sampleGroup.unhealthy && sampleGroup.Troubled == (unhealthy > 0) && slowest == sampleGroup.SlowestLag)
+}
+
+// checkTrouble finds a station that would be passed over as sound, although it is not.
+func (s *Store) checkTrouble(station int32) {
+	first, troubled := s.Inventory.Stations[station].First, s.isTroubled(station)
+	s.mustBeFresh("lapse", first, !troubled || !s.trouble.noneCanLapse)
+	if s.trouble.stations[station].until > relistAt(s.now.Add(time.Second)) {
+		s.mustBeFresh("trouble", first, !troubled && !s.Lost(s.now, station))
+	}
 }
 
 // checkProbe allows the caches to cover more than the probe does. A live sensor's probes have none.

@@ -134,10 +134,14 @@ func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4)
 // Lapse puts the sensors that are unreachable at their limits. No age does that for one that is read on demand, or whose period is long.
 // It visits the on-demand sensors that are silent, unless they are read only when asked.
 func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
-	s.now = now
+	if s.now = now; s.trouble.noneCanLapse {
+		return
+	}
+	s.trouble.noneCanLapse = true
 	for b := range s.sampleGroups {
 		sampleGroup := &s.sampleGroups[b]
 		onDemand := sampleGroup.Kind != wire.Periodic
+		s.trouble.noneCanLapse = s.trouble.noneCanLapse && !onDemand && !sampleGroup.Troubled
 		lost := onDemand && s.Lost(now, sampleGroup.Station)
 		for i := sampleGroup.First; i < sampleGroup.End && (lost || sampleGroup.Troubled); i++ {
 			sensor := &s.sensors[i]

@@ -120,12 +120,7 @@ func (s *Store) isRoutine(now clock.Time, c *Cursor, r *received) bool {
 	if !isNext || !isPlain || r.Snapshot || len(r.Rows)+len(r.Timings)+len(r.Unread)+len(r.Measured) > 0 || !s.fits(c.station, r.Frame) {
 		return false
 	}
-	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
-		if s.sampleGroups[b].Troubled {
-			return false
-		}
-	}
-	return s.tellsOfNothingWrong(s.Inventory.Stations[c.station].First, r.Frame)
+	return !s.isTroubled(c.station) && s.tellsOfNothingWrong(s.Inventory.Stations[c.station].First, r.Frame)
 }
 
 func (s *Store) tellsOfNothingWrong(first int32, f *wire.Frame) bool {

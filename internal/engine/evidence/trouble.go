@@ -11,11 +11,16 @@ import (
 // relistAfter is how late a sensor may be counted as unreachable. A recovery counts at once.
 const relistAfter = 100 * time.Millisecond
 
+// soundFor is how long a sound station needs no look. It could be lost no sooner, even by a request that another server made a second ago.
+const soundFor = Overdue / 2
+
 // Trouble is what is wrong in the field, whether or not it blocks any question.
 type Trouble struct {
 	sensors  []SensorTrouble
 	stations []stationTrouble
 	changes  uint64
+	// noneCanLapse says that no sample group is troubled, or read on demand.
+	noneCanLapse bool
 }
 
 // Of returns what is wrong with one sensor.
@@ -70,7 +75,9 @@ func (s *Store) listTrouble(now clock.Time, station int32) {
 	t, state, lost := &s.trouble, &s.stations[station], s.Lost(now, station)
 	own := &t.stations[station]
 	was := own.some
-	*own = stationTrouble{until: relistAt(now)}
+	if *own = (stationTrouble{until: relistAt(now)}); s.staysSound(now, station) {
+		own.until = now.Add(soundFor)
+	}
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		sampleGroup := &s.sampleGroups[b]
 		var view View
@@ -88,6 +95,27 @@ func (s *Store) listTrouble(now clock.Time, station int32) {
 		}
 	}
 }
+
+// staysSound reports whether nothing can be wrong with a station within soundFor, unless relist is called.
+func (s *Store) staysSound(now clock.Time, station int32) bool {
+	state := &s.stations[station]
+	if !state.Synced || state.OnDemand || now.Add(soundFor).Sub(min(state.OwedSince, state.Process.HeardAt.Add(wire.IdlePing))) >= Overdue {
+		return false
+	}
+	return !s.isTroubled(station)
+}
+
+func (s *Store) isTroubled(station int32) bool {
+	for b := s.stations[station].FirstSampleGroup; b < s.stations[station].EndSampleGroup; b++ {
+		if s.sampleGroups[b].Troubled {
+			return true
+		}
+	}
+	return false
+}
+
+// relist has a station looked at again when it is next asked about.
+func (s *Store) relist(station int32) { s.trouble.stations[station].until = -clock.Never }
 
 // knows reports whether a sensor's interval rests on any evidence.
 func (v *View) knows(sensor int32) bool {

@@ -187,3 +187,30 @@ func TestFounderThatMissedAMoveIsToldOfASensorsSilence(t *testing.T) {
 		t.Error("it does not count the sensor")
 	}
 }
+
+func TestStationThatWasSoundIsListedOnTime(t *testing.T) {
+	b, asked := newBench(t), midway(10)
+	b.hear(10, wire.Frame{})
+	b.Lapse(asked, nil)
+	b.Trouble(asked)
+	if !b.staysSound(asked, 0) || !b.trouble.noneCanLapse {
+		t.Fatal("it would be looked at ten times a second")
+	}
+	b.RecordVouchRequest(asked.Add(-time.Second), 0, asked)
+	for now := asked; now < asked.Add(2*Overdue); now = now.Add(relistAfter) {
+		if listed := b.Trouble(now).Of(unrated).Unreachable; listed != b.Lost(now, 0) {
+			t.Fatalf("after %v, it is listed: %v", now.Sub(asked), listed)
+		}
+	}
+}
+
+func TestSilentSensorOfASoundStationIsListedAtOnce(t *testing.T) {
+	b, now := newBench(t), midway(10)
+	b.hear(10, wire.Frame{})
+	b.Lapse(now, nil)
+	b.Trouble(now)
+	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: 2 * Overdue}}})
+	if !b.Trouble(now).Of(rated).Unreachable || b.trouble.noneCanLapse {
+		t.Error("it is passed over")
+	}
+}
