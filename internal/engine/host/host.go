@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,8 +51,8 @@ type Host struct {
 	// template is the site node's, from which the others are made.
 	template node.Config
 	site     *Runner
-	// runners is in the order of their partitions. It is replaced and never changed, by the site's loop alone.
-	runners atomic.Pointer[[]*Runner]
+	// runners is replaced and never changed, by the site's loop alone.
+	runners atomic.Pointer[roster]
 	// placed is the table, if that is of the site node's era.
 	placed  atomic.Pointer[placement.Table]
 	newest  atomic.Pointer[edition]
@@ -104,7 +103,7 @@ func (h *Host) Add(partition uint64, config node.Config, loop Loop) (*Runner, er
 	h.template, h.site = config, &Runner{host: h, loop: loop}
 	h.newest.Store(&edition{grids: map[uint64]*node.Grid{partition: config.Grid}})
 	h.template.Grid = nil // It must not outlive its use.
-	h.runners.Store(&[]*Runner{h.site})
+	h.setRunners([]*Runner{h.site})
 	return h.site, h.site.makeNode(config)
 }
 
@@ -120,14 +119,24 @@ func (h *Host) OpenFront(c FrontConfig) *Front {
 }
 
 // Runners lists the nodes that are here now, the site's first. Callers must not change the list.
-func (h *Host) Runners() []*Runner { return *h.runners.Load() }
+func (h *Host) Runners() []*Runner { return h.runners.Load().inOrder }
 
 func (h *Host) runner(partition uint64) *Runner {
-	all := h.Runners()
-	if i := slices.IndexFunc(all, func(r *Runner) bool { return r.Partition == partition }); i >= 0 {
-		return all[i]
+	if all := h.runners.Load().byPartition; partition < uint64(len(all)) {
+		return all[partition]
 	}
 	return nil
+}
+
+// roster is a server's runners, in the order of their partitions. Every message needs one, so they are also kept by number.
+type roster struct{ inOrder, byPartition []*Runner }
+
+func (h *Host) setRunners(inOrder []*Runner) {
+	byPartition := make([]*Runner, inOrder[len(inOrder)-1].Partition+1)
+	for _, r := range inOrder {
+		byPartition[r.Partition] = r
+	}
+	h.runners.Store(&roster{inOrder, byPartition})
 }
 
 // Servers lists those that hold a partition. There are four during a move, and none for a moment after the site is renewed.

@@ -68,7 +68,7 @@ func (h *Host) seat(now clock.Time, era uint64, table *placement.Table) {
 		r.publish(&node.Status{At: now, Catalog: site, BarrierAt: -clock.Never, MajorityAt: now})
 	}
 	slices.SortFunc(all, func(a, b *Runner) int { return cmp.Compare(a.Partition, b.Partition) })
-	h.runners.Store(&all)
+	h.setRunners(all)
 	for _, r := range made {
 		r.loop.Start(r)
 	}

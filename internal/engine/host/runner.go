@@ -19,6 +19,8 @@ const (
 	loadMemory = 500 * time.Millisecond
 	// A server with up to fewNodes gains too little from their working together to pay for the waiting.
 	fewNodes = 8
+	// Each copy of a partition's evidence takes about an eighth of a core from its source, and a server that returns may need dozens.
+	copiesAtOnce = 2
 )
 
 // PulseEvery is how often the nodes of a crowded server take their turns. Their routine beats all leave in every other one.
@@ -73,7 +75,7 @@ type Runner struct {
 
 func (r *Runner) makeNode(config node.Config) (err error) {
 	config.Partition, config.Out, config.FieldBytes = r.Partition, outputs{config.Out, r}, r.host.shareOfBytes()
-	config.ServersOf = r.host.Servers
+	config.ServersOf, config.MayCopy = r.host.Servers, r.mayCopy
 	if r.Node, err = node.New(r.host.config.Now(), config); err != nil {
 		return err
 	}
@@ -86,6 +88,17 @@ func (r *Runner) makeNode(config node.Config) (err error) {
 	}
 	r.publish(status)
 	return nil
+}
+
+// mayCopy gives the partitions their turns in order.
+func (r *Runner) mayCopy() bool {
+	before := 0
+	for _, other := range r.host.Runners()[1:] {
+		if other.Partition < r.Partition && other.Status().Copying {
+			before++
+		}
+	}
+	return before < copiesAtOnce
 }
 
 // Close must follow the last turn.

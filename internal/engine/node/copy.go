@@ -20,11 +20,16 @@ const (
 	partGap, queuedFor, longestPartGap = 16 * time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond
 )
 
+// A copy that has brought nothing for stalledCopy keeps no other waiting.
+const stalledCopy = time.Second
+
 // copying is this server's copy of another's evidence, part by part, and the parts that others want of its own.
 // Frames go on being applied meanwhile. Each station's part says which of them it holds.
 type copying struct {
 	asked   CopyRequest
 	askedAt clock.Time
+	// movedAt is when it began, last waited for its turn, or last brought a part.
+	movedAt clock.Time
 	// taken counts the stations that have come for that request. repeated says that some were slow to.
 	taken    int
 	repeated bool
@@ -85,12 +90,19 @@ func (n *Node) copy(checked clock.Instant) {
 	}
 	if attempt != n.asked.Attempt {
 		n.asked = CopyRequest{Generation: r.Generation(), Start: r.Latest(source).Start, Asker: r.Self().Start, Attempt: attempt}
-		n.askedAt, n.taken = -clock.Never, 0
+		n.askedAt, n.movedAt, n.taken = -clock.Never, n.now, 0
 	}
-	if n.askedAt.Add(askCopyAgain) <= n.now {
+	if n.MayCopy != nil && !n.MayCopy() {
+		n.movedAt = n.now
+	} else if n.askedAt.Add(askCopyAgain) <= n.now {
 		n.askedAt, n.repeated = n.now, n.askedAt != -clock.Never
 		n.Out.ToPeer(source, &Message{CopyRequest: new(n.asked)})
 	}
+}
+
+// isCopying reports whether a copy of a peer's evidence is coming, or waits only for its turn.
+func (n *Node) isCopying(now clock.Time) bool {
+	return n.replica != nil && !n.replica.Live() && now.Sub(n.movedAt) < stalledCopy
 }
 
 func (n *Node) partIsDue(w *wantedCopy, confirmed clock.Time) bool {
@@ -152,7 +164,7 @@ func (n *Node) takeCopy(from int, c *Copy) {
 		n.store.Import(n.now, echo, at, &c.Stations[i], outputs{n})
 		n.store.ImportTraces(at, &c.Stations[i])
 	}
-	if n.taken, n.askedAt = n.taken+len(c.Stations), n.now; !c.More {
+	if n.taken, n.askedAt, n.movedAt = n.taken+len(c.Stations), n.now, n.now; !c.More {
 		n.askForTheRest()
 	}
 	if c.Last {

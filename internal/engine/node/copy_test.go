@@ -100,3 +100,23 @@ func TestCopyDoesNotFillItsSourcesNetwork(t *testing.T) {
 		t.Errorf("a beat waited %v behind the copy", longest)
 	}
 }
+
+func TestCopyWaitsForItsTurnAndYieldsItOnceStalled(t *testing.T) {
+	g, turn, requests := newRig(t, 1), false, 0
+	g.lose = func(_, _ int, m *Message) bool {
+		if m.CopyRequest != nil {
+			requests++
+		}
+		return m.OfCopy()
+	}
+	g.restart(3)
+	s := g.servers[2]
+	s.MayCopy = func() bool { return turn }
+	if g.pass(2 * stalledCopy); requests > 0 || !s.isCopying(g.now) {
+		t.Fatalf("before its turn it sent %d requests, and keeps its place: %v", requests, s.isCopying(g.now))
+	}
+	turn = true
+	if g.pass(2 * stalledCopy); requests == 0 || s.isCopying(g.now) {
+		t.Errorf("it sent %d requests in vain, and keeps its place: %v", requests, s.isCopying(g.now))
+	}
+}

@@ -76,6 +76,8 @@ type Config struct {
 	Level func() uint32
 	// ServersOf, unless it is nil, lists those that hold a partition.
 	ServersOf func(partition uint64) []int
+	// MayCopy, unless it is nil, reports whether it is this node's turn to copy a peer's evidence.
+	MayCopy func() bool
 	// Witness is nil except in a simulation.
 	Witness func(*evidence.Store) planner.Witness
 }
@@ -195,7 +197,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 		n.Foresee(now, n.Grid.Site, n.Grid)
 		n.Out.Using(n.Grid)
 	}
-	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
+	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{movedAt: now}, now, now
 	n.era, n.leaving, n.fieldDue, n.tickedAt = n.eraOf(m), false, now.Add(fieldWait), now
 	n.Budgets().Retell()
 	n.budgetsKnown = n.budgetsKnown || m.Founders.Index == 1

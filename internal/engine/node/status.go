@@ -21,6 +21,8 @@ type Status struct {
 	BarrierAt                                    clock.Time
 	// Apart says that the servers are far from each other. Vague says that this one is just back, and knows less than the others.
 	Apart, Vague bool
+	// Copying says that it is copying a peer's evidence, or waiting for its turn to.
+	Copying bool
 	// Trip is the quickest round trip to a majority of late.
 	Trip time.Duration
 	// Overhears says that the node wants to know the time in the messages to other partitions.
@@ -43,7 +45,7 @@ func (n *Node) Status(now clock.Time, last *Status) *Status {
 	s := &Status{
 		At: now, Catalog: n.Grid.Site, Stretched: n.Stretched(), Ready: n.Ready(now), Answering: n.Answering(now),
 		ConfirmsInventory: n.ConfirmsInventory(now), Removed: n.Removed(), BarrierAt: n.BarrierAt(), MajorityAt: -clock.Never, Lost: n.lostTime,
-		Watch: n.testimony.Watch(), Readings: n.gateway.Readings(), Trip: n.trip(), Apart: n.apart(), Vague: n.vague(now),
+		Watch: n.testimony.Watch(), Readings: n.gateway.Readings(), Trip: n.trip(), Apart: n.apart(), Vague: n.vague(now), Copying: n.isCopying(now),
 		Alone: n.replica != nil && n.replica.Alone(), WantedCheck: n.wantedCheck(), Excursions: n.Excursions(), lead: n.lead(),
 	}
 	s.Overhears = s.Alone || n.gateway.SeeksNeighbour(now)

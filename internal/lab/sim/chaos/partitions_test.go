@@ -345,3 +345,29 @@ func TestBreachThatIsNotYetLoggedSurvivesAMove(t *testing.T) {
 		}
 	}
 }
+
+func TestReturningServerCopiesTwoPartitionsAtATime(t *testing.T) {
+	const partitions = 10
+	s := sceneWith(t, *firstSeed, 3, 1, loneMeters(partitions, time.Second, twenty), stationsApart)
+	s.strike(1, workload.Fault{Kind: workload.Kill, Server: 3})
+	s.wait(1)
+	ended := map[uint64]time.Duration{}
+	for end := s.Now() + 5*time.Second; s.Now() < end; s.wait(0.001) {
+		if s.servers[2].life == nil {
+			continue
+		}
+		for _, r := range s.servers[2].life.host.Runners()[1:] {
+			if r.Status().Copying {
+				ended[r.Partition] = s.Now()
+			}
+		}
+	}
+	for p := uint64(3); p <= partitions; p++ {
+		if ended[p] <= min(ended[p-1], ended[p-2]) {
+			t.Errorf("partition %d did not wait for its turn: the copies ended at %v", p, ended)
+		}
+	}
+	if !s.servers[2].life.Status().Answering {
+		t.Error("the server has not caught up")
+	}
+}
