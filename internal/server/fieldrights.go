@@ -20,7 +20,9 @@ type fieldRights struct {
 	identity *creds.Identity
 	tls      tls.ConnectionState
 	party    creds.Party
-	last     atomic.Pointer[fieldShare]
+	// current is false while this server's registry may be empty or old.
+	current func() bool
+	last    atomic.Pointer[fieldShare]
 }
 
 // fieldShare is what follows for one process from the registry's assignments.
@@ -39,8 +41,12 @@ func (s *server) fieldGuard(identity *creds.Identity) *fieldlink.Guard {
 		return nil
 	}
 	return &fieldlink.Guard{TLS: identity.Listening(creds.Stations), Rights: func(state tls.ConnectionState) fieldlink.Rights {
-		return &fieldRights{server: s, identity: identity, tls: state, party: creds.TakeParty(state)}
+		return &fieldRights{server: s, identity: identity, tls: state, party: creds.TakeParty(state), current: s.registryIsCurrent}
 	}}
+}
+
+func (s *server) registryIsCurrent() bool {
+	return s.cluster.Ready() && !s.cluster.Outranked()
 }
 
 func (r *fieldRights) under(processes *registry.Processes) *fieldShare {
@@ -59,17 +65,24 @@ func (r *fieldRights) under(processes *registry.Processes) *fieldShare {
 	return next
 }
 
-func (r *fieldRights) Allow(frames []wire.Frame) error {
+func (r *fieldRights) Allow(frames []wire.Frame) ([]wire.Frame, error) {
 	if r.identity.Revoked(r.tls) {
-		return errors.New("the certificate of " + r.party.Name + " has been revoked")
+		return nil, errors.New("the certificate of " + r.party.Name + " has been revoked")
 	}
-	share := r.under(r.server.registry.State().Processes)
-	for i := range frames {
-		if !share.allows(frames[i].Station) {
-			return fmt.Errorf("%s may not speak for station %.100q", r.party.Name, frames[i].Station)
-		}
+	var share *fieldShare
+	foreign := func(frame wire.Frame) bool { return !share.allows(frame.Station) }
+	if share = r.under(r.server.registry.State().Processes); !slices.ContainsFunc(frames, foreign) {
+		return frames, nil
 	}
-	return nil
+	// A server that is catching up may lack the assignment. If it closed such links, each restart would begin with a storm of handshakes.
+	if !r.current() {
+		return slices.DeleteFunc(slices.Clone(frames), foreign), nil
+	}
+	share = r.under(r.server.registry.State().Processes) // It may only just have caught up.
+	if i := slices.IndexFunc(frames, foreign); i >= 0 {
+		return nil, fmt.Errorf("%s may not speak for station %.100q", r.party.Name, frames[i].Station)
+	}
+	return frames, nil
 }
 
 func (s *fieldShare) allows(station string) bool {
@@ -86,7 +99,7 @@ func (s *fieldShare) allows(station string) bool {
 // Share is nil while this server's registry may be empty or old. The registry has applied all that the cluster shows, so that is read first.
 func (r *fieldRights) Share() *fieldlink.Share {
 	generation, state := r.server.cluster.Applied().Renewal.Epoch, r.server.registry.State()
-	if generation == 0 || state.Revision == 0 || !r.server.cluster.Ready() || r.server.cluster.Outranked() {
+	if generation == 0 || state.Revision == 0 || !r.current() {
 		return nil
 	}
 	share := *r.under(state.Processes).share

@@ -29,8 +29,14 @@ func TestProcessSpeaksOnlyForItsOwnStations(t *testing.T) {
 			r.Apply(testtool.MustGet((&registry.Change{Base: uint64(i), Assign: []registry.Process{step.assign}}).Encode()))
 			r.Restore(r.Snapshot())
 			for _, station := range []string{"a", "b", "c", "d", " ", ""} {
-				if err := rights.Allow([]wire.Frame{{Station: "a"}, {Station: station}}); (err == nil) != slices.Contains(step.speaks, station) {
-					t.Errorf("after %v, station %q gave %v", step.assign, station, err)
+				frames, own := []wire.Frame{{Station: "a"}, {Station: station}}, slices.Contains(step.speaks, station)
+				rights.current = func() bool { return true }
+				if taken, err := rights.Allow(frames); (err == nil) != own || (len(taken) == 2) != own {
+					t.Errorf("after %v, station %q gave %d frames and %v", step.assign, station, len(taken), err)
+				}
+				rights.current = func() bool { return false }
+				if taken, err := rights.Allow(frames); err != nil || len(taken) == 0 || taken[0].Station != "a" || (len(taken) == 2) != own {
+					t.Errorf("after %v, station %q gave a server that is catching up %d frames and %v", step.assign, station, len(taken), err)
 				}
 			}
 		}

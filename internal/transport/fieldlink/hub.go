@@ -37,8 +37,8 @@ type Guard struct {
 
 // Rights is what one link may do. It must be safe for concurrent use.
 type Rights interface {
-	// Allow says why the link may not carry these frames. It is also asked every second with none.
-	Allow([]wire.Frame) error
+	// Allow returns the frames to take, or says why the link must end. It is also asked every second with none.
+	Allow([]wire.Frame) ([]wire.Frame, error)
 	// Share is asked as often. It is nil if there is nothing to tell.
 	Share() *Share
 }
@@ -46,8 +46,8 @@ type Rights interface {
 // unguarded is the rights of a plain link.
 type unguarded struct{}
 
-func (unguarded) Allow([]wire.Frame) error { return nil }
-func (unguarded) Share() *Share            { return nil }
+func (unguarded) Allow(frames []wire.Frame) ([]wire.Frame, error) { return frames, nil }
+func (unguarded) Share() *Share                                   { return nil }
 
 // Hub is a server's end of every field link.
 type Hub struct {
@@ -169,7 +169,10 @@ func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		l.rights = h.guard.Rights(secured.ConnectionState())
 	}
-	if err := cmp.Or(l.rights.Allow(nil), giveUpWhenUnheard(socket.Conn)); err != nil {
+	if _, err := l.rights.Allow(nil); err != nil {
+		return nil, err
+	}
+	if err := giveUpWhenUnheard(socket.Conn); err != nil {
 		return nil, err
 	}
 	h.Level.Meet(l.theirs.Levels)
@@ -183,7 +186,8 @@ func (h *Hub) recheck(ctx context.Context) {
 	for clock.Sleep(ctx, recheckEvery) {
 		for _, value := range h.links.Range {
 			l := value.(*link)
-			if err := cmp.Or(l.rights.Allow(nil), preambleAt(h.Level.Levels()).agree(l.theirs)); err != nil {
+			_, forbidden := l.rights.Allow(nil)
+			if err := cmp.Or(forbidden, preambleAt(h.Level.Levels()).agree(l.theirs)); err != nil {
 				l.fail(err)
 			} else {
 				l.offerShare()
@@ -204,7 +208,7 @@ func (h *Hub) carry(number uint64, l *link) error {
 		if err != nil {
 			return err
 		}
-		if err := l.rights.Allow(up.Frames); err != nil {
+		if up.Frames, err = l.rights.Allow(up.Frames); err != nil {
 			return err
 		}
 		if first && l.kept.Load() == nil {
