@@ -42,6 +42,11 @@ func (v *View) Period(index int32) (lapses, free clock.Time) {
 	return lapses, clock.NoLater(v.at, read.asked.Add(v.sampleGroup.Period+wire.LiveSample).Sub(v.earliest))
 }
 
+// ReadAt is TakenAt for a when-asked sensor, whose read is not dated a period early.
+func (v *View) ReadAt(sample int64) clock.Time {
+	return v.whenRead(clock.StartOf(sample, wire.LiveSample))
+}
+
 // Untimed reports whether a when-asked sensor's latest read is of no use because this server cannot tell when it was asked for.
 func (s *Store) Untimed(index int32) bool {
 	return s.WhenAsked(index) && len(s.reads[index]) > 0 && s.reads[index][len(s.reads[index])-1].stood == clock.AnyLoss

@@ -42,7 +42,7 @@ func (s *Setting) OldestMeasurement(sensors []int32) clock.Time {
 func (s *Setting) ageCountsFrom(sensor int32) clock.Time {
 	switch _, _, sample := s.Dated(sensor); {
 	case sample != evidence.NoSample && s.Store.WhenAsked(sensor):
-		return s.View.TakenAt(sample).Add(-s.SampleGroup.Period) // Its read is not dated a period early.
+		return s.View.ReadAt(sample)
 	case sample == evidence.NoSample || !s.Store.Sensor(sensor).Fed():
 		return s.View.TakenAt(sample)
 	case s.SampleGroup.Kind == wire.Live:

@@ -174,3 +174,21 @@ func TestWhenAskedSensorIsReadBeforeItsLimitsFirstSettleAQuestion(t *testing.T) 
 	s.keepAsking("count(load > 120)", 0, 20, api.Answer)
 	s.expectReads(1, 1)
 }
+
+func TestWhenAskedReadAgesWhileItsStationsClockStandsStill(t *testing.T) {
+	meters := askedMeters(1, twenty)
+	meters[0].declare = func(s *inventory.Sensor) { s.Read, s.Period = inventory.WhenAsked, 10*time.Second }
+	s := newScene(t, meters...)
+	s.wait(5)
+	s.ask("sum(load)", 0)
+	read := s.Now()
+	s.wait(1)
+	s.strike(1, workload.Fault{Kind: SuspendField})
+	for range 8 {
+		s.wait(0.7)
+		if age, reply := s.Now()-read, s.ask("sum(load)", 0); reply.Status != api.Answer || reply.SampleAgeMs < age.Milliseconds() {
+			t.Errorf("%v after the read: %s, said to be %d ms old", age, reply.Status, reply.SampleAgeMs)
+		}
+	}
+	s.expectReads(1, 1)
+}
