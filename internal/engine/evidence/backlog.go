@@ -53,9 +53,9 @@ func (s *Store) Congested(now clock.Time, sensor int32) bool {
 	return p != nil && s.Flow.IsFull(now, &p.Gauge)
 }
 
-// PushShare is the most of its samples in which sums should have a sensor push. It is 1 unless the sensor's link is narrow.
+// PushShare is the most of its samples in which sums should have a sensor push. It is 1 unless the sensor's link may be narrow.
 func (s *Store) PushShare(now clock.Time, sensor int32) float64 {
-	if s.Field == nil || !s.Flow.Limits(now, false) || s.stations[s.StationOf(sensor)].Process == nil {
+	if s.Field == nil || !s.Flow.LimitsPushes(now) || s.stations[s.StationOf(sensor)].Process == nil {
 		return 1
 	}
 	return s.Flow.PushShare(now, &s.stations[s.StationOf(sensor)].Process.Gauge)
@@ -70,12 +70,13 @@ func (f *Field) LinkTrip(now clock.Time, p *Process) time.Duration {
 	return p.RoundTrip
 }
 
-// HoldsBackVouchRequest reports whether a station's answer to the last request may still be in a long queue.
+// HoldsBackVouchRequest reports whether a station's answer to the last request may still be in a queue.
 // The frames that are ahead of it there end the station's debt, and each would otherwise allow another request.
 func (s *Store) HoldsBackVouchRequest(at clock.Time, station int32) bool {
 	state := &s.stations[station]
 	wait := s.Lateness(at, state.Process)
-	return wait > flow.LongQueue && at.Sub(state.AskedAt) < max(wait, 2*flow.LongQueue)
+	behind := state.SpokeAt > state.AskedAt && state.AskedAt.Sub(state.leftAt) > 4*Slack
+	return (behind || wait > flow.LongQueue) && at.Sub(state.AskedAt) < max(wait, 2*flow.LongQueue)
 }
 
 // HoldsBackProbe reports whether a sensor gets no probe until its last has been answered.

@@ -119,7 +119,7 @@ func (s *Store) Open(now clock.Time) {
 
 func (s *Store) bind(now clock.Time, f *Field) {
 	s.Field, s.now = f, now
-	f.Flow.SetSize(s.NumSensors())
+	f.Flow.SetSize(s.NumSensors(), s.NumSensors())
 	for _, c := range f.Cursors {
 		c.station, c.Synced = -1, false
 	}

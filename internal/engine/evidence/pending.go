@@ -83,7 +83,8 @@ type Link struct {
 	// Both are Never if it owes none.
 	OwedSince, ReplyDue, AskedAt clock.Time
 	// SpokeAt is when its last frame was applied, or would have been if it had not been held up.
-	SpokeAt clock.Time
+	// That frame left the station at leftAt.
+	SpokeAt, leftAt clock.Time
 	// HopedUntil is how long to wait for a silent station that has been asked again after a pause.
 	HopedUntil clock.Time
 	// It vouches unasked once in Every, until LeaseUntil, and waits for missing signals with this Patience.
@@ -198,7 +199,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 	}
 	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now.Add(-state.heldUp(now, left, f))
 	a.leftAt, a.cameAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left)), left.Latest
-	if f.Snapshot {
+	if state.leftAt = a.leftAt; f.Snapshot {
 		s.forgetProbes(station)
 		a.pushes = len(f.Promises)
 	}

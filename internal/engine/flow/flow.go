@@ -5,7 +5,7 @@
 // stands, and rises while none does. Pushes cannot be held back, so their bands are widened instead.
 //
 // The other processes have a rate too, which starts low and rises quickly. It holds back only what can wait, so that a narrow link
-// shows itself before it is full.
+// shows itself before it is full. What cannot wait keeps only to a window, which is a few times what the links have lately carried.
 //
 // The invariant: nothing here decides what is true. A wrong rate costs time or answers. The package does no I/O, and is told the time.
 package flow
@@ -52,14 +52,17 @@ func (p *pace) endStep(took time.Duration) (backlog time.Duration) {
 // Control is the rates of one field. Every server has its own, and tells it of all the servers' probes.
 type Control struct {
 	open, narrow pace
+	window       window
 	// all takes the frames of every process, so it soon senses a queue that they share, however seldom each speaks.
-	all       queue
+	all queue
+	// part is how much of the site this field is.
+	part      float64
 	firstRate float64
 	stepFrom  clock.Time
 	// A queue last stood at queuedAt. The rate is not cut again before cutAt, since its last cut cannot have shown by then.
 	queuedAt, cutAt clock.Time
-	// narrowAt is when some link last showed that it is narrow. The rate rises quickly from leapAt on.
-	narrowAt, leapAt clock.Time
+	// Some link last showed that it is narrow at narrowAt, and full at fullAt. The rate rises quickly from leapAt on.
+	narrowAt, fullAt, leapAt clock.Time
 	// replyRate and pushRate are what has lately come over the narrow links in a second, and openRate the replies over the others.
 	replyRate, pushRate, openRate float64
 	// heldAt is when probes last had to keep to a rate, and bulkAt when a large plan last sent any.
@@ -72,14 +75,16 @@ type Control struct {
 // NewControl returns one that knows of no queue.
 func NewControl(now clock.Time) Control {
 	return Control{
-		open: pace{rate: leastOpen}, narrow: pace{rate: leastNarrow}, firstRate: leastOpen, stepFrom: now,
-		queuedAt: -clock.Never, cutAt: -clock.Never, narrowAt: -clock.Never, heldAt: -clock.Never, bulkAt: -clock.Never,
+		open: pace{rate: leastOpen}, narrow: pace{rate: leastNarrow}, window: window{least: leastWindow}, part: 1, firstRate: leastOpen, stepFrom: now,
+		queuedAt: -clock.Never, cutAt: -clock.Never, narrowAt: -clock.Never, fullAt: -clock.Never, heldAt: -clock.Never, bulkAt: -clock.Never,
 	}
 }
 
-// SetSize takes the number of sensors.
-func (c *Control) SetSize(sensors int) {
-	c.firstRate = max(leastOpen, float64(sensors)/firstPass.Seconds())
+// SetSize takes the number of sensors, and that of the whole site. Its partitions may well share a link, so each has a part of every allowance.
+func (c *Control) SetSize(sensors, ofSite int) {
+	c.part = float64(max(1, sensors)) / float64(max(1, sensors, ofSite))
+	c.firstRate = max(c.part*leastOpen, float64(sensors)/firstPass.Seconds())
+	c.window.least = max(c.part*leastWindow, c.firstRate)
 	c.open.rate = max(c.open.rate, c.firstRate)
 }
 
@@ -102,6 +107,7 @@ func (c *Control) Sent(now clock.Time, g *Gauge, probes int, bulk bool) {
 		c.bulkAt = now
 	}
 	c.paceOf(now, g).owed += float64(probes)
+	c.window.asked += float64(probes)
 	c.load(g, probes)
 }
 
@@ -123,7 +129,7 @@ func (c *Control) Came(now clock.Time, g *Gauge, delay time.Duration, replies, p
 		leastRise = LongQueue
 	}
 	wait, slowed := g.waitIn(now, delay, leastRise)
-	if slowed {
+	if c.window.came(max(1, replies+pushes), wait); slowed {
 		c.narrow.rate, c.leapAt = max(c.narrow.rate, c.uncut), now
 	}
 	switch own, shared := g.note(now, wait, ownLoad), c.all.note(now, wait, sharedLoad); {
@@ -145,11 +151,14 @@ func (c *Control) slowDown(now clock.Time, wait, stood time.Duration) {
 		c.narrow, c.replyRate, c.pushRate, c.pushShare = pace{rate: math.Inf(1)}, c.openRate, 0, 1
 		c.uncut, c.open.rate, c.cutAt = c.openRate, c.firstRate, now
 	}
+	if wait > LongQueue {
+		c.fullAt, c.window.wasFull = now, true
+	}
 	if c.queuedAt, c.narrowAt, c.leapAt = now, now, now.Add(creepFor); now < c.cutAt {
 		return
 	}
 	kept := min(max(1-wait.Seconds(), 0.5), backOff)
-	c.narrow.rate, c.cutAt = max(leastNarrow, kept*min(c.narrow.rate, c.replyRate/backOff)), now.Add(wait+3*Step)
+	c.narrow.rate, c.cutAt = max(c.part*leastNarrow, kept*min(c.narrow.rate, c.replyRate/backOff)), now.Add(wait+3*Step)
 	// Wider bands mean more probes. That is no gain on a link that is only uneven, or that soon carries each wave of pushes.
 	if now < c.bulkAt.Add(memory) || stood > emptyAfter {
 		if c.pushRate > c.replyRate {
@@ -169,6 +178,7 @@ func (c *Control) advance(now clock.Time) {
 		return (clock.Faded(rate, took-Step, Step) + count/took.Seconds()) / 2
 	}
 	c.replyRate, c.pushRate, c.openRate = lately(c.replyRate, c.narrow.replies), lately(c.pushRate, c.narrow.pushes), lately(c.openRate, c.open.replies)
+	c.window.fade(took)
 	if c.stepFrom = now; c.open.endStep(took) > Step*3/4 {
 		c.open.rate *= leap
 	} else {
@@ -199,10 +209,15 @@ func (c *Control) Wait(now clock.Time, g *Gauge) time.Duration {
 	return max(g.standing(now), c.all.standing(now))
 }
 
-// PushShare is the most of its samples in which sums should have one of a process's sensors push. It is 1 unless the link is narrow.
+// LimitsPushes reports whether any PushShare may be under 1.
+func (c *Control) LimitsPushes(now clock.Time) bool { return c.anyNarrow(now) || c.window.isUntried() }
+
+// PushShare is the most of its samples in which sums should have one of a process's sensors push. It is 1 unless the link is narrow, or untried.
 func (c *Control) PushShare(now clock.Time, g *Gauge) float64 {
 	if c.isNarrow(now, g) {
 		return c.pushShare
+	} else if c.window.isUntried() {
+		return mostPushes
 	}
 	return 1
 }

@@ -21,19 +21,20 @@ type line struct {
 	// queued is the replies that wait, and carried all that have come.
 	queued, carried float64
 	longest         time.Duration
+	fleeting        bool
 }
 
 func newLine(capacity float64) *line {
 	l := &line{now: clock.Time(time.Hour), capacity: capacity, own: 5 * ms}
 	l.Control = NewControl(l.now)
-	l.SetSize(10_000)
+	l.SetSize(10_000, 10_000)
 	l.pass(time.Second, Need{})
 	return l
 }
 
 // send returns how many of a need's probes there was room for.
 func (l *line) send(n Need) (sent int) {
-	for room := l.RoomFor(l.now, n); sent < n.Probes && room.Take(&l.gauge); {
+	for room := l.RoomFor(l.now, n); sent < n.Probes && room.Take(&l.gauge, l.fleeting); {
 		sent++
 	}
 	l.Sent(l.now, &l.gauge, sent, !n.Whole)
@@ -72,20 +73,90 @@ func TestPatientProbesUseALinkWithoutFillingIt(t *testing.T) {
 	}
 }
 
-func TestOnlyPatientProbesWaitOnALinkThatHasHadNoQueue(t *testing.T) {
-	l := newLine(1000)
-	if sent := l.send(heavy); sent > 500 {
-		t.Errorf("%d patient probes left at once", sent)
+func TestPatientProbesStartSlowly(t *testing.T) {
+	if sent := newLine(1000).send(heavy); sent > 500 {
+		t.Errorf("%d left at once", sent)
 	}
-	if sent := l.send(Need{Probes: 50_000, Share: 1, Left: 400 * ms}); sent != 50_000 {
-		t.Errorf("only %d urgent probes left", sent)
+}
+
+var urgent = Need{Probes: 500_000, Share: 1, Left: 400 * ms}
+
+func TestUrgentWaveIsAsLargeAsTheLinkAllows(t *testing.T) {
+	wide, narrow := newLine(1e6), newLine(2000)
+	if wide.pass(200*ms, urgent); wide.carried < 50_000 {
+		t.Errorf("a wide link carried only %.0f", wide.carried)
 	}
+	if narrow.pass(10*time.Second, urgent); narrow.longest > 1500*ms {
+		t.Errorf("a narrow link had a queue of %v", narrow.longest)
+	}
+}
+
+func TestSmallPlansKeepToTheWindowOnlyOnceALinkHasBeenFull(t *testing.T) {
+	wave := func(l *line) (sent int) {
+		for range 200 {
+			sent += l.send(small)
+		}
+		return sent
+	}
+	if sent := wave(newLine(1000)); sent != 200*small.Probes {
+		t.Errorf("only %d left on a link that has had no queue", sent)
+	}
+	l := filled()
+	l.pass(time.Minute, Need{})
+	if sent := wave(l); sent < 300 || sent > 1000 {
+		t.Errorf("%d left a minute after it was full", sent)
+	}
+	l.capacity = 1e6
+	if l.pass(time.Second, urgent); wave(l) != 200*small.Probes {
+		t.Error("they still wait once it has proved wide")
+	}
+}
+
+func TestProbesThatServeNobodyAreSentOnlyToTryTheLink(t *testing.T) {
+	l := filled()
+	l.pass(2*time.Second, Need{})
+	l.carried, l.fleeting = 0, true
+	if l.pass(time.Second, urgent); l.carried > 0 {
+		t.Errorf("%.0f were sent just after a queue", l.carried)
+	}
+	l.capacity = 1e6
+	if l.pass(5*time.Second, urgent); l.carried < 50_000 {
+		t.Errorf("only %.0f were sent once the link had widened", l.carried)
+	}
+}
+
+func TestPushesAreLimitedUntilTheLinkHasCarriedAWave(t *testing.T) {
+	l := newLine(1e6)
+	if l.flood(2000); l.PushShare(l.now, &l.gauge) == 1 {
+		t.Error("a whole wave may get bands that push in every sample")
+	}
+	if l.pass(20*ms, Need{}); l.PushShare(l.now, &l.gauge) < 1 {
+		t.Error("they stay limited")
+	}
+}
+
+// Frames are far apart in a long queue, and each is much later than the last.
+func TestGrowingQueueIsNoJitter(t *testing.T) {
+	l, fresh := newLine(1000), new(Gauge)
+	l.flood(2000)
+	for i := range 10 {
+		l.now = l.now.Add(400 * ms)
+		l.Came(l.now, fresh, time.Duration(i)*380*ms, 25, 0)
+	}
+	if wait := l.Wait(l.now, fresh); wait < 3*time.Second {
+		t.Errorf("a queue of 3.4 s counts as %v", wait)
+	}
+}
+
+func (l *line) flood(probes int) {
+	l.Sent(l.now, &l.gauge, probes, true)
+	l.queued += float64(probes)
 }
 
 // filled has just had a queue of 2 s.
 func filled() *line {
 	l := newLine(1000)
-	l.send(Need{Probes: 2000})
+	l.flood(2000)
 	l.pass(500*ms, Need{})
 	return l
 }
@@ -115,14 +186,14 @@ func TestLinkIsNarrowOnlyForAWhile(t *testing.T) {
 	if !l.IsFull(l.now, &l.gauge) || l.PushShare(l.now, &l.gauge) == 1 {
 		t.Error("a long queue goes unnoticed")
 	}
-	if l.pass(2*time.Second+memory, Need{}); l.Limits(l.now, false) || l.PushShare(l.now, &l.gauge) < 1 {
+	if l.pass(2*time.Second+memory, Need{}); l.Limits(l.now, Need{}) || l.PushShare(l.now, &l.gauge) < 1 {
 		t.Error("it outlasts its memory")
 	}
 }
 
 func TestLongerWayIsSoonToldFromAQueue(t *testing.T) {
 	l := newLine(100_000)
-	l.send(Need{Probes: 1000})
+	l.flood(1000)
 	l.own += 400 * ms
 	if l.pass(200*ms, Need{}); !l.IsFull(l.now, &l.gauge) {
 		t.Fatal("it does not look like a queue at first")
@@ -135,19 +206,19 @@ func TestLongerWayIsSoonToldFromAQueue(t *testing.T) {
 func TestLateFramesAfterFewRequestsAreNoQueue(t *testing.T) {
 	l := newLine(1000)
 	l.own += 400 * ms
-	if l.pass(300*ms, Need{}); l.Limits(l.now, false) || l.gauge.LongDelay(l.now) == 0 {
+	if l.pass(300*ms, Need{}); l.Limits(l.now, Need{}) || l.gauge.LongDelay(l.now) == 0 {
 		t.Error("it counts as narrow, or is not known to be late")
 	}
 }
 
 func TestPromptProcessIsNotHeldBackByItsNeighboursQueue(t *testing.T) {
 	l, prompt := newLine(1000), new(Gauge)
-	l.send(Need{Probes: 2000})
+	l.flood(2000)
 	for range 50 {
 		l.pass(10*ms, Need{})
 		l.Came(l.now, prompt, ms, 0, 0)
 	}
-	if room := l.RoomFor(l.now, small); !room.Take(prompt) || room.Take(&l.gauge) {
+	if room := l.RoomFor(l.now, small); !room.Take(prompt, false) || room.Take(&l.gauge, false) {
 		t.Error("the two are treated alike")
 	}
 }

@@ -98,8 +98,8 @@ type Gauge struct {
 	// usual is the link's own delay, and last that of the latest frame.
 	usual, last time.Duration
 	// jitter is the mean change from one message's delay to the next. It rests on so many changes.
-	jitter  time.Duration
-	changes int
+	jitter, change time.Duration
+	changes        int
 	// least is the shortest delay since spanFrom, and in each of the spans before.
 	least    [3]time.Duration
 	spanFrom clock.Time
@@ -131,10 +131,15 @@ func (g *Gauge) waitIn(now clock.Time, delay, leastRise time.Duration) (wait tim
 	return delay - g.usual - max(0, jitterReach*g.jitter-shortQueue), slowed
 }
 
-// learnJitter must come before waitIn.
+// learnJitter must come before waitIn. It counts only a change that is undone, since a queue grows or shrinks for many frames in a row.
 func (g *Gauge) learnJitter(now clock.Time, delay time.Duration) {
-	if g.begun && now != g.heardAt {
-		g.changes = min(g.changes+1, jitterMemory)
-		g.jitter += (min((delay-g.last).Abs(), 4*g.jitter+2*shortQueue) - g.jitter) / time.Duration(max(g.changes, jitterMemory/4))
+	if !g.begun || now == g.heardAt {
+		return
 	}
+	change, before := delay-g.last, g.change
+	if g.change = change; change > 0 && before > 0 || change < 0 && before < 0 {
+		return
+	}
+	g.changes = min(g.changes+1, jitterMemory)
+	g.jitter += (min(change.Abs(), before.Abs(), 4*g.jitter+2*shortQueue) - g.jitter) / time.Duration(max(g.changes, jitterMemory/4))
 }

@@ -221,6 +221,7 @@ func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []i
 		n.keeper.Fill(store)
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
+	store.Flow.SetSize(store.NumSensors(), n.Grid.Site.Site().Size())
 	n.keeper.ExchangeFindings()
 	n.gateway.Use(n.now, n.replica.Generation(), store, policy, sampleGroups)
 	n.gateway.SetSite(n.now, n.Grid.Site.Site())

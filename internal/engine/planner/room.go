@@ -24,40 +24,43 @@ func (t *trickle) waits(now clock.Time) bool { return t.begun && now < t.nextAt 
 // fit leaves in a plan the probes that the field's links have room for now, and holds the group back if there were others.
 func (tg *tightener) fit(now clock.Time, g *group, payer *waiter, p *plan) {
 	now, wanted := max(now, tg.tickedAt), len(p.probes)
-	large := wanted > urgentProbes
+	large := wanted > urgentProbes || payer.dealt != nil && wanted > tg.store.Flow.Few()
 	patient := g.trickle.patient || large && !payer.Request.Hurry && payer.deadline() > patientAbove+2*prospect.TimeToSend(wanted)
-	if wanted == 0 || !tg.store.Flow.Limits(now, patient) {
+	need := flow.Need{Probes: wanted, Patient: patient, Whole: !large && !patient, Deadline: payer.deadline(), Left: payer.ReplyBy.Sub(now) - g.slowest}
+	if wanted == 0 || !tg.store.Flow.Limits(now, need) {
 		return
 	}
 	caller := flow.Caller{Client: payer.Client, Name: payer.Request.Client}
-	room := tg.store.Flow.RoomFor(now, flow.Need{
-		Probes: wanted, Patient: patient, Whole: !large && !patient, Deadline: payer.deadline(), Left: payer.ReplyBy.Sub(now) - g.slowest,
-		Share: tg.linkShares.Of(now, caller, wanted), Alone: tg.linkShares.Alone(caller),
+	need.Share, need.Alone = tg.linkShares.Of(now, caller, wanted), tg.linkShares.Alone(caller)
+	// A question that needs most of its sensors is too fine for any band that a narrow link could bear.
+	room, tooFine := tg.store.Flow.RoomFor(now, need), large && 2*wanted > len(g.members)
+	p.probes = slices.DeleteFunc(p.probes, func(c cover.Candidate) bool {
+		return !tg.prober.takeRoom(&room, c.Sensor, tooFine && tg.store.Sensor(c.Sensor).Promise.Live())
 	})
-	p.probes = slices.DeleteFunc(p.probes, func(c cover.Candidate) bool { return !tg.prober.takeRoom(&room, c.Sensor) })
 	if tg.linkShares.Add(caller, len(p.probes)); len(p.probes) < wanted {
 		p.cut = true
 		g.trickle = trickle{begun: true, patient: patient, nextAt: now.Add(min(flow.Step, payer.deadline()/10))}
 	}
-	if p.cut || patient && g.trickle.begun {
+	if room.Paced() && (p.cut || patient && g.trickle.begun) {
 		p.gap = flow.Step / time.Duration(max(1, len(p.probes)))
 	}
 }
 
 // takeRoom lets real devices pass. They take turns on their own lines, and their stations send rows if the link is thin.
-func (pr *Prober) takeRoom(room *flow.Room, sensor int32) bool {
+func (pr *Prober) takeRoom(room *flow.Room, sensor int32, fleeting bool) bool {
 	process := pr.store.Station(pr.store.StationOf(sensor)).Process
 	return process == nil || pr.store.Layout.RequestOf(sensor) != nil || pr.store.SampleGroup(pr.store.Sensor(sensor).SampleGroup).Timed() ||
-		room.Take(&process.Gauge)
+		room.Take(&process.Gauge, fleeting)
 }
 
 // hasRoom is for a probe that no plan counts on, which therefore gives way to all that do.
 func (pr *Prober) hasRoom(now clock.Time, sensor int32, patient bool) bool {
-	if now = max(now, pr.tickedAt); !pr.store.Flow.Limits(now, patient) {
+	need := flow.Need{Probes: 1, Patient: patient, Share: 1}
+	if now = max(now, pr.tickedAt); !pr.store.Flow.Limits(now, need) {
 		return true
 	}
-	room := pr.store.Flow.RoomFor(now, flow.Need{Probes: 1, Patient: patient, Share: 1})
-	return pr.takeRoom(&room, sensor)
+	room := pr.store.Flow.RoomFor(now, need)
+	return pr.takeRoom(&room, sensor, false)
 }
 
 // RenewAtLeisure is Renew for a sensor that nothing waits for.

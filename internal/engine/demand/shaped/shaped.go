@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/model/shape"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -212,8 +213,12 @@ func (p *Policy) keepsTerms(now clock.Time, sensor int32) bool {
 // bearablePrice is the most that sums may charge a sensor, if its pushes are to leave room on its link.
 // A sum that needs more has to probe, and probes wait for their caller's turn.
 func (p *Policy) bearablePrice(now clock.Time, sensor int32) float64 {
-	if share := p.store.PushShare(now, sensor); share < 1 && p.accounts[sensor].drawn {
+	switch share, state := p.store.PushShare(now, sensor), p.store.Sensor(sensor); {
+	case share < 1 && p.accounts[sensor].drawn:
 		return p.tables.At(sensor).PriceFor(share)
+	case share < 1 && state.Profile.Known():
+		widths := shape.Tabulate(&state.Profile, state.Limits.Width())
+		return widths.PriceFor(share)
 	}
 	return math.Inf(1)
 }

@@ -5,18 +5,29 @@ import (
 	"time"
 )
 
-// A packet carries up to packetBytes of one connection's messages, and has headerBytes of Ethernet, IP and TCP.
-const packetBytes, headerBytes = 1448, 66
+const (
+	// A packet carries up to packetBytes of one connection's messages, and has headerBytes of Ethernet, IP and TCP.
+	packetBytes, headerBytes = 1448, 66
+	// TCP sends a lost packet again after resendAfter. It takes only a round trip if others follow it.
+	resendAfter, quickResend = 200 * time.Millisecond, 10 * time.Millisecond
+)
 
 // Uplink is a line that carries only so many bytes from the field to the servers. Its connections take turns,
 // a packet each, as TCP's do. So a ping on an idle one overtakes the frames that wait on a busy one.
 type Uplink struct {
 	// KbitPerSecond may be changed at any time. Zero means no limit.
 	KbitPerSecond float64
+	// Bloated gives it one buffer without limit, so that no message overtakes another.
+	Bloated bool
+	// Loss is the share of its packets that must be sent again. All that follows on the connection waits for that.
+	Loss float64
+	// Machines, unless it is zero, puts only the first so many of the field's behind it.
+	Machines int
 	// Bytes counts all that it has carried under a limit.
 	Bytes int
 
 	turns []*connection
+	busy  bool
 }
 
 // Wait is how long it would take to carry all that is queued.
@@ -36,32 +47,46 @@ func (u *Uplink) timeFor(bytes int) time.Duration {
 // queued is a message that has so many bytes yet to leave.
 type queued struct {
 	bytes int
+	since time.Duration
 	leave func()
 }
 
 // queueUp calls leave once a message has passed the uplink.
 func (w *World) queueUp(c *connection, bytes int, leave func()) {
 	u := &w.Uplink
-	if u.KbitPerSecond == 0 && len(u.turns) == 0 {
+	if u.KbitPerSecond == 0 && len(c.queue) == 0 || u.Machines > 0 && -c.process.machine.number > u.Machines {
 		leave()
 		return
 	}
-	if c.queue = append(c.queue, queued{bytes, leave}); len(c.queue) > 1 {
-		return
+	if c.queue = append(c.queue, queued{bytes, w.Now(), leave}); len(c.queue) == 1 {
+		w.awaitTurn(c, w.Now())
 	}
-	if u.turns = append(u.turns, c); len(u.turns) == 1 {
-		w.sendPacket(w.Now())
+}
+
+func (w *World) awaitTurn(c *connection, at time.Duration) {
+	u := &w.Uplink
+	if u.turns = append(u.turns, c); !u.busy {
+		w.sendPacket(at)
 	}
 }
 
 // sendPacket sends the packet whose turn it is, and goes on until none waits.
 func (w *World) sendPacket(at time.Duration) {
 	u := &w.Uplink
-	c, size, whole := u.turns[0], 0, 0
+	if u.busy = len(u.turns) > 0; !u.busy {
+		return
+	}
+	if u.Bloated {
+		slices.SortStableFunc(u.turns, func(a, b *connection) int { return int(a.queue[0].since - b.queue[0].since) })
+	}
+	c, size, whole, lost := u.turns[0], 0, 0, w.chance(u.Loss)
 	for ; whole < len(c.queue); whole++ {
 		m := &c.queue[whole]
 		taken := min(m.bytes, packetBytes-size)
-		if size, m.bytes = size+taken, m.bytes-taken; m.bytes > 0 {
+		if size += taken; taken < m.bytes {
+			if !lost {
+				m.bytes -= taken
+			}
 			break
 		}
 	}
@@ -70,17 +95,23 @@ func (w *World) sendPacket(at time.Duration) {
 		at += u.timeFor(size)
 	}
 	w.at(at, func() {
-		for _, m := range c.queue[:whole] {
-			m.leave()
+		if u.turns = u.turns[1:]; lost {
+			again := at + resendAfter
+			if whole < len(c.queue) {
+				again = at + quickResend
+			}
+			w.at(again, func() { w.awaitTurn(c, again) })
+		} else {
+			for _, m := range c.queue[:whole] {
+				m.leave()
+			}
+			if c.queue = slices.Delete(c.queue, 0, whole); c.closed {
+				c.queue = nil
+			}
+			if len(c.queue) > 0 {
+				u.turns = append(u.turns, c)
+			}
 		}
-		if c.queue = slices.Delete(c.queue, 0, whole); c.closed {
-			c.queue = nil
-		}
-		if u.turns = u.turns[1:]; len(c.queue) > 0 {
-			u.turns = append(u.turns, c)
-		}
-		if len(u.turns) > 0 {
-			w.sendPacket(at)
-		}
+		w.sendPacket(at)
 	})
 }
