@@ -73,7 +73,7 @@ func (a *Admin) checkStanding(wanted *api.Standing) error {
 	case wanted.Explain || wanted.SpentMs != 0 || wanted.SampledAfter != "" && wanted.SampledAfter != "now":
 		return rpc.Mistake("bad_question", "explain, spent_ms and a reply's id in sampled_after are for a single query")
 	case len(question.Sets) > standing.MaxGroups:
-		return rpc.Mistake("bad_question", "a standing question may have %d groups, and this has %d", standing.MaxGroups, len(question.Sets))
+		return rpc.Mistake("bad_question", "a standing question may have %d groups, and this has %d; divide it into several with a matcher, such as {region=\"north\"}", standing.MaxGroups, len(question.Sets))
 	case question.Size.Work > a.host.Catalog().StoredWork():
 		return rpc.Mistake("bad_question", "finding this question's sensors takes about %v, which each change of the inventory would wait for; the most is %v, so list the names, or use a label",
 			question.Size.Work.Round(time.Millisecond), a.host.Catalog().StoredWork())
