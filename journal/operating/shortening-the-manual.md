@@ -20,3 +20,15 @@ The architecture's table of which engine package may import which was dropped, s
 The protocols' pages were expected to shrink as much as the others, and did not. Nearly all of each is a guide that a test runs, a table of options,
 or a table of symptoms and remedies. The OPC UA page had nothing to move. The rest of the aim must come from other pages, of which the generated
 list of commands is the largest, at nearly 10,000 words.
+
+## The task pages
+
+These were rewritten after [doing their jobs as a new user](../checking/a-new-user-in-production.md).
+
+| pages | words before | words after |
+| --- | --- | --- |
+| The 31 tasks | 16,350 | 10,800 |
+| Alerts, the console, standing questions, security and the tutorial | 8,057 | 5,600 |
+
+Most of the gain came from four things: output that only repeats what the user is about to see, tables of messages that already give their own remedy, the same opening on every page, and rules that were stated in two places.
+That is a third, and not a half. What remains is steps, limits and their reasons, and a sixth of it is commands, many of which tests run.
