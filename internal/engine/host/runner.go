@@ -18,7 +18,7 @@ const (
 	// loadMemory is about how far back a node's load is measured.
 	loadMemory = 500 * time.Millisecond
 	// A server with up to fewNodes gains too little from their working together to pay for the waiting.
-	fewNodes = 8
+	fewNodes = 5
 	// Each copy of a partition's evidence takes about an eighth of a core from its source, and a server that returns may need dozens.
 	copiesAtOnce = 2
 )
