@@ -28,6 +28,7 @@ None gave a wrong answer or lost a change. They are worst first.
 | --- | --- |
 | `question show` listed 167 feeders as 0, 1, 10, 100, with the raised one in the middle. It did not say when that was raised, or why another was blind. | Raised alarms come first, with their time, and a refusal's blockers follow. |
 | `--since 7d` and `--expires 30d` were refused, although the trail keeps 90 days. | Every flag and URL parameter takes days. |
+| A patch made a feeder of a typing mistake with no sign, although `inventory set` refuses one. | The result of a patch or a file names each value that an edit is the first to use. Refusing them would break released scripts. |
 | Nothing picked out who had changed or acknowledged one alarm. | `audit --question`. |
 | A file of capacities was refused if it had a title, a `sep=` line, or its label in another column. | The header is found by the site's labels. |
 | A sensor with no feeder was blamed on the query, with advice to write what was already written. | The message names the missing label. |
@@ -37,8 +38,8 @@ None gave a wrong answer or lost a change. They are worst first.
 | With the company's certificate, the manual's own `curl --cacert ca.pem` and Prometheus's `ca.pem` stop working. A loopback address with no `BRACKET_CA` means plain HTTP. | The pages say so where it matters. |
 | The console showed neither healing's moves nor its hold. | The header and the Cluster view do. |
 
-We left three. A sensor's alarm may show 96 to 180 for a reading of 99, since it is narrowed only as far as its verdict needs, and the page now says how to ask for more.
-A patch can still bring a mistyped feeder, as [was decided](../operating/numbers-that-belong-to-a-group.md). A column of remarks in a file of capacities is refused, because it cannot be told from a column of spoilt numbers.
+We left two. A sensor's alarm may show 96 to 180 for a reading of 99, since it is narrowed only as far as its verdict needs, and the page now says how to ask for more.
+A column of remarks in a file of capacities is refused, because it cannot be told from a column of spoilt numbers.
 
 ## Files as people save them
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -74,6 +75,19 @@ func TestChangesOfGroupsAndLabelsAreCheckedAndAudited(t *testing.T) {
 		made := after.InventoryVersion == before.InventoryVersion+1 && textOf(entries[len(entries)-1]) == step.want
 		if refused := after == before && outcome.Status == step.status && strings.Contains(string(outcome.Body), step.want); step.status == 0 && !made || step.status != 0 && !refused {
 			t.Errorf("%s %s got %d %s, and the last entry is %s", step.operation, step.body, outcome.Status, outcome.Body, textOf(entries[len(entries)-1]))
+		}
+	}
+}
+
+func TestAFileThatMakesAGroupSaysSo(t *testing.T) {
+	a := groupedAdmin(t)
+	for patch, want := range map[string]string{
+		"id,feeder,desk\ns0,81,north\ns1,2,north\ns78,81,\ns79,1.0,\n": `"new_values":["feeder=81","feeder=1.0"]`,
+		"id,feeder,max\ns0,3,11\ns1,,12\n":                             "",
+	} {
+		got := a.Peers.Perform(t.Context(), &rpc.Call{Operation: PatchInventory, Parameters: "dry_run=true", Body: []byte(patch)})
+		if got.Status != http.StatusOK || regexp.MustCompile(`"new_values":.*?]`).FindString(string(got.Body)) != want {
+			t.Errorf("%q got %d %s", patch, got.Status, got.Body)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type Applied struct {
 	Groups  []GroupChange     `json:"groups,omitempty"`
 	// NewNumericLabels names the new labels that hold only numbers, in case one was meant as a factor or an offset.
 	NewNumericLabels []string `json:"new_numeric_labels,omitempty"`
+	// NewValues names, as in feeder=81, the first groups that an edit has made, in case one is a typing mistake.
+	NewValues []string `json:"new_values,omitempty"`
 	// Lacks is what a server with credentials would have refused the new and edited sources for.
 	Lacks lack.List `json:"lacks,omitempty"`
 	// TokensKept says that a restore left the cluster's tokens as they were.
@@ -67,6 +69,29 @@ func (r *replacement) parameters() rpc.Parameters {
 func (r *replacement) compare(old, next *inventory.Site) {
 	r.next = next.WithGroups(old.Groups())
 	r.Sensors, r.Changes, r.NewNumericLabels = next.Size(), old.ChangesTo(next), sheet.NewNumericLabels(old, next)
+	r.NewValues = newValues(old, next, r.Changes.Edited)
+}
+
+// newValues leaves out those of new sensors and of new labels, which are to be expected.
+func newValues(old, next *inventory.Site, edits []inventory.Edit) (named []string) {
+	const most = 20
+	labels := slices.DeleteFunc(old.LabelNames(), func(name string) bool { return inventory.IsNumberColumn(name) || name == inventory.WaitingFacts })
+	for _, edit := range edits {
+		for _, label := range edit.Columns {
+			if !slices.Contains(labels, label) || next.Column(label) == nil {
+				continue
+			}
+			partition, sensor, _ := next.Find(edit.ID)
+			value := next.Column(label).Slices()[partition].Of(sensor)
+			if value == "" || old.Column(label).Has(value) || slices.Contains(named, label+"="+value) {
+				continue
+			}
+			if named = append(named, label+"="+value); len(named) == most {
+				return named
+			}
+		}
+	}
+	return named
 }
 
 // toInventory is the change that puts a file's sensors in force, and splits what has grown too large. It sets no site if they are so already.

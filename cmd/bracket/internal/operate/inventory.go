@@ -108,6 +108,9 @@ func (f *changeFlags) printApplied(a *admin.Applied) {
 	if len(a.Lacks) > 0 {
 		fmt.Printf("\n%s\n%v", lack.ForATrial, a.Lacks)
 	}
+	if len(a.NewValues) > 0 {
+		fmt.Printf("No sensor had these values before, so check their spelling: %s.\n", cli.TerminalSafe(strings.Join(a.NewValues, ", ")))
+	}
 	if len(a.NewNumericLabels) > 0 {
 		fmt.Printf("New labels that hold only numbers: %s. A label changes no reading, so put a factor or an offset in the source, as scale= or offset=.\n",
 			strings.Join(a.NewNumericLabels, ", "))
