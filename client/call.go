@@ -132,7 +132,7 @@ func (c *Client) callWhileAlive(ctx context.Context, server, method, path string
 	defer response.Body.Close()
 	stall := time.AfterFunc(stallTimeout, func() { end(errLost) })
 	defer stall.Stop()
-	return io.ReadAll(notingReader{response.Body, func() { stall.Reset(stallTimeout) }})
+	return io.ReadAll(notingReader{response.Body, func([]byte) { stall.Reset(stallTimeout) }})
 }
 
 // caller makes HTTP requests with the client's token.

@@ -55,7 +55,7 @@ type server struct {
 	state     atomic.Int32
 	fault     atomic.Pointer[error] // why it last failed
 	owed      atomic.Int64          // queries sent and not yet finished
-	heard     atomic.Uint64         // rises whenever something arrives
+	heard     atomic.Uint64         // rises whenever something arrives, other than an interim refusal
 	wake      signal                // starts the monitor, which sleeps while nobody uses the client
 	pool      *pool
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,4 +52,13 @@ func TestServerThatWasGivenLittleTimeDoesNotRefuseForOneThatAnswers(t *testing.T
 			t.Errorf("got %+v, %v", reply, err)
 		}
 	})
+}
+
+func TestInterimRefusalIsNoSignThatAServerIsWell(t *testing.T) {
+	for lines, want := range map[string]uint64{"1 102 {}\n2 102 {}\n": 0, "1 102 {}\n1 200 {}\n": 1, `1 200 {"explain":[`: 2} {
+		s := &stream{streamer: &streamer{server: &server{pool: new(pool)}}, waiting: map[uint64]func([]byte, error){1: func([]byte, error) {}, 2: func([]byte, error) {}}}
+		if _ = s.receive(strings.NewReader(lines)); s.server.heard.Load() != want {
+			t.Errorf("after %q it had been heard %d times", lines, s.server.heard.Load())
+		}
+	}
 }

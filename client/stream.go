@@ -160,7 +160,11 @@ func (s *stream) run() {
 }
 
 func (s *stream) receive(body io.Reader) error {
-	lines := bufio.NewScanner(notingReader{body, func() { s.server.heard.Add(1) }})
+	lines := bufio.NewScanner(notingReader{body, func(read []byte) {
+		if bytes.IndexByte(read, '\n') < 0 { // A long reply is on its way.
+			s.server.heard.Add(1)
+		}
+	}})
 	lines.Buffer(make([]byte, bufferBytes), maxReplyBytes)
 	for lines.Scan() {
 		line, err := tagged.Parse(lines.Bytes())
@@ -169,7 +173,8 @@ func (s *stream) receive(body io.Reader) error {
 		}
 		s.mu.Lock()
 		done := s.waiting[line.Tag]
-		if line.Number != http.StatusProcessing {
+		if line.Number != http.StatusProcessing { // A server whose engine stands still goes on sending those.
+			s.server.heard.Add(1)
 			delete(s.waiting, line.Tag)
 		}
 		s.mu.Unlock()
@@ -211,13 +216,13 @@ var errEnded = errors.New("the server ended the stream")
 // notingReader calls note whenever bytes have come.
 type notingReader struct {
 	io.Reader
-	note func()
+	note func(read []byte)
 }
 
 func (r notingReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n > 0 {
-		r.note()
+		r.note(p[:n])
 	}
 	return n, err
 }

@@ -249,7 +249,7 @@ func (h *Handler) withdrawn() bool { return h.Queries.desk.Withdrawn() }
 func (h *Handler) ready() bool { return h.Queries.desk.Ready(clock.Now()) }
 
 func (h *Handler) readyz(w http.ResponseWriter, r *http.Request) {
-	if err := h.unready(); err != nil {
+	if err := h.unreadyOnceEngineRuns(r.Context().Done()); err != nil {
 		writeError(w, err)
 		return
 	}

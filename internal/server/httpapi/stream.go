@@ -30,6 +30,7 @@ type stream struct {
 	control *http.ResponseController
 	// owed counts the lines not yet answered, and unwritten is the weight of the responses that are ready.
 	owed, unwritten atomic.Int64
+	heldChecks      atomic.Int64
 	written         chan struct{}
 	responses       *mailbox.Box[*response]
 
@@ -139,7 +140,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 		}
 		switch {
 		case len(line.Body) == 0:
-			s.owe(line.Tag, s.unready())
+			s.checkHealth(line.Tag)
 		case denied != nil:
 			s.owe(line.Tag, denied)
 		default:
