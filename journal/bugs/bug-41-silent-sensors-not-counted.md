@@ -7,7 +7,7 @@ There were two causes. The driver turned a read with no reply into a bad sample,
 And a station told of silence only in a frame that it sent for another reason.
 
 A read with no reply now leaves the sensor overdue from when it was first due. A station looks for overdue sensors every 2 s or so, and speaks when one
-has been so for 4.5 s, so that servers know by the time that it is unreachable. `TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked` shows both.
+has been so for 4.5 s, so that servers know by the time that it is unreachable. `TestSilentSensorIsToldOfAtOnceUnasked` shows both.
 It costs one frame for each fault, and one for each recovery.
 
 ## Three things restarted the count

@@ -214,11 +214,13 @@ func (m *member) overdue(sampling clock.Time) time.Duration {
 // silentFor is overdue, or zero while lag can explain that.
 func (m *member) silentFor(sampling clock.Time) time.Duration {
 	overdue := m.overdue(sampling)
-	if overdue < max(minSilence, 3*m.lag) {
+	if overdue < m.silentAfter() {
 		return 0
 	}
 	return overdue
 }
+
+func (m *member) silentAfter() time.Duration { return max(minSilence, 3*m.lag) }
 
 // recovered reports whether the server thinks the sensor much worse off than it is, and so would never ask.
 func (m *member) recovered(sampling clock.Time) bool {

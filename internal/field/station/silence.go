@@ -8,8 +8,8 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-// tellSilenceAfter leaves time for the news to arrive by when a sensor is unreachable, at 5 s.
-const tellSilenceAfter = 4500 * time.Millisecond
+// longestWatch is the most between two looks for silent sensors.
+const longestWatch = 2 * time.Second
 
 // Unanswered says that a periodic device gave no reply to the read of a sample. Its Reading, of NaN, must follow.
 // The station still gives a signal for it, but that is no sign of the device.
@@ -19,8 +19,8 @@ func (h *Host) Unanswered(now clock.Time, station int, sensor uint16, sample int
 	}
 }
 
-// watchSilence has the station speak of sensors that are about to be unreachable, although no question may need them.
-// One with on-demand sensors speaks often enough anyway.
+// watchSilence has the station speak of a sensor that has fallen silent, although no question may be waiting for it.
+// A query with an age asks nothing, and would go on being answered from before the silence.
 func (s *station) watchSilence(sampling clock.Time) {
 	if sampling < s.watchAt {
 		return
@@ -29,19 +29,19 @@ func (s *station) watchSilence(sampling clock.Time) {
 		s.watchAt = sampling.Add(wire.NoticeDelay) // It adds nothing to a link that has not answered.
 		return
 	}
-	// A sensor that recovers meanwhile cannot be overdue by then.
-	s.watchAt = sampling.Add(tellSilenceAfter / 2)
+	wait := longestWatch
 	for i := range s.members {
-		m := &s.members[i]
-		if m.kind != wire.Periodic || m.toldSilent {
-			continue
-		}
-		if overdue := m.overdue(sampling); overdue >= tellSilenceAfter && m.silentFor(sampling) > 0 {
-			s.speakBy = min(s.speakBy, sampling)
-		} else {
-			s.watchAt = min(s.watchAt, sampling.Add(max(tellSilenceAfter-overdue, wire.NoticeDelay)))
+		switch m := &s.members[i]; {
+		case m.kind != wire.Periodic:
+		case m.toldSilent:
+			wait = min(wait, minSilence) // It may be back meanwhile, and fall silent again.
+		case m.silentFor(sampling) > 0:
+			s.speakBy, wait = min(s.speakBy, sampling), min(wait, minSilence)
+		default:
+			wait = min(wait, m.silentAfter()-m.overdue(sampling))
 		}
 	}
+	s.watchAt = sampling.Add(max(wait, wire.NoticeDelay))
 }
 
 // noteSilences comes before the members are dropped. Beginning them anew brings back no device.

@@ -27,7 +27,7 @@ func (y *yard) healthAfter(seconds int, sample func(sensor uint16, k int64)) (to
 	return told
 }
 
-func TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked(t *testing.T) {
+func TestSilentSensorIsToldOfAtOnceUnasked(t *testing.T) {
 	signal := func(y *yard, sensor uint16, k int64) {
 		y.Signal(y.now, 0, sensor, wire.Signal{Sample: k, Promise: firstPromise})
 	}
@@ -51,8 +51,8 @@ func TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked(t *testing.T) {
 		if told := y.healthAfter(10, well); len(told) > 0 {
 			t.Errorf("%s: while all was well it told %+v", name, told)
 		}
-		if told := y.healthAfter(5, oneLost); len(told) != 1 || told[0].Sensor != 1 || told[0].SilentFor < tellSilenceAfter {
-			t.Errorf("%s: in 5 s it told %+v", name, told)
+		if told := y.healthAfter(1, oneLost); len(told) != 1 || told[0].Sensor != 1 || told[0].SilentFor == 0 {
+			t.Errorf("%s: in a second it told %+v", name, told)
 		}
 		if told := y.healthAfter(20, oneLost); len(told) > 0 {
 			t.Errorf("%s: it told again %+v", name, told)
