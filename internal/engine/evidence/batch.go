@@ -107,12 +107,16 @@ type Need struct {
 	Deadline            time.Duration
 	// Aged says that it would do without, if no fresh question wanted any.
 	Aged bool
+	// Unless Phase is zero, it wants one at each still, which is that long after a multiple of their interval on the sampling clock.
+	Phase time.Duration
 }
 
 // Lease is a standing order that a station was sent: to vouch unasked once in Every, unless that is zero.
 type Lease struct {
 	Station         int32
 	Every, Patience time.Duration
+	// Phase is zero unless those vouches are for stills.
+	Phase time.Duration
 }
 
 // Offer is a promise that a sensor was offered.

@@ -451,13 +451,14 @@ func (z *Batch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Lease) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt32(o, z.Station)
 	o = msgp.AppendDuration(o, z.Every)
 	o = msgp.AppendDuration(o, z.Patience)
+	o = msgp.AppendDuration(o, z.Phase)
 	return
 }
 
@@ -494,6 +495,14 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Phase, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Phase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -507,8 +516,8 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Lease) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.DurationSize + msgp.DurationSize
+func (z *Lease) Msgsize() (s int) {
+	s = 1 + msgp.Int32Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 
@@ -576,13 +585,14 @@ func (z Moment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Need) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt32(o, z.SampleGroup)
 	o = msgp.AppendInt32(o, z.Stride)
 	o = msgp.AppendInt64(o, z.Sample)
 	o = msgp.AppendDuration(o, z.Deadline)
 	o = msgp.AppendBool(o, z.Aged)
+	o = msgp.AppendDuration(o, z.Phase)
 	return
 }
 
@@ -635,6 +645,14 @@ func (z *Need) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Phase, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Phase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -649,7 +667,7 @@ func (z *Need) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Need) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.Int32Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.Int32Size + msgp.Int32Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
@@ -835,11 +853,11 @@ func (z *Requests) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Leases)))
 	for za0005 := range z.Leases {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt32(o, z.Leases[za0005].Station)
-		o = msgp.AppendDuration(o, z.Leases[za0005].Every)
-		o = msgp.AppendDuration(o, z.Leases[za0005].Patience)
+		o, err = z.Leases[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leases", za0005)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
 	for za0006 := range z.Offers {
@@ -984,74 +1002,40 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Leases = make([]Lease, zb0006)
 		}
 		for za0005 := range z.Leases {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Leases[za0005].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leases", za0005)
 				return
-			}
-			for zb0007 > 0 {
-				z.Leases[za0005].Station, bts, err = msgp.ReadInt32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0005, "Station")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Leases[za0005].Every, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0005, "Every")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Leases[za0005].Patience, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases", za0005, "Patience")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Offers")
 			return
 		}
-		if cap(z.Offers) >= int(zb0008) {
-			z.Offers = (z.Offers)[:zb0008]
+		if cap(z.Offers) >= int(zb0007) {
+			z.Offers = (z.Offers)[:zb0007]
 		} else {
-			z.Offers = make([]Offer, zb0008)
+			z.Offers = make([]Offer, zb0007)
 		}
 		for za0006 := range z.Offers {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Offers", za0006)
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				z.Offers[za0006].Sensor, bts, err = msgp.ReadInt32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Offers", za0006, "Sensor")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				bts, err = z.Offers[za0006].Promise.UnmarshalMsg(bts)
@@ -1059,10 +1043,10 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Offers", za0006, "Promise")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1074,16 +1058,16 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Asked")
 			return
 		}
-		if cap(z.Asked) >= int(zb0010) {
-			z.Asked = (z.Asked)[:zb0010]
+		if cap(z.Asked) >= int(zb0009) {
+			z.Asked = (z.Asked)[:zb0009]
 		} else {
-			z.Asked = make([]Asked, zb0010)
+			z.Asked = make([]Asked, zb0009)
 		}
 		for za0007 := range z.Asked {
 			bts, err = z.Asked[za0007].UnmarshalMsg(bts)
@@ -1095,16 +1079,16 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Spent")
 			return
 		}
-		if cap(z.Spent) >= int(zb0011) {
-			z.Spent = (z.Spent)[:zb0011]
+		if cap(z.Spent) >= int(zb0010) {
+			z.Spent = (z.Spent)[:zb0010]
 		} else {
-			z.Spent = make([]Spent, zb0011)
+			z.Spent = make([]Spent, zb0010)
 		}
 		for za0008 := range z.Spent {
 			bts, err = z.Spent[za0008].UnmarshalMsg(bts)
@@ -1142,7 +1126,11 @@ func (z *Requests) Msgsize() (s int) {
 	for za0004 := range z.Needs {
 		s += z.Needs[za0004].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Leases) * (24 + msgp.Int32Size + msgp.DurationSize + msgp.DurationSize)) + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Leases {
+		s += z.Leases[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0006 := range z.Offers {
 		s += 1 + msgp.Int32Size + z.Offers[za0006].Promise.Msgsize()
 	}

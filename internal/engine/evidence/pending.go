@@ -88,8 +88,8 @@ type Link struct {
 	// HopedUntil is how long to wait for a silent station that has been asked again after a pause.
 	HopedUntil clock.Time
 	// It vouches unasked once in Every, until LeaseUntil, and waits for missing signals with this Patience.
-	LeaseUntil      clock.Time
-	Every, Patience time.Duration
+	LeaseUntil             clock.Time
+	Every, Phase, Patience time.Duration
 }
 
 // Lasts is how long the lease holds unless another order renews it.
@@ -103,7 +103,7 @@ func (l Lease) Lasts() time.Duration {
 // NoteLease notes a standing order that was sent at the given time.
 func (s *Store) NoteLease(at clock.Time, lease Lease) {
 	l := &s.stations[lease.Station].Link
-	l.LeaseUntil, l.Every, l.Patience = at.Add(lease.Lasts()), lease.Every, lease.Patience
+	l.LeaseUntil, l.Every, l.Phase, l.Patience = at.Add(lease.Lasts()), lease.Every, lease.Phase, lease.Patience
 }
 
 // RecordProbe records a request for a probe, and reports whether it asks for more than a recent one did.

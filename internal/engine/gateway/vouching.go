@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -33,6 +34,9 @@ type vouchNeed struct {
 	at        clock.Time
 	tightest  int8
 	deadlines deadlines
+	// Unless phase is zero, stills are wanted until stillsUntil.
+	phase       time.Duration
+	stillsUntil clock.Time
 }
 
 // trial counts the vouches that would have had to be asked for beside one standing order, with the older ones fading.
@@ -45,7 +49,10 @@ type trial struct {
 // Need notes that a question has depended on a sample group's vouches.
 func (g *Gateway) Need(now clock.Time, wanted evidence.Need) {
 	n := &g.needs[wanted.SampleGroup]
-	n.deadlines.note(now, wanted.Deadline)
+	if n.deadlines.note(now, wanted.Deadline); wanted.Phase != 0 {
+		n.phase, n.stillsUntil = wanted.Phase, now.Add(stills.Every*3/2)
+		return
+	}
 	// A sample from long ago means that the station has numbered its samples anew.
 	if passed := wanted.Sample - n.sample; n.tightest == 0 || passed > 0 || passed < -needMemory {
 		n.pass(passed)
@@ -106,7 +113,7 @@ func (n *vouchNeed) stride(now clock.Time, period time.Duration, price float32) 
 // renewLease puts the standing order for vouches on an order that is going out anyway. A last call keeps its own patience.
 func (g *Gateway) renewLease(now clock.Time, station int32, order *wire.Order) {
 	s := g.store.Station(station)
-	var every, deadline time.Duration
+	var every, phase, deadline time.Duration
 	for b := s.FirstSampleGroup; b < s.EndSampleGroup; b++ {
 		n, period := &g.needs[b], g.store.SampleGroup(b).Period
 		if sampleGroupEvery := time.Duration(n.stride(now, period, float32(s.Cheapest))) * period; sampleGroupEvery > 0 && (every == 0 || sampleGroupEvery < every) {
@@ -115,9 +122,17 @@ func (g *Gateway) renewLease(now clock.Time, station int32, order *wire.Order) {
 		if needed := n.deadlines.shortest(now); needed > 0 && (deadline == 0 || needed < deadline) {
 			deadline = needed
 		}
+		if n.phase != 0 && now < n.stillsUntil {
+			phase = n.phase
+		}
 	}
-	lease := evidence.Lease{Station: station, Every: every, Patience: cmp.Or(order.Patience, prospect.PatienceFor(cmp.Or(deadline, usualDeadline)))}
-	order.VouchEvery, order.VouchFor, order.Patience = lease.Every, lease.Lasts(), lease.Patience
+	if every != 0 {
+		phase = 0
+	} else if phase != 0 {
+		every = stills.Every
+	}
+	lease := evidence.Lease{Station: station, Every: every, Phase: phase, Patience: cmp.Or(order.Patience, prospect.PatienceFor(cmp.Or(deadline, usualDeadline)))}
+	order.VouchEvery, order.VouchPhase, order.VouchFor, order.Patience = lease.Every, lease.Phase, lease.Lasts(), lease.Patience
 	g.store.NoteLease(now, lease)
 	g.requests.Leases = append(g.requests.Leases, lease)
 }

@@ -87,6 +87,8 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		}
 		if !counting {
 			out.Magnitude += max(term.Hi, -term.Lo)
+		}
+		if !counting || r.patient {
 			if basis == evidence.Vouched || basis == evidence.Missing && rd.store.Sensor(sensor).Promise.Live() || s.SampleGroup.Carries && rd.store.Sensor(sensor).Carried() {
 				stride = 1
 			}
@@ -125,7 +127,9 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	if s.SampleGroup.Fed || s.SampleGroup.Kind == wire.Live {
 		out.SampledAt = s.OldestMeasurement(members)
 	}
-	if stride > 0 && s.View.Known {
+	if stride > 0 && s.View.Known && r.patient {
+		rd.needStills(r, part.sampleGroup, &s.View)
+	} else if stride > 0 && s.View.Known {
 		rd.need(r, part.sampleGroup, stride, s.View.Last, s.View.Began)
 	}
 	return out.unsettled != 0

@@ -68,7 +68,7 @@ func (pr *Prober) probeAfter(now clock.Time, instant evidence.Instant, sensor in
 	}
 	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
 	// A lone server's round allows for more lost time than a barrier does, so its instant may be in a later sample still.
-	if pr.atStill && then.Last < request.Through && then.MayAskPast(sensor) {
+	if pr.atStill && then.Last <= request.Through && then.MayAskPast(sensor) {
 		request.Through, request.Past = then.Last, true
 	} else if last := pr.store.Probe(sensor); last.Sent && last.Through >= request.Through {
 		request.Through = max(current.Last, then.Last)

@@ -14,7 +14,9 @@ type reader struct {
 	*shared
 	layouts map[string]*layout
 	// needs is the last that was noted of each sample group.
-	needs        []evidence.Need
+	needs []evidence.Need
+	// stillNeeded is the last still at which each was needed.
+	stillNeeded  []clock.Time
 	sampleGroups []sampleGroupSummary
 	subtotals    subtotals
 	// indexes counts from zero, as far as any layout has parts.
@@ -34,7 +36,7 @@ type readerRoom struct {
 // startAfresh is for a new store.
 func (rd *reader) startAfresh(sampleGroups int) {
 	rd.needs, rd.sampleGroups = make([]evidence.Need, sampleGroups), make([]sampleGroupSummary, sampleGroups)
-	rd.subtotals = subtotals{wanted: -clock.Never}
+	rd.stillNeeded, rd.subtotals = make([]clock.Time, sampleGroups), subtotals{wanted: -clock.Never}
 }
 
 func (rd *reader) forgetIdle(now clock.Time) {

@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/wire"
@@ -61,7 +62,12 @@ func (pr *Prober) Renew(now clock.Time, sensor int32) {
 	knownSilent := state.SilentSince != clock.Never &&
 		now.Sub(pr.store.View(state.SampleGroup, evidence.Instant{At: now}).Began) < prospect.ProbeBackoff
 	if sampleGroup.Kind == wire.Periodic && !knownSilent && !state.Carried() && pr.mayRenew(now, sensor) {
-		pr.probe(now, now, sensor)
+		instant := now
+		if pr.atStill = pr.store.Station(sampleGroup.Station).Phase != 0 && now < pr.still.Add(stills.Age); pr.atStill {
+			instant = pr.still
+		}
+		pr.probe(now, instant, sensor)
+		pr.atStill = false
 	}
 }
 

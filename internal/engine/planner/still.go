@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/cover"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/engine/stills"
@@ -50,6 +51,36 @@ func (p *Planner) beginAged(now clock.Time, r *round) {
 	}
 	r.patient = r.lane.use == evidence.AtStill && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Recurs || w.Gathers })
 	r.needsNoted, r.besideFresh = freshest > stills.BesideFresh, freshest == stills.BesideFresh
+}
+
+// needStills tells the gateways, once in a still, that a recurring question depends on a sample group's vouches.
+func (rd *reader) needStills(r *round, sampleGroup int32, view *evidence.View) {
+	if rd.stillNeeded[sampleGroup] == rd.still || r.instant.At.Sub(rd.still).Abs() > sameStill {
+		return
+	}
+	_, latest := view.Clock()
+	rd.stillNeeded[sampleGroup] = rd.still
+	rd.requests.Needs = append(rd.requests.Needs, evidence.Need{SampleGroup: sampleGroup, Deadline: stills.Deadline, Aged: true, Phase: stills.PhaseOf(latest)})
+}
+
+// awaitStill returns the probes that cannot wait for the still's vouches. Those tell which sensors have lapsed, and so must be probed
+// anyway. A plan that was made without them would also probe others, for width that it turns out not to need.
+func (tg *tightener) awaitStill(now clock.Time, r *round, g *group, probes []cover.Candidate) (leaving []cover.Candidate, othersWait bool) {
+	backBy := min(r.instant.At.Add(stills.Lead), r.replyBy)
+	if now >= backBy || !slices.ContainsFunc(g.open, func(t partTally) bool {
+		tg.spend(1)
+		return tg.store.VouchedUntil(g.parts[t.part].sampleGroup, r.instant) < r.instant.At && tg.store.Station(t.station).Phase != 0
+	}) {
+		return probes, false
+	}
+	leaving = slices.DeleteFunc(probes, func(c cover.Candidate) bool {
+		tg.spend(1)
+		return now.Add(prospect.BatchTime(tg.prober.roundTrip(c.Sensor))+evidence.Slack) < backBy
+	})
+	if othersWait = len(leaving) < len(probes); othersWait {
+		g.weighAgainAt = min(g.weighAgainAt, now.Add(evidence.Slack))
+	}
+	return leaving, othersWait
 }
 
 // settleAtStill answers the waiters that are met, and sends on those that will not be. With final, that is all the others.

@@ -92,6 +92,12 @@ func (tg *tightener) planProbes(now clock.Time, r *round, g *group) (sent bool) 
 				break
 			}
 		}
+		if r.patient && !othersWait {
+			if chosen.probes, othersWait = tg.awaitStill(now, r, g, chosen.probes); othersWait && len(chosen.probes) == 0 {
+				g.postponed = postponed{true, g.wholeWidth()}
+				break
+			}
+		}
 		if tg.fit(now, g, payer, &chosen); chosen.cut && len(chosen.probes) == 0 {
 			g.holdUntil = g.trickle.nextAt
 			break

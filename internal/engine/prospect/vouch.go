@@ -105,7 +105,11 @@ func (s *Setting) doubtedAt(state *evidence.Sensor) clock.Time {
 		return clock.Never
 	}
 	period, from := s.SampleGroup.Period, max(s.View.Began, s.resumed)
-	vouchDue := max(from, s.Station.AskedAt).Add(wire.SignalDue(s.SampleGroup.SlowestLag) + s.LinkTrip + evidence.Slack)
+	asked := s.Station.AskedAt
+	if s.Station.Phase != 0 {
+		asked = max(asked, s.Instant.At)
+	}
+	vouchDue := max(from, asked).Add(wire.SignalDue(s.SampleGroup.SlowestLag) + s.LinkTrip + evidence.Slack)
 	at := max(vouchDue, s.ReplyBy.Add(-BatchTime(s.Slowest)*3/2))
 	if before := s.View.Last - 1; state.LatestSample < before && s.Station.Vouched >= clock.StartOf(before, period) {
 		at = min(at, from.Add(wire.SignalDue(state.Lag)+s.LinkTrip-period))
@@ -131,7 +135,7 @@ func (s *Setting) vouchDue() (due clock.Time, coming bool) {
 	// A request from before the sample had surely begun may have been answered for the last one.
 	asked := s.View.Known && l.AskedAt >= began
 	beat, leased := s.nextBeat()
-	switch leased = leased && beat <= began; {
+	switch leased = leased && beat <= s.lastBeat(); {
 	case asked:
 		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.SampleGroup.Period))
 	case leased:
@@ -152,6 +156,14 @@ func (s *Setting) vouchDue() (due clock.Time, coming bool) {
 	return due, s.Now < due && (asked || leased)
 }
 
+// lastBeat is the latest that is worth waiting for. A still's comes at the still, and not when its sample begins.
+func (s *Setting) lastBeat() clock.Time {
+	if s.Station.Phase == 0 {
+		return s.View.Began
+	}
+	return max(s.View.Began, s.Instant.At.Add(evidence.Slack))
+}
+
 // nextBeat is when the standing order next has the station vouch, from the start of the view's sample on.
 func (s *Setting) nextBeat() (beat clock.Time, leased bool) {
 	l := &s.Station.Link
@@ -159,6 +171,6 @@ func (s *Setting) nextBeat() (beat clock.Time, leased bool) {
 		return 0, false
 	}
 	start := clock.StartOf(s.View.Last, s.SampleGroup.Period)
-	beat = s.View.Began.Add(clock.StartOf((start-1).Sample(l.Every)+1, l.Every).Sub(start))
+	beat = s.View.Began.Add(wire.NextBeat(start-1, l.Every, l.Phase).Sub(start))
 	return beat, beat < l.LeaseUntil
 }

@@ -24,8 +24,11 @@ import (
 // Age is how long a still lasts. A sensor that has not been heard for longer may be unreachable, so no age could use an older one.
 const Age = 5 * time.Second
 
-// Every is the time between stills. The rest of the Age is for gathering the next, while callers are still answered from the last.
-const Every = Age - 500*time.Millisecond
+// Lead is the time for gathering a still, while callers are answered from the last.
+const Lead = 500 * time.Millisecond
+
+// Every is the time between stills.
+const Every = Age - Lead
 
 // Deadline is the least that a gathering has. Its callers' own would buy haste that none of them waits for.
 const Deadline = time.Second
@@ -162,6 +165,11 @@ func tightened(a api.Accuracy) api.Accuracy {
 		a.Value *= accuracyShare
 	}
 	return a
+}
+
+// PhaseOf is how long after a multiple of Every a still is, on any clock. It is in whole milliseconds, and never zero.
+func PhaseOf(still clock.Time) time.Duration {
+	return still.Sub(clock.StartOf(still.Sample(Every), Every)).Truncate(time.Millisecond) + time.Millisecond
 }
 
 // sinceStill goes by the clock of the first server that this one hears, or else its own.

@@ -136,11 +136,17 @@ func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 			m.signal(wire.Signal{Sample: r.Sample}, sampling)
 		}
 	default:
-		s.reports = append(s.reports, *r)
-		m.report(&s.reports[len(s.reports)-1], sampling)
+		waits, list := s.waitsForStill(m, r), &s.reports
+		if waits {
+			list = &s.held
+		}
+		*list = append(*list, *r)
+		m.report(&(*list)[len(*list)-1], sampling)
 		s.noteExcursion(int(r.Sensor))
 		s.followUp(m, sampling)
-		if s.reportBy = min(s.reportBy, s.pushBy(m, r, sampling)); !r.Pushed {
+		if waits {
+			s.heldUntil = min(s.heldUntil, s.nextBeat().Add(s.patience))
+		} else if s.reportBy = min(s.reportBy, s.pushBy(m, r, sampling)); !r.Pushed {
 			s.reportBy = sampling
 		}
 	}

@@ -51,6 +51,9 @@ type station struct {
 	sent, acked, snapshotSeq uint64
 	snapshotDue              bool
 	reports                  []wire.Report
+	// held is the pushes that wait for a still's vouch, until heldUntil at the latest.
+	held      []wire.Report
+	heldUntil clock.Time
 	// unacked is the latest frames that await their acknowledgement. The last resendDue of them must be sent again.
 	unacked   []wire.Frame
 	resendDue int
@@ -66,7 +69,7 @@ type station struct {
 
 func newStation(name string, shared trails) station {
 	return station{
-		name: name, trails: shared, speakBy: clock.Never, reportBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never, watchAt: -clock.Never,
+		name: name, trails: shared, speakBy: clock.Never, reportBy: clock.Never, heldUntil: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never, watchAt: -clock.Never,
 		vouching: vouching{until: -clock.Never, beat: -clock.Never, nextWave: clock.Never},
 		carrying: carrying{recent: clock.Never},
 	}
@@ -96,7 +99,7 @@ func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep b
 		}
 	}
 	s.sensorList, s.digest, s.roster, s.members = sensorList.Sensors, sensorList.Digest, sensorList.Roster, members
-	s.reports, s.snapshotDue = nil, true
+	s.reports, s.held, s.snapshotDue = nil, nil, true
 	s.dropUnlistedExcursions()
 	s.groupRequests()
 	return kept
@@ -138,6 +141,9 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 			continue
 		}
 		m := &s.members[c.Sensor]
+		if m.linked && (c.Terms.Beat.OfStills() || c.Offer.Beat.OfStills()) {
+			c.Terms.Beat, c.Offer = wire.Beat{}, wire.Promise{} // Its device would keep another promise than the one that is vouched for.
+		}
 		switch {
 		case m.kind != wire.Periodic:
 			if !c.Probe || !s.wantsRead(m, &c, sampling) {
@@ -200,7 +206,7 @@ func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, w
 	}
 	switch {
 	case !s.welcomed:
-		if s.reports = nil; sampling >= s.knockAt {
+		if s.reports, s.held = nil, nil; sampling >= s.knockAt {
 			s.knockAt = sampling.Add(knockEvery)
 			frame = &wire.Frame{Station: s.name, Incarnation: s.incarnation, Hello: true, Displaced: s.displaced, Digest: s.digest}
 		}
@@ -228,8 +234,12 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 	var vouch *wire.Vouch
 	var rows []wire.Row
 	s.watchSilence(sampling)
-	mustSpeak := sampling >= min(s.speakBy, s.knockAt, s.reportBy)
 	due, wake := s.vouchDue(sampling)
+	// A held push may stay behind other reports, but not behind any word of its promise.
+	if due || sampling >= min(s.speakBy, s.knockAt, s.heldUntil) || sampling >= s.reportBy && (s.onDemand || len(s.reports) == 0) {
+		s.releaseHeld(sampling)
+	}
+	mustSpeak := sampling >= min(s.speakBy, s.knockAt, s.reportBy)
 	if due {
 		// A lapse is news even when it leaves nothing to vouch for, and so is a push that has waited for the vouch.
 		mustSpeak = mustSpeak || s.asked || s.terse && !s.local && len(s.reports) > 0 || s.any((*member).lapsed)
@@ -252,7 +262,7 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 		}
 		s.weigh(frame, sampling)
 	}
-	return frame, min(wake, s.speakBy, s.knockAt, s.reportBy, s.watchAt)
+	return frame, min(wake, s.speakBy, s.knockAt, s.reportBy, s.heldUntil, s.watchAt)
 }
 
 func (s *station) frame(sampling clock.Time) *wire.Frame {
@@ -291,6 +301,7 @@ func (s *station) tell(frame *wire.Frame, sampling clock.Time) {
 
 func (s *station) snapshot(sampling clock.Time) *wire.Frame {
 	var resent []uint16
+	s.releaseHeld(sampling)
 	for i := range s.members {
 		m := &s.members[i]
 		if m.reportFrame > s.acked && m.promise.Live() {

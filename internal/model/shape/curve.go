@@ -105,7 +105,7 @@ func (c *curve) cheapest(price float64) option {
 	if h := &c.p.LevelPair; h.Exits != 0 {
 		try(option{width: c.grain * (float64(h.Hi) - float64(h.Lo)), exits: float64(h.Exits), form: levelPair})
 		if h.Pattern != 0 {
-			try(option{exits: float64(h.Misses), form: pattern})
+			try(option{exits: min(1, float64(h.Misses)*c.stride), form: pattern})
 		}
 	}
 	if i := c.cheapestRung(price, least); i >= 0 {

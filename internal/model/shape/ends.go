@@ -56,9 +56,9 @@ func (e *ends) exits(direction, end float64) float64 {
 		return 0
 	}
 	p, distance := e.curve.p, direction*(end-e.value)+e.curve.grain/2
-	rate := e.curve.exitsAt(max(distance-direction*float64(p.Level), distance/4)) / 2
+	rate := e.curve.exitsAt(max(distance-direction*float64(p.Level), distance/4)) / 2 / e.curve.stride
 	if drift := direction * float64(p.Slope); drift > 0 {
-		rate += drift / (distance + drift) * lasting(p, distance/drift)
+		rate += drift / (distance + drift*e.curve.stride) * lasting(p, distance/drift)
 	}
 	return rate
 }
@@ -96,6 +96,8 @@ func (e *ends) overtaken(direction, end, width float64) float64 {
 	distance := max(0, direction*(end-e.value))
 	return rate + unforeseen*distance/(distance+priorReach*e.volatility)
 }
+
+func (e *ends) busy(x *wire.Extreme) bool { return float64(x.Rate)*e.curve.stride > busyRate }
 
 func (e *ends) canWitness(x *wire.Extreme) bool { return lead(x, e.value) < witnessBar*x.Accuracy }
 
@@ -145,7 +147,7 @@ func (e *ends) furthest(direction float64) float64 {
 	// A min that stands may drift for long, and would then overtake at once all the floors that hug it.
 	most := e.limits.Width()
 	for i := range e.terms.Extremes {
-		if x := &e.terms.Extremes[i]; floorOf(x) == direction && float64(x.Rate) > busyRate && lead(x, e.value) > x.Accuracy {
+		if x := &e.terms.Extremes[i]; floorOf(x) == direction && e.busy(x) && lead(x, e.value) > x.Accuracy {
 			most = min(most, x.Accuracy+nearShare*(lead(x, e.value)-x.Accuracy))
 		}
 	}
@@ -195,7 +197,7 @@ func (e *ends) furthest(direction float64) float64 {
 func (e *ends) cheapest() (best interval.Interval, least float64, witness bool) {
 	cost := func(band interval.Interval) float64 {
 		width := band.Width()
-		return min(1, e.exits(down, band.Lo)+e.exits(up, band.Hi)) + e.held(down, band.Lo, width) + e.held(up, band.Hi, width) + e.unwitnessed(width)
+		return min(1/e.curve.stride, e.exits(down, band.Lo)+e.exits(up, band.Hi)) + e.held(down, band.Lo, width) + e.held(up, band.Hi, width) + e.unwitnessed(width)
 	}
 	best = interval.Interval{Lo: e.furthest(down), Hi: e.furthest(up)}
 	least = cost(best)
@@ -209,7 +211,7 @@ func (e *ends) cheapest() (best interval.Interval, least float64, witness bool) 
 			ceiling := e.short(-direction, e.value-direction*head*x.Accuracy)
 			floor := e.short(direction, ceiling+direction*(x.Accuracy+1e-15*math.Abs(e.value)))
 			if band := interval.Point(floor).Hull(interval.Point(ceiling)); cost(band) < least {
-				best, least, witness = band, cost(band), x.Vacant && float64(x.Rate) > busyRate
+				best, least, witness = band, cost(band), x.Vacant && e.busy(x)
 			}
 		}
 	}

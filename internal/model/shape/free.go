@@ -70,5 +70,5 @@ func (c *curve) place(promise *wire.Promise, value, offset, half float64) {
 // Ease is how much further a band reaches to each side off its beat, if the beat bears that share of its price.
 func Ease(p *wire.Profile, beat wire.Beat, onBeat float64) float64 {
 	noise, wander := float64(p.Noise), float64(p.Wander)
-	return math.Sqrt(noise*noise+wander*wander*float64(beat.Every)/2) * min(-easeSteps*log2(max(1-onBeat, tiny)), mostEase)
+	return math.Sqrt(noise*noise+wander*wander*beat.Stride()/2) * min(-easeSteps*log2(max(1-onBeat, tiny)), mostEase)
 }

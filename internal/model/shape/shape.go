@@ -21,6 +21,8 @@ const (
 	sweepLives = 2.0
 	// Two bands are as good as each other if their ends differ by alike of their width.
 	alike = 0.1
+	// Between stills a band eases stillEase times as far as off any other beat. More saves little, and makes a fresh query dearer.
+	stillEase = 1.5
 )
 
 // Choose returns a promise for a sensor that read value at sample k, with no Number yet. It returns false for no promise.
@@ -47,15 +49,20 @@ func Choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 // and one that is also narrow only on its beat.
 func priced(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int64, value float64) wire.Promise {
 	var steady, strided curve
-	steady.draw(p, 1)
+	// At stills, nothing at all is asked of the samples off the beat.
+	stride, atStills := 1.0, terms.Beat.OfStills()
+	if atStills {
+		stride = terms.Beat.Stride()
+	}
+	steady.draw(p, stride)
 	e := ends{terms: terms, curve: &steady, limits: limits, value: value, volatility: Volatility(p)}
 	best, least, swept, lease := wire.Promise{Start: k, Lo: value, Hi: value}, math.Inf(1), 0.0, terms.PushFor
 	try := func(c *curve, ease float64) {
 		price := float64(terms.Price)
 		o := c.cheapest(price)
 		promise := c.free(o, k, value)
-		if ease > 0 && o.form != pattern {
-			promise.Beat, promise.Ease, promise.Grain = terms.Beat, wire.Coarse(ease), p.Grain
+		if ease > 0 {
+			easeOffBeat(&promise, terms.Beat, p, ease)
 		}
 		band := interval.Interval{Lo: promise.Lo - float64(promise.Ease), Hi: promise.Hi + float64(promise.Ease)}
 		slide := float64(promise.Slope) * c.stride / max(o.exits, 0.01)
@@ -65,20 +72,29 @@ func priced(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 		}
 	}
 	try(&steady, 0)
-	if share := min(float64(terms.OnBeat), 1); terms.Beat.Every > 1 && share > 0 {
+	if share := min(float64(terms.OnBeat), 1); terms.Beat.Every > 1 && share > 0 && !atStills {
 		strided.draw(p, 1+share*float64(terms.Beat.Every-1))
 		try(&strided, Ease(p, terms.Beat, share))
 	}
 	// Fixed ends take long to place. Where width has a price, they win only if counts and mins cost more than freedom saves.
-	if swept > (1-freeShare)*least || len(terms.Marks)+len(terms.Extremes) > 0 && float64(terms.Price)*e.volatility < cheapWidth {
+	if swept > (1-freeShare)*least || len(terms.Marks)+len(terms.Extremes) > 0 && float64(terms.Price)*stride*e.volatility < cheapWidth {
 		if band, cost, witness := e.cheapest(); cost <= least {
 			if best = (wire.Promise{Start: k, Lo: band.Lo, Hi: band.Hi}); witness {
 				lease = max(lease, witnessLease)
 			}
 		}
 	}
+	if atStills {
+		easeOffBeat(&best, terms.Beat, p, stillEase*Ease(p, terms.Beat, 1))
+	}
 	best.PushUntil = k + lease
 	return best
+}
+
+func easeOffBeat(promise *wire.Promise, beat wire.Beat, p *wire.Profile, ease float64) {
+	if promise.Pattern == 0 {
+		promise.Beat, promise.Ease, promise.Grain = beat, wire.Coarse(ease), p.Grain
+	}
 }
 
 // AsGood reports whether a sensor's own promise serves the terms about as well as the one that they give.

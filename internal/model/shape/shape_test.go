@@ -103,7 +103,7 @@ func TestTableForetellsTheWidthThatIsHeld(t *testing.T) {
 			held += band.Width()
 		} else {
 			profile := Learn(samples, percent)
-			table := Tabulate(&profile, percent.Width())
+			table := Tabulate(&profile, percent.Width(), 1)
 			width, _ = table.At(price)
 			promise, _ = Choose(&wire.Terms{Rule: wire.Priced, Price: price}, &profile, percent, k, samples[History-1])
 		}

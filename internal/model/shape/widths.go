@@ -16,10 +16,10 @@ type Widths struct {
 	exits  [prices]uint8
 }
 
-// Tabulate returns the table for a known profile. No band takes more than most from a sum.
-func Tabulate(p *wire.Profile, most float64) Widths {
+// Tabulate returns the table for a known profile, looked at once in stride samples. No band takes more than most from a sum.
+func Tabulate(p *wire.Profile, most, stride float64) Widths {
 	var c curve
-	c.draw(p, 1)
+	c.draw(p, stride)
 	price := topPrice / Volatility(p)
 	t := Widths{top: float32(log2(price))}
 	for i := range prices {
@@ -60,10 +60,10 @@ func (t *Widths) PriceFor(exits float64) float64 {
 }
 
 // WorthNarrowing reports whether a contact would pay for itself within the horizon, and before the band that is held ends.
-func WorthNarrowing(p *wire.Profile, price, held, horizon float64) bool {
+func WorthNarrowing(p *wire.Profile, stride, price, held, horizon float64) bool {
 	var c curve
-	c.draw(p, 1)
+	c.draw(p, stride)
 	best := c.cheapest(price)
 	old := option{width: held, exits: min(best.exits, c.exitsAt((held+c.grain)/2))}
-	return old.cost(price)-best.cost(price) > max(old.exits, 1/horizon)
+	return old.cost(price*stride)-best.cost(price*stride) > max(old.exits, 1/horizon)
 }

@@ -11,7 +11,7 @@ var (
 	upAdditions    = additions[Up]{upPartition}
 	downAdditions  = additions[Down]{downPartition, terseness, sharedClock}
 	frameAdditions = additions[Frame]{excusedJumps, measuredTimes, readMargins}
-	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes}
+	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes, vouchPhase}
 )
 
 var sharedClock = addition[Down]{
@@ -38,6 +38,14 @@ var pastProbes = addition[Order]{
 				o.Commands[i].Past = past
 			}
 		}
+		return o
+	},
+}
+
+var vouchPhase = addition[Order]{
+	isIn: func(o Order) bool { return o.VouchPhase != 0 },
+	code: func(c *coder, o Order) Order {
+		o.VouchPhase = c.milliseconds(o.VouchPhase)
 		return o
 	},
 }

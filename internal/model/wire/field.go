@@ -222,6 +222,8 @@ type Order struct {
 	VouchNow bool
 	// The station vouches unasked once in VouchEvery, for the next VouchFor.
 	VouchEvery, VouchFor time.Duration
+	// Unless VouchPhase is zero, those vouches are for stills. Each is that long after a multiple of VouchEvery, and pushes wait for it.
+	VouchPhase time.Duration
 	// Patience is how long after a sample a vouch may wait for missing signals.
 	Patience time.Duration
 	Commands []Command

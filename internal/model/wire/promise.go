@@ -43,12 +43,6 @@ const (
 	fringeBits  = 3
 )
 
-// Beat is the samples whose numbers leave the remainder At when divided by Every. The zero Beat is all samples.
-type Beat struct{ Every, At uint8 }
-
-// Has reports whether sample k is on the beat.
-func (b Beat) Has(k int64) bool { return b.Every <= 1 || (k-int64(b.At))%int64(b.Every) == 0 }
-
 // Pattern, unless it is zero, says at which end of a band each sample is: bit i is set if it is the upper one
 // at age i. The last bit holds for all later ages.
 type Pattern uint32

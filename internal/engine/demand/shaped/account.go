@@ -36,6 +36,8 @@ const beats = 3
 type table struct {
 	shape.Widths
 	drawnAt int64
+	// stride is how many samples there are to each that is asked about.
+	stride float32
 }
 
 // account is what all the demands together ask of one sensor.
@@ -51,7 +53,7 @@ type account struct {
 	priced bool
 	// regrow says that a frequent question rests on a promise that was only a guess.
 	regrow bool
-	// asked is the hazard of a question in a sample, and askedAtStills the part of that which no push would serve.
+	// asked is the hazard of a question in a sample, and askedAtStills the part of that which is for a still, and not a sample.
 	asked, askedAtStills total
 	// The demands are expected to last until wantedUntil, and those that could not wait for a probe until hurriedUntil.
 	wantedUntil, hurriedUntil clock.Time

@@ -29,6 +29,8 @@ const (
 	warmSamples = 3
 	// A probe shows that those terms may not serve, so it leaves them alone only for warmUp.
 	warmUp = 3 * time.Second
+	// A band is made for stills alone if their hazard is stillsOutweigh times that of other questions.
+	stillsOutweigh = 16
 )
 
 // Policy keeps no state that a server cannot learn again in a few samples.
@@ -187,6 +189,10 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 		terms.Beat, terms.OnBeat = beat, wire.Fine(share*summed/price)
 	}
 	terms.Marks, terms.Price = marks, wire.Fine(price)
+	served, beat := a.asked-a.askedAtStills, p.stillBeat(state, a)
+	if beat.OfStills() {
+		served, terms.Beat, terms.OnBeat = a.asked, beat, 1
+	}
 	if deadband := state.Deadband(p.store.SampleGroup(state.SampleGroup)); deadband > 0 {
 		allowForDeadband(&terms, state.Reading, deadband)
 	}
@@ -197,10 +203,24 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	// That would keep an idle device on the sensor link signalling.
 	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil || state.Seq == 0 && !state.Fed() {
 		terms.PushFor = max(wanted, slowLease)
-	} else if (a.asked - a.askedAtStills).chance() >= pushShare {
+	} else if served.chance() >= pushShare {
 		terms.PushFor = max(wanted, minLease)
 	}
 	return terms
+}
+
+// stillBeat is zero unless a sensor's station vouches at stills, and hardly anything is asked of the sensor in between.
+// A real device's sample may count from any time in its period.
+func (p *Policy) stillBeat(state *evidence.Sensor, a *account) wire.Beat {
+	if a.askedAtStills <= stillsOutweigh*(a.asked-a.askedAtStills) {
+		return wire.Beat{}
+	}
+	sampleGroup := p.store.SampleGroup(state.SampleGroup)
+	station := p.store.Station(sampleGroup.Station)
+	if station.Phase == 0 || state.Fed() || sampleGroup.Timed() {
+		return wire.Beat{}
+	}
+	return wire.StillBeat(sampleGroup.Period, station.Every, station.Phase)
 }
 
 // keepsTerms reports whether a sensor's promise came from a policy that knew more than this one does yet, as after a blackout.
@@ -217,7 +237,7 @@ func (p *Policy) bearablePrice(now clock.Time, sensor int32) float64 {
 	case share < 1 && p.accounts[sensor].drawn:
 		return p.tables.At(sensor).PriceFor(share)
 	case share < 1 && state.Profile.Known():
-		widths := shape.Tabulate(&state.Profile, state.Limits.Width())
+		widths := shape.Tabulate(&state.Profile, state.Limits.Width(), 1)
 		return widths.PriceFor(share)
 	}
 	return math.Inf(1)

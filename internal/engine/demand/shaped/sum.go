@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/model/shape"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -103,7 +104,9 @@ func (p *Policy) enterSampleGroup(sampleGroup int32) {
 	v.sampleGroup, v.beat, v.chance = sampleGroup, wire.Beat{}, min(s.expected*period.Seconds(), 1)
 	v.asked, v.next = view.Last, view.Last+int64(max(1, math.Round(s.gap/period.Seconds())))
 	every := int64((s.lastGap + period/2) / period)
-	if s.regular && every > 1 && every <= math.MaxUint8 && (s.lastGap-time.Duration(every)*period).Abs() <= jitter && view.Known &&
+	if s.atStills {
+		v.next = p.store.View(sampleGroup, evidence.Instant{At: s.began.Add(stills.Every)}).Last
+	} else if s.regular && every > 1 && every <= math.MaxUint8 && (s.lastGap-time.Duration(every)*period).Abs() <= jitter && view.Known &&
 		p.store.View(sampleGroup, evidence.Instant{At: s.began.Add(-s.lastGap)}).Last == view.Last-every {
 		v.beat, v.next = wire.Beat{Every: uint8(every), At: uint8((view.Last%every + every) % every)}, view.Last+every
 	}
@@ -178,7 +181,8 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		if blocks(state) || span == 0 {
 			continue
 		}
-		if t := p.tables.At(s.members[i]); !a.drawn || t.drawnAt != state.ReadAt && (state.ReadAt-t.drawnAt >= tableLife || !t.Suits(&state.Profile)) {
+		stride := float32(p.stillBeat(state, a).Stride())
+		if t := p.tables.At(s.members[i]); !a.drawn || t.stride != stride || t.drawnAt != state.ReadAt && (state.ReadAt-t.drawnAt >= tableLife || !t.Suits(&state.Profile)) {
 			if a.drawn = state.Profile.Known(); !a.drawn {
 				if scale := math.Abs(s.weights.Of(s.members[i])); p.store.Expected(state).Live() {
 					v.inherited, v.inheritedWidth = v.inherited+scale*span, v.inheritedWidth+scale*p.heldAt(state, state.LatestSample)
@@ -187,7 +191,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 				}
 				continue
 			}
-			*p.tables.Make(s.members[i], len(p.accounts)), visits = table{shape.Tabulate(&state.Profile, span), state.ReadAt}, visits+curveVisits
+			*p.tables.Make(s.members[i], len(p.accounts)), visits = table{shape.Tabulate(&state.Profile, span, float64(stride)), state.ReadAt, stride}, visits+curveVisits
 		}
 		m := p.member(i, state, a)
 		// No price and no probe removes a deadband.
@@ -289,7 +293,7 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 		width, _ := m.widths.At(m.others + own)
 		own *= m.kept(c.worth, width+m.ease)
 		// Nor by one that pushes far more often than the sum is asked, since a probe for each episode would cost less.
-		if most := pushesPerEpisode * v.chance; m.perCost > 0 && most < 1 {
+		if most := pushesPerEpisode * v.chance * float64(m.widths.stride); m.perCost > 0 && most < 1 {
 			own = min(own, max(0, m.widths.PriceFor(most)-m.others))
 		}
 	}
@@ -301,10 +305,10 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 	m, price := p.member(i, state, a), a.price.float()/span
 	usual, _ := m.widths.At(price)
 	held, horizon := p.heldAt(state, v.next)-m.ease, min(max(float64(s.episodes), mostHorizon/2), mostHorizon)
-	if held < 1.5*usual || (held-usual)*price*horizon < 1 || !live && m.kept(c.worth, span) == 0 || !state.Profile.Known() {
+	if held < 1.5*usual || (held-usual)*price*float64(m.widths.stride)*horizon < 1 || !live && m.kept(c.worth, span) == 0 || !state.Profile.Known() {
 		return 1
 	}
-	if shape.WorthNarrowing(&state.Profile, price, held, horizon) {
+	if shape.WorthNarrowing(&state.Profile, float64(m.widths.stride), price, held, horizon) {
 		p.renewals = append(p.renewals, s.members[i])
 	}
 	return curveVisits / 4

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 )
@@ -89,6 +90,9 @@ func (p *Policy) admit(k key, members []int32) *demand {
 	if d == nil {
 		first := p.store.Sensor(members[0])
 		d = &demand{key: k, period: p.store.SampleGroup(first.SampleGroup).Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
+		if k.atStills {
+			d.period = max(d.period, stills.Every)
+		}
 		p.demands[k], p.held = d, p.held+demandSize
 		heap.Push(&p.dueQueue, d)
 	}
@@ -114,6 +118,8 @@ func (p *Policy) hasten(now clock.Time, d *demand) {
 	due := max(now, d.surveyed.Add(d.period/4+time.Duration(float64(p.late)*float64(len(d.members))/panel)))
 	if d.charged == 0 {
 		due = now.Add(-time.Second)
+	} else if d.atStills {
+		due = max(due, d.began.Add(stills.Lead)) // What its members hold is known only once the still has been gathered.
 	}
 	if due < d.due && d.place >= 0 {
 		d.due = due
@@ -244,7 +250,9 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 			a.askedAtStills += s.hazard - s.charged
 		}
 		period := p.store.SampleGroup(state.SampleGroup).Period
-		s.period = min(s.period, period)
+		if !s.atStills {
+			s.period = min(s.period, period)
+		}
 		// A question that has come again is soon owed an answer, however rare it is.
 		if recurs := s.episodes > 1 && s.expected > 0; (recurs || s.expected*s.gap > likely) && s.hurries(state, p.store.SampleGroup(state.SampleGroup)) {
 			a.hurriedUntil = max(a.hurriedUntil, hurried)

@@ -87,12 +87,15 @@ func TestKnownBugExactQueryIsRefusedBetweenDistantCentres(t *testing.T) {
 }
 
 func TestKnownBugProbeThatOutlastsTheEvidenceIsNotUsed(t *testing.T) {
-	expectRefusalsOnlyWithTrigger(t, func(slow bool) int {
+	expectRefusalsOnlyWithTrigger(t, func(slow bool) (refused int) {
 		meters, latency := loneMeters(1, 0, twenty), 3*time.Second
 		if slow {
 			latency = 7 * time.Second
 		}
 		meters[0].declare = func(row *inventory.Sensor) { row.Latency = latency }
-		return sceneWith(t, 1, 3, 1, meters).askThroughout(0.1, exactLoad(10_000))
+		for seed := range uint64(8) { // A probe is sometimes much quicker than usual.
+			refused += sceneWith(t, 1+seed, 3, 1, meters).askThroughout(0.1, exactLoad(10_000))
+		}
+		return refused
 	})
 }
