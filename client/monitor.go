@@ -71,7 +71,7 @@ func (s *server) check(ctx context.Context) {
 				// The cap keeps one long pause from teaching the client to put up with the next.
 				s.checkTime += (min(took, patience) - s.checkTime) / 4
 				s.timeout = min(2*took, longestCheck)
-				s.trips.note(roundTrip())
+				s.noteTrip(roundTrip())
 			}
 			return
 		}

@@ -31,7 +31,7 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 }
 
 // homeOf gives a question the same ready server in every client, so that its queries share rounds and probes there.
-// It is rendezvous hashing: a sick server's questions are spread over the rest, and no others move. Near servers come first.
+// It is rendezvous hashing: a sick server's questions are spread over the rest, and no others move. Near servers come first, and then steady ones.
 func (p *pool) homeOf(query string) int {
 	home, highest := -1, uint64(0)
 	for i, s := range p.servers {
@@ -46,9 +46,12 @@ func (p *pool) homeOf(query string) int {
 }
 
 func (s *server) rank(query string) uint64 {
-	rank := rankFor(query, s.url) >> 1
+	rank := rankFor(query, s.url) >> 2
 	if s.near {
 		rank |= 1 << 63
+	}
+	if !s.stutters() {
+		rank |= 1 << 62
 	}
 	return rank
 }

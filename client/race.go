@@ -180,16 +180,23 @@ func (r *race) askAnother() {
 	}
 }
 
-// another is a ready server that has not been asked, or -1. A far one comes first, since the near ones may all be lost together.
+// another is a ready server that has not been asked, or -1. A far one comes first, since the near ones may all be lost together. Then a steady one does.
 func (r *race) another() (choice int) {
 	choice = -1
 	for offset := range r.standing {
 		i := (r.spare + offset) % len(r.standing)
-		if s := r.pool.servers[i]; r.standing[i] == untried && s.health() == ready && (choice < 0 || s.far && !r.pool.servers[choice].far) {
+		if s := r.pool.servers[i]; r.standing[i] == untried && s.health() == ready && (choice < 0 || s.betterSpare(r.pool.servers[choice])) {
 			choice = i
 		}
 	}
 	return choice
+}
+
+func (s *server) betterSpare(than *server) bool {
+	if s.far != than.far {
+		return s.far
+	}
+	return than.stutters() && !s.stutters()
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.

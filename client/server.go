@@ -66,6 +66,7 @@ type server struct {
 	// unchecked says that a proxy does not pass health checks on, so only a query can show that the server is well.
 	unchecked atomic.Bool
 	trips     trips
+	stutter   stutter
 
 	checkTime, timeout time.Duration // Only the monitor uses these. checkTime is smoothed.
 }

@@ -15,3 +15,23 @@ Does Bracket keep every promise there, through a cold start and the brief's faul
 
 The judge allows 5 ms between clocks, which chrony keeps to one field host's. The run has five servers and two senders of eight cores, and 993 field hosts with one field process each.
 It is six minutes of `day` through the Go client, under TLS. From 35 s, 5% of the sensors take 800 ms for 20 s. Then 50 field hosts are parted from all others, one server loses its power, and then all do.
+
+## On one machine
+
+We ran `bracket hosts` on 32 quiet cores, with five servers, 3,000 field processes and TLS (1c6680ab, `day`, seed 9003, 76 s). It had slow sensors, a server's death and a blackout.
+Through the Go client, **three runs in three were valid**, with 21 to 48 bad refusals and at least 10 ms to spare. With `--plain` none was: 1,700 to 2,300 replies were late, and the worst class was 96.5 to 97.1% good. So we went on with the Go client.
+
+## Rehearsals on 20 machines
+
+Both had the faults of the real run, and about 1,000 field processes on 13 or 14 hosts. Neither had a wrong, stale, backwards or dropped reply among 1,080,000, and neither was valid.
+
+| build, seed | late | bad refusals; worst class | what we traced |
+| --- | --- | --- | --- |
+| f83ae49b, 9004, two senders | 171 | 1,224; 93.4% | All the late replies fell in two spells in which a sender's machine was frozen for most of the time. Three classes failed while one server was robbed of its time. |
+| ea86247e, 9005, one sender | 1 | 792; 97.1% | The late query had asked two servers that were each losing half their time. The classes failed while one field host, with 7% of the sensors, froze for up to 112 ms at a time. |
+
+A host's thefts came in spells of 15 to 60 s, and most of the eight large machines had one in six minutes. The rehearsals led to three changes.
+
+- [The client now avoids a server that stutters](../callers/servers-that-stutter.md).
+- After each restart, a server closed every field link with "may not speak for station", because it had not yet caught up on the assignments. It now ignores those frames and keeps the link.
+- The run has one sender and not two, which is the steadiest of six machines in a trial of half a minute. A sender that is frozen cannot be answered on time by anything.

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// inUse gives five servers three seconds of health checks, and returns those that are then a question's home, and those that are a spare.
+func inUse(p *pool, lag func(server, check int) time.Duration) (homes, spares []int) {
+	for check := range 30 {
+		for i, s := range p.servers {
+			s.noteTrip(time.Duration(1+10*i)*time.Millisecond + lag(i, check))
+		}
+		time.Sleep(checkEvery)
+	}
+	for n := range 200 {
+		question := aQuestion
+		question.Query = fmt.Sprint(n)
+		r := newRace(p, question, time.Now().Add(time.Second))
+		r.standing[r.first], r.spare = running, n
+		homes, spares = append(homes, r.first), append(spares, r.another())
+	}
+	slices.Sort(homes)
+	slices.Sort(spares)
+	return slices.Compact(homes), slices.Compact(spares)
+}
+
+func TestServerThatStuttersIsAvoidedUntilItIsSteady(t *testing.T) {
+	uneven := func(servers ...int) func(int, int) time.Duration {
+		random := rand.New(rand.NewPCG(1, 1))
+		return func(server, check int) time.Duration {
+			if !slices.Contains(servers, server) || check%4 == 0 {
+				return 0
+			}
+			return time.Duration(random.ExpFloat64() * float64(8*time.Millisecond))
+		}
+	}
+	onePause := func(server, check int) time.Duration {
+		if server == 2 && check == 28 {
+			return time.Second
+		}
+		return 0
+	}
+	all := []int{0, 1, 2, 3, 4}
+	for name, c := range map[string]struct {
+		lag  func(int, int) time.Duration
+		want []int
+	}{
+		"far but steady": {uneven(), all},
+		"one pause":      {onePause, all},
+		"one stutters":   {uneven(3), []int{0, 1, 2, 4}},
+		"two stutter":    {uneven(0, 3), []int{1, 2, 4}},
+		"all seem to":    {func(_, check int) time.Duration { return time.Duration(check%3) * 9 * time.Millisecond }, all},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPool([]string{"a", "b", "c", "d", "e"}, func(*server) carrier { return nil })
+			if homes, spares := inUse(p, c.lag); !slices.Equal(homes, c.want) || !slices.Equal(spares, c.want) {
+				t.Errorf("%s: the homes are %v and the spares %v, want %v", name, homes, spares, c.want)
+			}
+			if homes, _ := inUse(p, uneven(1, 2)); len(homes) < 3 {
+				t.Errorf("%s: when two more stutter, only %v are in use", name, homes)
+			}
+			inUse(p, uneven())
+			inUse(p, uneven())
+			if homes, _ := inUse(p, uneven()); !slices.Equal(homes, all) {
+				t.Errorf("%s: once all are steady, only %v are in use", name, homes)
+			}
+		})
+	}
+}
