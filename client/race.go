@@ -53,7 +53,7 @@ type race struct {
 	written  map[*api.Reply][]byte // nil unless the replies' JSON is wanted
 	tried    func(server int)      // nil unless WithTries gave one
 
-	askedAnother, hastened bool
+	askedAnother, askedReady, hastened bool
 }
 
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
@@ -136,10 +136,11 @@ func (r *race) hasten() {
 
 // margin is kept back from the deadline for a timer that fires late, given the health of the best server that has the query.
 // While a server that may answer owes the only reply, it is well inside that server's own margin, so that the reply comes first.
-// One that seems silent may only be busy. With a refusal in hand, a ready server still gets all its time.
+// One that seems silent may only be busy, and one that was ready when asked may have lost its majority for a moment.
+// With a refusal in hand, a ready server still gets all its time.
 // Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
 func (r *race) margin(holder health) time.Duration {
-	if (holder == ready || holder == silent) && (r.best == nil || r.askedAnother) {
+	if (holder == ready || holder == silent || holder == unready && r.askedReady) && (r.best == nil || r.askedAnother) {
 		return min(max(r.allowed/25, 2*time.Millisecond), 10*time.Millisecond)
 	}
 	if holder == ready {
@@ -251,7 +252,7 @@ func (r *race) send(server int) bool {
 	if r.best != nil && left < r.margin(down) {
 		return false
 	}
-	r.standing[server] = running
+	r.standing[server], r.askedReady = running, r.askedReady || r.pool.servers[server].health() == ready
 	if r.tried != nil {
 		r.tried(server)
 	}

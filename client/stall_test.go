@@ -62,3 +62,17 @@ func TestInterimRefusalIsNoSignThatAServerIsWell(t *testing.T) {
 		}
 	}
 }
+
+// Every server loses its majority for a moment. The one that has the query still refuses it in time.
+func TestServerThatStopsBeingReadyIsWaitedForWhileItOwesTheOnlyReply(t *testing.T) {
+	p := newPool([]string{"a"}, func(*server) carrier {
+		return lateCarrier{`{"status":"refusal","reason":"no_quorum","low":0,"high":9}`, 25 * time.Millisecond}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(100*time.Millisecond, func() { p.servers[0].setHealth(unready) })
+		if reply, err := newRace(p, aQuestion, time.Now().Add(200*time.Millisecond)).run(t.Context()); err != nil || reply == nil {
+			t.Errorf("got %+v, %v", reply, err)
+		}
+		time.Sleep(time.Second)
+	})
+}
