@@ -26,6 +26,7 @@ type Field struct {
 	countedAt clock.Time
 
 	inFlight   probeCount
+	recovery   recovery
 	backlogged backlogged
 	// Flow is told of every probe and frame.
 	Flow flow.Control
@@ -133,7 +134,7 @@ func (s *Store) bind(now clock.Time, f *Field) {
 			state.Process.Stations++
 		}
 		s.relist(int32(i))
-		state.Link = Link{OwedSince: now, ReplyDue: now, AskedAt: -clock.Never, HopedUntil: -clock.Never, LeaseUntil: -clock.Never}
+		state.Link = Link{OwedSince: now, ReplyDue: now, AskedAt: -clock.Never, VouchedAt: -clock.Never, HopedUntil: -clock.Never, LeaseUntil: -clock.Never}
 	}
 }
 

@@ -85,6 +85,8 @@ type Link struct {
 	// SpokeAt is when its last frame was applied, or would have been if it had not been held up.
 	// That frame left the station at leftAt.
 	SpokeAt, leftAt clock.Time
+	// VouchedAt is as SpokeAt for its last vouch, and so for its list of the sensors that are behind.
+	VouchedAt clock.Time
 	// HopedUntil is how long to wait for a silent station that has been asked again after a pause.
 	HopedUntil clock.Time
 	// It vouches unasked once in Every, until LeaseUntil, and waits for missing signals with this Patience.
@@ -198,6 +200,9 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 		s.changed(station)
 	}
 	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now.Add(-state.heldUp(now, left, f))
+	if f.Vouch != nil {
+		state.VouchedAt = state.SpokeAt
+	}
 	a.leftAt, a.cameAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left)), left.Latest
 	if state.leftAt = a.leftAt; f.Snapshot {
 		s.forgetProbes(station)

@@ -34,6 +34,8 @@ type plan struct {
 	scouts  []int32
 	// tolerated is the chance of being late up to which a probe needs no further copy.
 	tolerated float64
+	// A reply counts as in time until grace after its waiter should be answered.
+	grace time.Duration
 	// cut says that the field's links had no room for the rest. The probes then leave a gap apart.
 	cut bool
 	gap time.Duration
@@ -167,7 +169,7 @@ func (ch *chooser) mayBeLate(r *round, g *group, probes []cover.Candidate, left 
 	for _, c := range probes {
 		ch.spend(1)
 		trip := ch.prober.roundTrip(c.Sensor)
-		risky := prospect.Overdue(trip) > left || g.total.Blockers > g.total.Spent && prospect.ProbePatience(trip, r.lane.deadline)+prospect.BatchTime(trip) > left
+		risky := prospect.Overdue(trip) > left || g.total.Blockers > g.total.Spent && prospect.ProbePatience(trip, r.lane.deadline, left)+prospect.BatchTime(trip) > left
 		if trip <= left && risky && ch.store.Layout.RequestOf(c.Sensor) == nil {
 			largest, total = max(largest, c.Gain), total+c.Gain
 			short.Add(c.Gain, max(failureChance, prospect.ChanceAllLate(trip, left, ch.tries(c.Sensor, left, copied))))

@@ -61,6 +61,8 @@ type group struct {
 	scouts []int32
 	// blockage is what probeSlowBlockers last acted on.
 	blockage blockage
+	// forlorn is the one that was last found to leave no hope.
+	forlorn blockage
 	// These are for a question that ranks. batch is that of the last deal.Ranking that was acted on.
 	lens  lens
 	batch int

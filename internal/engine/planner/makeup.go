@@ -2,8 +2,10 @@ package planner
 
 import (
 	"math"
+	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/cover"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
@@ -54,6 +56,9 @@ type errand struct {
 	mayWait bool
 	// mayBeLost says that some of its probes may well get no reply.
 	mayBeLost bool
+	// Unless forecast is nil, the blockers and the others have to share allowed.
+	forecast *prospect.Forecast
+	allowed  float64
 }
 
 func (e *errand) lower(w *waiter, target float64) {
@@ -83,8 +88,13 @@ func (ch *chooser) weigh(now clock.Time, r *round, g *group, batches int) errand
 			sure.lower(w, width)
 		} else if width < min(sure.target, t.Expected.Width()) {
 			allowed := t.Unstraddled(a, w.goal().Allowed(a, t, batches))
-			width = m.bestWidth(width, allowed)
-			hedge.lower(w, width)
+			forecast := m.forecast(allowed * (1 + sameWidth))
+			if m.least <= allowed*(1+sameWidth) || !w.goal().Accuracy.Percent { // Otherwise no arrival would help, but a percentage may grow to fit.
+				width = m.bestWidth(&forecast, width, allowed)
+			}
+			if hedge.lower(w, width); hedge.payer == w {
+				hedge.forecast, hedge.allowed = &forecast, allowed
+			}
 			sure.lower(w, max(width, m.sureWidth(allowed)))
 		}
 	}
@@ -111,12 +121,12 @@ func (m *makeUp) findLate() {
 			return true
 		}
 		chance, awaited := s.ChanceOfHearing(sensor, o)
-		b := lateBlocker{term.Width() - r.lane.Term(sensor, o.Expect).Width(), chance, o.Why == api.WhySilent, s.SampleGroup.Station}
+		b := lateBlocker{term.Width() - r.lane.Term(sensor, o.Expect).Width(), chance, o.Why == api.WhySilent || o.Returning, s.SampleGroup.Station}
 		m.lasting = m.lasting || b.silent && o.Prospect == prospect.Hopeless && !o.Unreachable(m.now)
 		if b.width <= 0 || !awaited {
 			return true
 		}
-		m.spreading = m.spreading || b.silent && m.store.Sensor(sensor).SilentSince == clock.Never && s.HasVouched()
+		m.spreading = m.spreading || b.silent && !o.Returning && m.store.Sensor(sensor).SilentSince == clock.Never && s.HasVouched()
 		m.least = max(0, m.least-b.width)
 		if n := len(m.late) - 1; n >= 0 && b.silent && m.late[n].silent && m.late[n].station == b.station && !s.HasVouched() {
 			m.late[n].width += b.width
@@ -161,16 +171,13 @@ func (m *makeUp) forecast(allowed float64) prospect.Forecast {
 }
 
 // bestWidth is what to bring the others to: from allowed, which even a refusal needs, down to narrowest.
-func (m *makeUp) bestWidth(narrowest, allowed float64) float64 {
+func (m *makeUp) bestWidth(forecast *prospect.Forecast, narrowest, allowed float64) float64 {
 	expected, rounding := m.g.total.Expected.Width(), sameWidth*allowed
-	if m.least > allowed+rounding {
-		return narrowest // No arrival would help, but a percentage may grow to fit.
-	}
 	best, bestChance, bestCost, fits := max(allowed, narrowest), 0.0, 0.0, 0.0
 	if allowed < expected {
 		bestCost, _ = m.appraise(allowed)
 	}
-	for i, o := range m.forecast(allowed + rounding).Outcomes {
+	for i, o := range forecast.Outcomes {
 		fits += o.Chance
 		width, allHeard := allowed-o.Width(), i == 0
 		if width >= expected {
@@ -192,13 +199,47 @@ func (m *makeUp) bestWidth(narrowest, allowed float64) float64 {
 func (m *makeUp) appraise(width float64) (cost, inTime float64) {
 	left := m.r.replyBy.Sub(m.now)
 	probes := m.cover(m.r, m.g, width, left)
-	spare, copied := (width-m.g.total.Expected.Width())*(1-sameWidth), m.r.sendsCopies(probes)
-	var short prospect.Shortfall
-	for _, c := range probes {
-		m.spend(1)
-		tries := m.tries(c.Sensor, left, copied)
-		short.Add(c.Gain, prospect.ChanceAllLate(m.prober.roundTrip(c.Sensor), left, tries))
-		cost, spare = cost+float64(tries)*m.store.CostOf(c.Sensor), spare+c.Gain
+	spare, tolerated := (width-m.g.total.Expected.Width())*(1-sameWidth), 1.0
+	if m.r.sendsCopies(probes) {
+		tolerated = 0
 	}
+	for _, c := range probes {
+		spare += c.Gain
+	}
+	cost, short := m.price(probes, left, tolerated)
 	return cost, short.ChanceWithin(spare)
+}
+
+// weighCopies leaves a plan that makes up for late blockers only the copies that are worth their cost.
+// A late reply loses the answer only if the blockers take all the room that was bought for them, and it outlasts the overtime.
+func (ch *chooser) weighCopies(now clock.Time, r *round, g *group, e *errand, chosen *plan) {
+	if e.forecast == nil || !r.sendsCopies(chosen.probes) {
+		return
+	}
+	chosen.grace = e.payer.waitBy().Sub(e.payer.ReplyBy)
+	left, spare, best := r.replyBy.Sub(now)+chosen.grace, e.allowed*(1+2*sameWidth)-g.total.Expected.Width(), math.Inf(-1)
+	for _, c := range chosen.probes {
+		spare += c.Gain
+	}
+	for _, tolerated := range [...]float64{0, 0.01, 0.03, 0.1, 0.3, 1} {
+		cost, short := ch.price(chosen.probes, left, tolerated)
+		worth := -cost
+		for _, o := range e.forecast.Outcomes {
+			worth += g.answerWorth * o.Chance * short.ChanceWithin(spare-o.Width())
+		}
+		if worth > best {
+			chosen.tolerated, best = tolerated, worth
+		}
+	}
+}
+
+// price is what probes cost with their copies, and what their late replies will take from them.
+func (ch *chooser) price(probes []cover.Candidate, left time.Duration, tolerated float64) (cost float64, short prospect.Shortfall) {
+	for _, c := range probes {
+		ch.spend(1)
+		tries := 1 + int(ch.prober.copiesFor(c.Sensor, left, tolerated))
+		short.Add(c.Gain, prospect.ChanceAllLate(ch.prober.roundTrip(c.Sensor), left, tries))
+		cost += float64(tries) * ch.store.CostOf(c.Sensor)
+	}
+	return cost, short
 }

@@ -70,3 +70,36 @@ func TestOnlyTheSlowProbesLeaveBeforeALateSignalHasHadItsChance(t *testing.T) {
 		}
 	}
 }
+
+// Each of the others' probes is late about once in a hundred. Beside a slow signal, the plan can do without several.
+func TestProbesThatMakeUpAreCopiedOnlyIfALateOneWouldLoseTheAnswer(t *testing.T) {
+	for accuracy, copied := range map[float64]bool{100.01: true, 110: false} {
+		b := besideFifty(t, within(1).away(1600*ms), 290*ms)
+		if b.send(2160*ms, request("sum(load)", accuracy, 500)); b.await().Status != api.Answer || (b.copies > 0) != copied {
+			t.Errorf("within %g, got %+v after %d probes and %d copies", accuracy, b.replies[0], len(b.probed), b.copies)
+		}
+	}
+}
+
+// The first meter has just missed its signal, which might be the start of a wider fault. Its link has only slowed.
+func TestLongDeadlineWaitsForAMissedSignalBeforeSlowProbesLeave(t *testing.T) {
+	b := besideFifty(t, within(1), 300*ms)
+	b.meters[0].actual = 1600 * ms
+	b.runUntil(2200 * ms)
+	b.vouch(0)
+	b.expect(2210*ms, request("sum(load)", 100.5, 4000), api.Answer)
+}
+
+// A tally hopes for a silent sensor while its station is being asked, and is not read again the moment that the reply comes.
+func TestNoRoomIsBoughtForABlockerThatHasJustBeenGivenUp(t *testing.T) {
+	b := newBench(t, append([]meter{within(1).cut(2), within(1).cut(2), within(0).away(1600 * ms)}, slices.Repeat([]meter{within(0.5)}, 50)...)...)
+	b.after(7100*ms, func() { b.vouch(0); b.vouch(1) })
+	b.send(9200*ms, request("sum(load)", 100.5, 1000))
+	b.runUntil(9210 * ms)
+	r := b.rounds[0]
+	g := &r.groups[0]
+	g.total.Hoped += 100
+	if e := b.tightener.chooser.weigh(b.now, r, g, 1); e.target < g.total.Expected.Width() {
+		t.Errorf("the others are to be brought from %g to %g", g.total.Expected.Width(), e.target)
+	}
+}

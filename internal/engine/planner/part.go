@@ -45,6 +45,8 @@ type partTally struct {
 	heldUp memberMask
 	// probing is those whose probes are on their way.
 	probing memberMask
+	// longShot says that some member is one.
+	longShot bool
 }
 
 // tallyPart reads the evidence about one part. It reports false if all its terms are exact.
@@ -154,7 +156,7 @@ func (r *round) tolerates(g *group, term interval.Interval) bool {
 }
 
 func (t *partTally) include(a tally.Arithmetic, now clock.Time, sensor int32, term interval.Interval, o *prospect.Status) (heldUp bool) {
-	t.changes = min(t.changes, o.Changes)
+	t.changes, t.longShot = min(t.changes, o.Changes), t.longShot || o.LongShot
 	if o.AskVouch {
 		t.Unsolicited++
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/engine/cover"
 	"halden.example/bracket/internal/engine/prospect"
@@ -18,6 +19,8 @@ const (
 	bundleShare = 4
 	// A wait is taken to lose the answer with waitRisk, so a plan that costs less than that share of its worth does not wait.
 	waitRisk = 0.002
+	// However long the deadline, probes that may be lost need only be found out as if lastStretch were left.
+	lastStretch = 500 * time.Millisecond
 )
 
 // postponed is whether some of a group's probes wait for its next weighing.
@@ -45,7 +48,7 @@ func (ch *chooser) postpone(now clock.Time, r *round, g *group, probes []cover.C
 		trip := ch.prober.roundTrip(c.Sensor)
 		batch := prospect.BatchTime(trip)
 		if mayBeLost {
-			batch += prospect.ProbePatience(trip, r.lane.deadline)
+			batch += prospect.ProbePatience(trip, r.lane.deadline, lastStretch)
 		}
 		leaveBy := backBy.Add(-lastBatches * batch)
 		if leaveBy <= soon {

@@ -123,7 +123,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Tim
 	r.apart, r.lastWaitBy = p.apart, r.lastReplyBy
 	for _, w := range waiters {
 		r.probed = append(r.probed, w.readFirst...)
-		r.payers, r.lastWaitBy = append(r.payers, w.payer), max(r.lastWaitBy, min(w.LastBy, w.ReplyBy.Add(w.deadline()/overtimeShare)))
+		r.payers, r.lastWaitBy = append(r.payers, w.payer), max(r.lastWaitBy, w.waitBy())
 	}
 	if p.start(now, r, (*Planner).firstLook); len(r.waiters) > 0 || r.step != nil {
 		p.rounds, l.latest = append(p.rounds, r), r
@@ -358,6 +358,9 @@ func (p *Planner) settle(now clock.Time, r *round, final bool) {
 		}
 	})
 }
+
+// waitBy is when its overtime would end.
+func (w *waiter) waitBy() clock.Time { return min(w.LastBy, w.ReplyBy.Add(w.deadline()/overtimeShare)) }
 
 // worthOvertime reports whether evidence that is on its way could still turn a waiter's refusal into an answer.
 func (r *round) worthOvertime(now clock.Time, w *waiter) bool {

@@ -43,6 +43,12 @@ func (tg *tightener) probeSlowBlockers(now clock.Time, r *round, g *group) {
 		return
 	}
 	probes := slices.DeleteFunc(tg.chooser.chooseSlowBlockers(now, r, g, allowed), func(c cover.Candidate) bool { return !tg.prober.hasRoom(now, c.Sensor, false) })
+	tg.probeBlockers(now, r, g, payer, probes)
+}
+
+// probeBlockers sends probes outside any plan, and reports whether any was new.
+func (tg *tightener) probeBlockers(now clock.Time, r *round, g *group, payer *waiter, probes []cover.Candidate) bool {
+	before := tg.prober.sent
 	for _, c := range probes {
 		tg.prober.probeAfter(now, r.instant, c.Sensor, 0, 0)
 		r.probed = append(r.probed, c.Sensor)
@@ -50,6 +56,7 @@ func (tg *tightener) probeSlowBlockers(now clock.Time, r *round, g *group) {
 	if payer.probed, payer.cost = payer.probed+len(probes), payer.cost+tg.prober.costOf(probes); len(probes) > 0 {
 		tg.reader.readLoose(now, r, g)
 	}
+	return tg.prober.sent > before
 }
 
 func (ch *chooser) chooseSlowBlockers(now clock.Time, r *round, g *group, allowed float64) []cover.Candidate {

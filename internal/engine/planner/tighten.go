@@ -46,7 +46,7 @@ func (tg *tightener) tighten(now clock.Time, r *round, g *group) {
 			sent = true
 		}
 	}
-	if sent {
+	if tg.askLongShots(now, r, g) || sent {
 		tg.reader.readOpen(now, r, g)
 	}
 	if l := r.lane; !tg.mover.mustMove(now, r, g) && g.total.Blockers > 0 && now >= l.nextRenewal && r.blockedFor(g) {
@@ -86,6 +86,11 @@ func (tg *tightener) planProbes(now clock.Time, r *round, g *group) (sent bool) 
 			break
 		}
 		chosen := tg.chooser.choose(now, r, g, target)
+		if tg.probeReturning(now, r, g, payer, chosen.probes) {
+			sent = true
+			continue
+		}
+		tg.chooser.weighCopies(now, r, g, &next, &chosen)
 		if next.mayWait {
 			if chosen.probes, othersWait = tg.chooser.postpone(now, r, g, chosen.probes, next.mayBeLost); othersWait && len(chosen.probes) == 0 {
 				g.postponed = postponed{true, g.wholeWidth()}
@@ -142,7 +147,7 @@ func (tg *tightener) sendPlan(now clock.Time, r *round, g *group, payer *waiter,
 		case payer.account != nil:
 			tg.prober.probeAfter(now, r.instant, c.Sensor, 0, 0) // Its budget has paid for one.
 		default:
-			copies := tg.prober.copiesFor(c.Sensor, payer.ReplyBy.Sub(now), chosen.tolerated)
+			copies := tg.prober.copiesFor(c.Sensor, payer.ReplyBy.Sub(now)+chosen.grace, chosen.tolerated)
 			tg.prober.probeAfter(now, r.instant, c.Sensor, 0, copies)
 			payer.cost += float64(copies) * tg.store.CostOf(c.Sensor)
 		}

@@ -132,8 +132,9 @@ func LateFactor(trip, left time.Duration) float64 { return 1 + LatePrice*lateCha
 func BatchTime(slowest time.Duration) time.Duration { return Tail(slowest) + evidence.Slack }
 
 // ProbePatience leaves a third of a long deadline before planning around a reply, since that costs more probes.
-func ProbePatience(trip, deadline time.Duration) time.Duration {
-	return max(Overdue(trip)+evidence.Slack, deadline/3)
+// A probe that leaves late gets less, so that others can still follow it.
+func ProbePatience(trip, deadline, left time.Duration) time.Duration {
+	return max(Overdue(trip)+evidence.Slack, min(deadline/3, left*2/5))
 }
 
 // LongestLag is that of a sensor whose probe could just be back within the deadline.

@@ -20,6 +20,9 @@ func (s *Setting) ChanceOfHearing(sensor int32, o *Status) (chance float64, awai
 	if silentStation {
 		return Arrival{From: s.silentSince, Usual: state.Lag + s.LinkTrip, UnheardAt: s.Now, Troubled: true}.ChanceBy(s.FirstReplyBy), true
 	}
+	if o.Returning {
+		return s.chanceOfReturn(sensor, last), true
+	}
 	troubled := o.Why == api.WhySilent
 	if state.LatestSample < s.View.Last && state.Promise.Live() {
 		signal := s.signalOf(state)
@@ -39,6 +42,9 @@ func (s *Setting) ChanceOfHearing(sensor int32, o *Status) (chance float64, awai
 // A station does not, so the signal is known to have been missing only when the station last spoke.
 func (s *Setting) signalOf(state *evidence.Sensor) Arrival {
 	a := Arrival{From: s.View.Began.Add(s.LinkTrip / 2), Usual: state.Lag, UnheardAt: s.Station.SpokeAt}
+	if !s.mayFit(state) {
+		a.UnheardAt = max(s.Station.VouchedAt, s.Station.AskedAt) // The replies to its neighbours' probes say nothing of it.
+	}
 	// It is about as slow as an earlier signal that was missing then too.
 	a.UnheardAt = max(a.UnheardAt, a.From.Add(Lucky(a.UnheardAt.Sub(a.From)+s.missedBefore(state))))
 	return a

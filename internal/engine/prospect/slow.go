@@ -47,5 +47,9 @@ func (s *Setting) HasSlowed(sensor int32) bool {
 
 // recoveredBy is when its latest read will be back if it is as quick as declared again.
 func (s *Setting) recoveredBy(sensor int32) clock.Time {
-	return s.Store.Probe(sensor).SentAt.Add(BatchTime(s.Store.Inventory.Numbers(sensor).Latency + s.LinkTrip))
+	return s.Store.Probe(sensor).SentAt.Add(BatchTime(s.declaredTrip(sensor)))
+}
+
+func (s *Setting) declaredTrip(sensor int32) time.Duration {
+	return s.Store.Inventory.Numbers(sensor).Latency + s.LinkTrip
 }

@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // Prospect is whether a sensor can be tightened in time.
@@ -44,6 +45,10 @@ type Status struct {
 	Changes clock.Time
 	// AskVouch says that the station should be asked for a vouch.
 	AskVouch bool
+	// LongShot says that asking could help only by luck, since the sensor is too slow for the deadline.
+	LongShot bool
+	// Returning says that it has been probed because its fault seems to be over.
+	Returning bool
 }
 
 func blocked(p Prospect, why api.Why) Status {
@@ -114,6 +119,12 @@ func (s *Setting) judge(sensor int32, have interval.Interval, basis evidence.Bas
 		return s.silentStation()
 	case !s.View.Known:
 		return s.awaitingVouch(state, have) // Any frame will relate the clocks.
+	case s.returning(sensor, last):
+		o := Status{Prospect: Delayed, Why: api.WhyTooSlow, SilentSince: state.SilentSince, Changes: s.recoveredBy(sensor), Returning: true}
+		if state.SilentSince != clock.Never {
+			o.Why = api.WhySilent
+		}
+		return o
 	case state.SilentSince != clock.Never:
 		return s.silentSensor(state, last)
 	case state.Bad && !s.badReadIsOver(sensor):
@@ -176,7 +187,11 @@ func (s *Setting) overtakes(state *evidence.Sensor, last *evidence.Probe) bool {
 }
 
 func (s *Setting) probeDue(state *evidence.Sensor, sentAt clock.Time) clock.Time {
-	return max(sentAt, s.resumed).Add(ProbePatience(s.RoundTrip(state), s.Deadline))
+	sentAt, left := max(sentAt, s.resumed), s.Deadline
+	if s.SampleGroup.Kind == wire.Periodic && !s.SampleGroup.Timed() {
+		left = s.ReplyBy.Sub(sentAt) // A real device may have to wait its turn on a line.
+	}
+	return sentAt.Add(ProbePatience(s.RoundTrip(state), s.Deadline, left))
 }
 
 func (s *Setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time) Status {

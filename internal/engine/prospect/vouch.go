@@ -69,7 +69,13 @@ func (s *Setting) vouchProspect(state *evidence.Sensor) Status {
 			} else {
 				o.Changes = min(o.Changes, lastCall)
 			}
-			if o = s.askedAfter(heardBy, o); s.mayFit(state) {
+			switch o = s.askedAfter(heardBy, o); {
+			case s.Now < lastCall && s.Station.VouchedAt >= heardBy:
+				o.AskVouch = false // Its vouch has waited as long.
+			case o.AskVouch && (!s.mayFit(state) || s.missedBefore(state) >= s.signalPatience()):
+				o.AskVouch, o.LongShot = false, o.Prospect == Doubtful
+			}
+			if s.mayFit(state) {
 				return s.toTheLast(o)
 			}
 			return o
