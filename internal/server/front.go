@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"halden.example/bracket/internal/base/cores"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/host"
 	"halden.example/bracket/internal/model/clock"
@@ -35,7 +36,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	s.pulse.holders = append(s.pulse.holders, rounds)
 	e.front = s.host.OpenFront(host.FrontConfig{
 		Start: rand.Uint64(), Coordinators: len(woken), Reply: s.Reply, Fallback: s.Fallback, Resolve: e.resolveLater,
-		Cores: runtime.GOMAXPROCS(0), Lag: func() time.Duration { return e.queries.Lag() },
+		Cores: cores.Count(), Lag: func() time.Duration { return e.queries.Lag() },
 		Send: rounds.send,
 		Wake: func(coordinator int) {
 			select {

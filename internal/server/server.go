@@ -13,10 +13,10 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
+	"halden.example/bracket/internal/base/cores"
 	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/cluster/disk"
@@ -153,7 +153,7 @@ func newServer(ctx context.Context, self int) *server {
 		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps, overtime, s.pulse) },
 
 		HeldUntilMs: func() int64 { return s.registry.State().Hold.UntilMs },
-		CoreTime:    func() time.Duration { return clock.ProcessTime() / time.Duration(runtime.GOMAXPROCS(0)) },
+		CoreTime:    func() time.Duration { return clock.ProcessTime() / time.Duration(cores.Count()) },
 	})
 	s.engine = newEngine(newLoop(ctx, &s.running, &s.steps, nil, s.pulse), self, s.host)
 	return s
@@ -244,7 +244,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	auditDays := cmp.Or(c.AuditDays, new(int))
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, FirstLevel: s.firstLevel, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), AuditDays: *auditDays, Memory: memory.Limit()},
-		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, AwaitHolds: s.awaitHolds, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP, Returning: s.host.Returning,
+		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, AwaitHolds: s.awaitHolds, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP, Returning: s.host.Returning, WaitedForCores: cores.Waited,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, Provider: guards.provider, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halden.example/bracket/internal/base/cores"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/transport/socket"
 	"halden.example/bracket/internal/transport/tagged"
@@ -23,6 +24,8 @@ const (
 	// Each sample of the lag counts for a quarter, and for no more than longestLag, so that one hiccup changes little.
 	lagEvery, longestLag = 5 * time.Millisecond, 50 * time.Millisecond
 	peakHalfLife         = time.Second
+	// The kernel is asked how crowded the cores are once in crowdingEvery.
+	crowdingEvery = 200 * time.Millisecond
 )
 
 // age is how much of its deadline a request that has just been read has lost: in the socket, and to trips
@@ -99,6 +102,10 @@ type lag struct {
 	// peak is the longest wait, as it had faded by the latest sample at sampledAt.
 	peak, sampledAt atomic.Int64
 	sampling        atomic.Bool
+	// waited may be nil. It last gave lastWaited, at waitedAt. Only whoever is sampling uses those.
+	waited     func() time.Duration
+	lastWaited time.Duration
+	waitedAt   clock.Time
 }
 
 func (l *lag) estimate() time.Duration { return time.Duration(l.mean.Load()) }
@@ -123,11 +130,23 @@ func (l *lag) sampleWhile(busy func() bool) {
 			runtime.Gosched() // A timer's goroutine goes first. A socket's waits behind all the others.
 			now := clock.Now()
 			l.note(now.Sub(due))
-			l.notePeak(now, now.Sub(due))
+			l.notePeak(now, max(now.Sub(due), l.likelyStall(now, cores.Count())))
 		}
 		l.mean.Store(0)
 		l.sampling.Store(false)
 	}()
+}
+
+// likelyStall is longestLag if each core has had another thread waiting for it. Timers are then mostly on time, and now and then very late.
+// It is zero if the kernel has just been asked.
+func (l *lag) likelyStall(now clock.Time, count int) time.Duration {
+	passed := now.Sub(l.waitedAt)
+	if l.waited == nil || passed < crowdingEvery {
+		return 0
+	}
+	before := l.lastWaited
+	l.lastWaited, l.waitedAt = l.waited(), now
+	return time.Duration(float64(longestLag) * float64(l.lastWaited-before) / float64(passed) / float64(count))
 }
 
 func (l *lag) note(late time.Duration) { l.mean.Add(int64(min(late, longestLag)-l.estimate()) / 4) }

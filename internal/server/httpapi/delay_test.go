@@ -82,6 +82,17 @@ func TestLagFollowsStarvationAndNotOneHiccup(t *testing.T) {
 	}
 }
 
+func TestCrowdedCoresForetellAStall(t *testing.T) {
+	var total time.Duration
+	l, now := lag{waited: func() time.Duration { return total }}, clock.Time(0)
+	for _, c := range []struct{ passed, waited, want time.Duration }{{time.Second, 40 * ms, ms}, {100 * ms, 200 * ms, 0}, {100 * ms, 200 * ms, longestLag}} {
+		now, total = now.Add(c.passed), total+c.waited
+		if got := l.likelyStall(now, 2); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestFirstLinesOfAStreamAreDatedByTheNewestThatCameWithThem(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	inVirtualTime(t, func(t *testing.T) {

@@ -69,6 +69,8 @@ type Config struct {
 	Centre, HTTP func(server int) string
 	// Returning is how long an absent server must still be well. It is needed once the site is split.
 	Returning func(server int) time.Duration
+	// WaitedForCores, if set, is the total time that the process's threads have waited for one.
+	WaitedForCores func() time.Duration
 }
 
 // Handler serves the whole interface.

@@ -24,6 +24,7 @@ type Queries struct {
 func newQueries(c *Config, m *metrics) *Queries {
 	qs := &Queries{Config: c, metrics: m}
 	qs.desk, qs.ids.origin = desk.New(deskHost{c.Engine, qs}, c.Resolver.Limiter), randomOrigin(c.Self)
+	qs.lag.waited = c.WaitedForCores
 	qs.busy = func() bool { return qs.desk.Unsettled() > 0 }
 	return qs
 }

@@ -8,10 +8,10 @@
 package share
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
+	"halden.example/bracket/internal/base/cores"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -85,10 +85,10 @@ type Limiter struct {
 
 // ForThisMachine leaves two fifths of the cores for the field and the other servers.
 // A unit of memory is about what one small query holds.
-func ForThisMachine() *Limiter { return ForCores(runtime.GOMAXPROCS(0)) }
+func ForThisMachine() *Limiter { return ForCores(cores.Count()) }
 
 // ForCores is ForThisMachine for one that has so many.
-func ForCores(cores int) *Limiter { return NewLimiter(coresFor(cores, 1), 1<<16) }
+func ForCores(count int) *Limiter { return NewLimiter(coresFor(count, 1), 1<<16) }
 
 // coresFor gives each partition three at most. More would not help, since one goroutine plans for it.
 func coresFor(cores, partitions int) float64 {
@@ -99,7 +99,7 @@ func coresFor(cores, partitions int) float64 {
 func (l *Limiter) SetPartitions(count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.cores = coresFor(runtime.GOMAXPROCS(0), count)
+	l.cores = coresFor(cores.Count(), count)
 }
 
 // NewLimiter shares out that many cores, and that much memory.

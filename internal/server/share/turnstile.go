@@ -2,10 +2,10 @@ package share
 
 import (
 	"container/heap"
-	"runtime"
 	"sync"
 	"time"
 
+	"halden.example/bracket/internal/base/cores"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -117,7 +117,7 @@ func dropShed(queue *[]waiter) []waiter {
 
 // TurnstileForThisMachine lets a name pass about 1 ms of work for each core in a round.
 func TurnstileForThisMachine(awaitRound func()) *Turnstile {
-	return NewTurnstile(32*runtime.GOMAXPROCS(0), awaitRound)
+	return NewTurnstile(32*cores.Count(), awaitRound)
 }
 
 // NewTurnstile lets each name pass that often in a round, and its owner twice as often.

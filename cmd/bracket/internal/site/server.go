@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/base/cores"
 	"halden.example/bracket/internal/base/memory"
 	"halden.example/bracket/internal/server"
 	"halden.example/bracket/internal/server/signin"
@@ -47,6 +48,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	if days := c.AuditDays; days != nil && (*days < 1 || *days > trail.MaxKeepDays) {
 		return fmt.Errorf("--audit-days must be from 1 to %d, not %d", trail.MaxKeepDays, *days)
 	}
+	cores.KeepSpareThread()
 	memory.UseHugePages()
 	memory.CollectNearLimit(ctx)
 	interrupted, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
