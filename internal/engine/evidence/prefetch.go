@@ -61,6 +61,19 @@ func (s *Store) prefetchStations(b *Batch) {
 			}
 		}
 	}
+	for _, c := range cursors {
+		if c.station >= 0 {
+			s.prefetchVouch(c.station)
+		}
+	}
+}
+
+// prefetchVouch does so for what shows which of a station's first sensors a vouch extends.
+func (s *Store) prefetchVouch(station int32) {
+	const mostGroups, mostSensors = 4, 32
+	state, own := &s.stations[station], &s.Inventory.Stations[station]
+	prefetch.Between(&s.sampleGroups[state.FirstSampleGroup], &s.sampleGroups[min(state.EndSampleGroup, state.FirstSampleGroup+mostGroups)-1])
+	prefetch.Between(&s.sketches[own.First], &s.sketches[min(own.End, own.First+mostSensors)-1])
 }
 
 // prefetchFirst does so for the first of some frames, if there is one, and returns its cursor.

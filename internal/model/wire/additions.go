@@ -83,9 +83,10 @@ type addition[T any] struct {
 
 type additions[T any] []addition[T]
 
-func (known additions[T]) anyIn(v *T) bool {
-	for _, a := range known {
-		if a.isIn(*v) {
+// anyIn is false for a reader, which learns that from a flag.
+func (known additions[T]) anyIn(c *coder, v *T) bool {
+	for i := 0; i < len(known) && !c.reading; i++ {
+		if known[i].isIn(*v) {
 			return true
 		}
 	}

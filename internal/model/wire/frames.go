@@ -38,7 +38,7 @@ func (c *Codec) frame(f *Frame, s *stationState) {
 		resent, digest    = len(f.Resent) > 0, f.Digest != 0
 		timings, unread   = len(f.Timings) > 0, len(f.Unread) > 0
 		renumbered        = f.Incarnation != s.incarnation || f.Seq != s.seq+1
-		added             = frameAdditions.anyIn(f)
+		added             = frameAdditions.anyIn(&c.coder, f)
 	)
 	c.flags(&reports, &noVouch, &promises, &rows, &health, &behind, &offGrid, &renumbered, &resent, &digest, &f.Hello, &f.Displaced, &f.Snapshot, &unread, &timings, &added)
 	if s.seq++; renumbered {

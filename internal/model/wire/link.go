@@ -125,7 +125,7 @@ func (c *Codec) codeUp(up Up) Up {
 	partition := c.partition(&up.Partition)
 	last := &partition.up
 	changed := up.Generation != last.Generation || up.Process != last.Process || up.Move != last.Move || up.Machine != last.Machine
-	devices, added := up.Devices != Traffic{}, upAdditions.anyIn(&up)
+	devices, added := up.Devices != Traffic{}, upAdditions.anyIn(&c.coder, &up)
 	var unusual bool
 	if up.Echo, unusual = c.head(up.Echo, changed || up.Ping || devices || added); unusual {
 		if c.flags(&up.Ping, &changed, &devices, &added); devices {
@@ -148,7 +148,7 @@ func (c *Codec) codeUp(up Up) Up {
 
 func (c *Codec) codeDown(down Down) Down {
 	partition := c.partition(&down.Partition)
-	last, added := &partition.down, downAdditions.anyIn(&down)
+	last, added := &partition.down, downAdditions.anyIn(&c.coder, &down)
 	unusual := added || down.Call || down.AskClock || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Distant != last.Distant || down.Gap != last.Gap
 	if down.Sent, unusual = c.head(down.Sent, unusual); unusual {
 		c.flags(&down.Serving, &down.AskClock, &down.Call, &down.Distant, &added)

@@ -23,7 +23,7 @@ func (c *Codec) order(o *Order) {
 		noAck, skips         = o.Ack == 0, o.Ack != 0 && o.Ack != s.seq+1
 		commands, newLease   = len(o.Commands) > 0, lease != s.lease
 		welcomes, sensorList = o.Incarnation != 0, o.SensorList != nil
-		rejects, added       = o.Rejected != 0, orderAdditions.anyIn(o)
+		rejects, added       = o.Rejected != 0, orderAdditions.anyIn(&c.coder, o)
 	)
 	c.flags(&commands, &noAck, &skips, &o.VouchNow, &newLease, &welcomes, &sensorList, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced, &o.Contested, &added)
 	if skips {
