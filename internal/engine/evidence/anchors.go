@@ -75,10 +75,9 @@ func (s *Store) longestBetween(from, to clock.Time) time.Duration {
 	return min(clock.NoLater(from, to.Sub(from)+s.stops.Since(from)).Sub(from), clock.AnyLoss)
 }
 
+// makeAnchors may be called by several cores that are applying frames.
 func (s *Store) makeAnchors() {
-	if s.anchors == nil {
-		s.anchors = make([]anchor, len(s.sensors))
-	}
+	s.anchoring.Do(func() { s.anchors = make([]anchor, len(s.sensors)) })
 }
 
 func (s *Store) setAnchor(index int32, a anchor) {

@@ -70,7 +70,6 @@ func (s *Store) applyGathered(to Listener) {
 	if len(g.frames) == 0 {
 		return
 	}
-	s.makeAnchors() // Any vouch may leave one.
 	chores.Start(frameShares, min(frameHelpers, g.work/g.flood-1), func(share int) {
 		s.applyShare(now, g.shares[share])
 		g.shares[share] = g.shares[share][:0]

@@ -33,7 +33,7 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 		s.timings = make([]timing, len(s.sensors))
 	}
 	if last.anchors != nil {
-		s.anchors = make([]anchor, len(s.sensors))
+		s.makeAnchors()
 	}
 	var copying sync.WaitGroup
 	for some := range slices.Chunk(synced, stationsPerCopier) {
