@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"sync"
@@ -14,15 +13,12 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/script"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/transport/socket"
 )
 
 const (
-	// A Plain asks the next server after one part in tries of the deadline.
-	tries = 5
-	// fallbackMargin is how long before the deadline it stops waiting, and settles for the last refusal, or its own.
-	fallbackMargin = 5 * time.Millisecond
 	// A try that has lost runs on for up to lingering, since ending it would close its connection.
 	lingering = time.Second
 	// There are as many scripts as queries leave within usualWait, and at most mostScripts. Further ones connect when they ask.
@@ -85,45 +81,48 @@ func (p *Plain) Connect(ctx context.Context) {
 	dialling.Wait()
 }
 
-// Ask returns the first reply. It asks the next server, with what is left of the deadline, after each fifth of that,
-// and at once if a server fails or cannot serve.
+// Ask asks the next server, with what is left of the deadline, after each fifth of that, and at once if a server fails or cannot serve.
+// It returns the first answer. A refusal waits for the tries before it, since those had more time, and it was not the whole query that was refused.
 func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error) {
 	deadline := time.Duration(request.DeadlineMs) * time.Millisecond
 	end, first := time.Now().Add(deadline), int(p.turn.Add(1))
-	outcomes := make(chan outcome, len(p.servers))
-	fallback := &api.Reply{Status: api.Refusal, Reason: api.NoServer, Low: math.Inf(-1), High: math.Inf(1)}
+	a := &asking{outcomes: make(chan outcome, len(p.servers))}
+	tries := script.NewTries()
 	timer := time.NewTimer(deadline)
 	defer timer.Stop()
 	// It does not wait for ctx, since thousands of goroutines would queue for that channel's lock.
-	for asked, open := 0, 0; ctx.Err() == nil; {
-		wait := time.Until(end) - fallbackMargin
-		if asked > 0 {
+	for nextAt := time.Now(); ctx.Err() == nil; {
+		if tries.Asked() > 0 {
 			request.DeadlineMs = int(time.Until(end).Milliseconds())
 		}
-		if asked == 0 || asked < len(p.servers) && request.DeadlineMs >= api.MinDeadlineMs {
+		more := tries.Asked() == 0 || tries.MayAsk(len(p.servers), request.DeadlineMs)
+		if more && !time.Now().Before(nextAt) {
 			body, err := json.Marshal(request)
 			if err != nil {
 				return nil, err
 			}
-			server := (first + asked) % len(p.servers)
+			server := (first + tries.Asked()) % len(p.servers)
 			if tried, wanted := ctx.Value(triesKey{}).(func(int)); wanted {
 				tried(server)
 			}
-			p.servers[server].post(body, end.Add(lingering), outcomes)
-			asked, open, wait = asked+1, open+1, min(time.Until(end)-fallbackMargin, deadline/tries)
+			p.servers[server].post(body, &try{asking: a, number: tries.Ask(), end: end.Add(lingering)})
+			nextAt = time.Now().Add(deadline / script.TriesInDeadline)
 		}
-		if open == 0 || wait <= 0 && len(outcomes) == 0 {
-			return fallback, nil
+		wait := tries.Patience(time.Until(end), deadline, a.written.Load() > 0)
+		if tries.Open() == 0 || wait <= 0 && len(a.outcomes) == 0 {
+			return tries.Fallback, nil
+		} else if more {
+			wait = min(wait, time.Until(nextAt))
 		}
 		timer.Reset(wait)
-		if o, came := await(outcomes, timer); came {
+		if o, came := await(a.outcomes, timer); came {
 			reply, mistake := o.decode()
-			if mistake != nil || reply != nil && reply.Reason != api.NoQuorum && reply.Reason != api.Overloaded {
-				return reply, mistake
+			if mistake != nil {
+				return nil, mistake
+			} else if tries.Ended(o.number, reply) {
+				return tries.Fallback, nil
 			}
-			if open--; reply != nil {
-				fallback = reply
-			}
+			nextAt = time.Now()
 		}
 	}
 	return nil, ctx.Err()

@@ -86,7 +86,7 @@ func TestPlainCallerWithNoFileToSpareWaitsForAConnection(t *testing.T) {
 	t.Cleanup(server.Close)
 	p, outcomes := testtool.MustGet(newPool(server.URL, "", nil, 2)), make(chan outcome, 20)
 	for range cap(outcomes) {
-		p.post([]byte("{}"), time.Now().Add(time.Minute), outcomes)
+		p.post([]byte("{}"), &try{asking: &asking{outcomes: outcomes}, end: time.Now().Add(time.Minute)})
 	}
 	for range cap(outcomes) {
 		if o := <-outcomes; o.status != http.StatusOK || opened.Load() > 2 {

@@ -47,17 +47,27 @@ type connection struct {
 	owed atomic.Pointer[try]
 }
 
+// asking is what the tries of one query share.
+type asking struct {
+	// outcomes has room for them all.
+	outcomes chan outcome
+	// written counts those that a server has been sent, and has yet to respond to.
+	written atomic.Int32
+}
+
 // try is one request to one server. It has one outcome, by end.
 type try struct {
-	request  []byte
-	end      time.Time
-	outcomes chan<- outcome
+	*asking
+	number  int
+	request []byte
+	end     time.Time
 	// dialled says that its connection is new, so that a failure is the server's.
 	dialled bool
 }
 
-// outcome is empty if the server gave no reply.
+// outcome has only its try's number if the server gave no reply.
 type outcome struct {
+	number int
 	status int
 	body   []byte
 }
@@ -89,8 +99,8 @@ func (p *pool) fill(ctx context.Context, count int) {
 	var dialling sync.WaitGroup
 	for range dialsAtOnce {
 		dialling.Go(func() {
-			for outcomes := make(chan outcome, 1); ctx.Err() == nil && begun.Add(1) <= int64(count); {
-				if p.dial(&try{request: p.check, end: time.Now().Add(lingering), outcomes: outcomes}); (<-outcomes).status == 0 {
+			for a := (&asking{outcomes: make(chan outcome, 1)}); ctx.Err() == nil && begun.Add(1) <= int64(count); {
+				if p.dial(&try{asking: a, request: p.check, end: time.Now().Add(lingering)}); (<-a.outcomes).status == 0 {
 					return
 				}
 			}
@@ -99,11 +109,10 @@ func (p *pool) fill(ctx context.Context, count int) {
 	dialling.Wait()
 }
 
-// post waits for no server. outcomes must have room.
-func (p *pool) post(body []byte, end time.Time, outcomes chan<- outcome) {
+// post waits for no server.
+func (p *pool) post(body []byte, t *try) {
 	request := append(make([]byte, 0, len(p.head)+len(body)+16), p.head...)
-	request = append(append(strconv.AppendInt(request, int64(len(body)), 10), "\r\n\r\n"...), body...)
-	t := &try{request: request, end: end, outcomes: outcomes}
+	t.request = append(append(strconv.AppendInt(request, int64(len(body)), 10), "\r\n\r\n"...), body...)
 	if c := p.take(); c != nil {
 		p.send(c, t)
 	} else {
@@ -160,8 +169,9 @@ func (p *pool) awaitRoom(ctx context.Context, t *try) bool {
 
 func (p *pool) send(c *connection, t *try) {
 	c.owed.Store(t)
-	_ = c.SetDeadline(t.end) // Write reports a closed connection.
-	if _, err := c.Write(t.request); err != nil {
+	_ = c.SetDeadline(t.end)     // Write reports a closed connection.
+	_, err := c.Write(t.request) // On a new connection, that includes the handshake.
+	if t.written.Add(1); err != nil {
 		p.close(c, err)
 	}
 }
@@ -187,7 +197,8 @@ func (p *pool) read(c *connection) {
 			p.put(c)
 		}
 		if t != nil {
-			t.outcomes <- outcome{response.StatusCode, body}
+			t.outcomes <- outcome{t.number, response.StatusCode, body}
+			t.written.Add(-1)
 		}
 		if !reusable {
 			p.close(c, net.ErrClosed)
@@ -200,6 +211,7 @@ func (p *pool) read(c *connection) {
 func (p *pool) close(c *connection, cause error) {
 	_ = c.Close()
 	if t := c.owed.Swap(nil); t != nil {
+		t.written.Add(-1)
 		p.fail(t, cause)
 	}
 }
@@ -207,7 +219,7 @@ func (p *pool) close(c *connection, cause error) {
 // fail tries once more on a new connection, if the server may have closed an idle one.
 func (p *pool) fail(t *try, cause error) {
 	if t.dialled || errors.Is(cause, os.ErrDeadlineExceeded) {
-		t.outcomes <- outcome{}
+		t.outcomes <- outcome{number: t.number}
 	} else {
 		go p.dial(t)
 	}
