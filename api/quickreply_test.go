@@ -18,8 +18,9 @@ func compareWithEncodingJSON(t *testing.T, r *Reply) {
 
 // The fields are found by reflection, so one that quickJSON does not know of fails the test.
 func TestQuickReplyLosesNoField(t *testing.T) {
-	if usualAnswer.quickJSON() == nil {
-		t.Fatal("the usual answer is left to encoding/json")
+	shed := (&Reply{Reason: Overloaded, Verdict: Unknown}).WithoutBounds()
+	if compareWithEncodingJSON(t, shed); usualAnswer.quickJSON() == nil || shed.quickJSON() == nil {
+		t.Fatal("the usual answer or refusal is left to encoding/json")
 	}
 	for i := range reflect.TypeFor[Reply]().NumField() {
 		r := usualAnswer

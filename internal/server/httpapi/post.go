@@ -44,7 +44,7 @@ func (h *Handler) takePost(call *shortcut.Call) bool {
 	h.active.Add(1)
 	conn.took(now, r)
 	p := &quickPost{h: h, call: call, activeQuery: newQuery(who, conn, request, sentAt(r, call.Began, conn.ageWithin(call.Began, call.Waited)), now)}
-	p.visit = visitOf(&p.activeQuery, request.Client)
+	p.visit = h.visitOf(&p.activeQuery, request.Client)
 	p.visit.Proceed = func(shed bool) {
 		p.shed = shed
 		call.Later(func() { p.enter(clock.Now()) })

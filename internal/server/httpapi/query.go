@@ -33,7 +33,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	q := newQuery(who, conn, request, sent, received)
-	q.revoked, q.shed = h.revocationOf(r), h.turnstile.Pass(visitOf(&q, request.Client))
+	q.revoked, q.shed = h.revocationOf(r), h.turnstile.Pass(h.visitOf(&q, request.Client))
 	defer func() { conn.pauses.Replied(clock.Now()) }()
 	return h.Queries.ask(r.Context(), &q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
 }
@@ -49,11 +49,13 @@ func sentAt(r *http.Request, began clock.Time, age time.Duration) clock.Time {
 
 // visitOf takes the name that the caller gave, if any. A POST that is refused at once comes straight back,
 // and half of its cost is the kernel's. So the excess of a flood waits at the turnstile for as long as its deadline allows.
-func visitOf(q *activeQuery, name string) share.Visit {
+func (h *Handler) visitOf(q *activeQuery, name string) share.Visit {
 	left := timetable.ToResolve(&q.Request)
+	// Where stalls are likely, the desk would leave it no time with the engine by then.
+	shedAfter := left - min(left/4, h.Queries.lag.longest(q.Received))
 	return share.Visit{
 		Caller: share.Caller{Owner: q.Owner, Name: name}, Pace: q.conn.pauses.Asked(q.Sent),
-		AsideAt: q.Sent.Add(left / 2), ShedAt: q.Sent.Add(left), Due: q.Due(),
+		AsideAt: q.Sent.Add(left / 2), ShedAt: q.Sent.Add(shedAfter), Due: q.Due(),
 	}
 }
 
