@@ -26,6 +26,8 @@ type Vantage struct {
 	InTouch, CutOff bool
 	// Peers has those that the present replica has heard.
 	Peers []Peer
+	// SiteBegan is about the same moment on every server.
+	SiteBegan clock.Time
 	// The server itself last stood idle from PausedAt until WokeAt.
 	PausedAt, WokeAt clock.Time
 }

@@ -109,6 +109,8 @@ type Need struct {
 	Aged bool
 	// Unless Phase is zero, it wants one at each still, which is that long after a multiple of their interval on the sampling clock.
 	Phase time.Duration
+	// FreshFor is how much longer an Aged one expects that, going by its question's other sample groups.
+	FreshFor time.Duration
 }
 
 // Lease is a standing order that a station was sent: to vouch unasked once in Every, unless that is zero.

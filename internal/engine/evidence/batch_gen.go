@@ -585,14 +585,15 @@ func (z Moment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Need) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt32(o, z.SampleGroup)
 	o = msgp.AppendInt32(o, z.Stride)
 	o = msgp.AppendInt64(o, z.Sample)
 	o = msgp.AppendDuration(o, z.Deadline)
 	o = msgp.AppendBool(o, z.Aged)
 	o = msgp.AppendDuration(o, z.Phase)
+	o = msgp.AppendDuration(o, z.FreshFor)
 	return
 }
 
@@ -653,6 +654,14 @@ func (z *Need) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FreshFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreshFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -667,7 +676,7 @@ func (z *Need) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Need) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.Int32Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize
+	s = 1 + msgp.Int32Size + msgp.Int32Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

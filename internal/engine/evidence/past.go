@@ -9,23 +9,20 @@ import (
 
 // A probe about a still asks for nothing later, since any later reading would widen that still for every question.
 
-// freshFor is how long a fresh query keeps a sample group from being left to stills. Each change between the two costs many probes.
-const freshFor = 15 * time.Second
-
-// NoteFresh says that a fresh query has depended on a sample group's vouches.
-func (s *Store) NoteFresh(now clock.Time, sampleGroup int32) {
-	s.sampleGroups[sampleGroup].freshUntil = now.Add(max(freshFor, s.sampleGroups[sampleGroup].Period))
-	s.sampleGroups[sampleGroup].wasFresh = true
-}
-
-// AskedFresh reports whether fresh queries keep bringing later evidence of a sample group.
-func (b *SampleGroup) AskedFresh(now clock.Time) bool { return b.wasFresh && now < b.freshUntil }
-
 // MayAskPast reports whether a probe of the view's sample alone could be of use: nothing later has been read or asked for.
 func (v *View) MayAskPast(sensor int32) bool {
 	state, last := &v.store.sensors[sensor], &v.store.probes[sensor]
 	return v.Known && v.sampleGroup.Kind == wire.Periodic && !state.isFed && !state.Carried() && !state.isUnhealthy() &&
 		state.ReadAt <= v.Last && (!last.Sent || last.Through <= v.Last)
+}
+
+// SinceNewestReport is when the sample of a periodic sensor's newest report has surely begun, or -Never unless that is after the view's.
+func (v *View) SinceNewestReport(sensor int32) clock.Time {
+	ahead := v.store.sensors[sensor].ReadAt - v.Last
+	if !v.Known || v.sampleGroup.Kind != wire.Periodic || v.store.sensors[sensor].Seq == 0 || ahead <= 0 || ahead > v.sampleGroup.rowMask {
+		return -clock.Never
+	}
+	return clock.NoLater(v.Settled, time.Duration(ahead)*v.sampleGroup.Period).Add(v.Doubt + wire.Tick)
 }
 
 // renumberLater is for a report that ends before the sensor's latest evidence. That stays true, and is now no older than the report.

@@ -18,7 +18,7 @@ type frontStills struct {
 
 // aged gives a client's query its first stage, and notes its habit.
 func (f *Front) aged(now clock.Time, site *siteState, q *span.Query) {
-	if q.Stage = stills.FirstStage(&q.Request, false); stills.Serve(&q.Request) && site.hasStills {
+	if q.Stage = stills.FirstStage(&q.Request, false); stills.Serve(&q.Request) && site.hasStills && site.InTouch {
 		f.stills.mutex.Lock()
 		defer f.stills.mutex.Unlock()
 		q.Recurs = f.stills.habits.Note(now, func(clock.Time) *deal.Vantage { return site.Vantage }, &q.Request, q.Caller)

@@ -112,6 +112,7 @@ type Node struct {
 	gateway                        *gateway.Gateway
 	planner                        *planner.Planner
 	habits                         stills.Habits
+	siteBegan                      clock.Time
 	// requests is this server's since its last batch.
 	requests evidence.Requests
 	// toldBytes is how many of FieldBytes its batches have told of.
@@ -161,7 +162,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, presentAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
-	n.copiedAt, n.startedAt = -clock.Never, now
+	n.copiedAt, n.startedAt, n.siteBegan = -clock.Never, now, now
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	if config.ManyLinks > 0 {
 		n.gateway.SetManyLinks(config.ManyLinks)

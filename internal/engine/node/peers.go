@@ -16,6 +16,7 @@ func (n *Node) watchPeers() {
 	}
 	if n.isSite() {
 		n.renew()
+		r.ShareSiteAge(&n.siteBegan)
 	} else if !r.CouldRenew(now) {
 		n.lackedMajorityAt = now
 	}

@@ -53,6 +53,7 @@ func (n *Node) unready() bool {
 // Vantage is as of the last tick.
 func (n *Node) Vantage(now clock.Time) *deal.Vantage {
 	v := n.planner.Vantage()
+	v.SiteBegan = n.siteBegan
 	if v.At, v.Stamp, v.Era = now, n.stamp(), n.Era(); n.replica != nil {
 		v.Fences = n.replica.Fences()
 		for id, heard := range n.replica.Heard() {

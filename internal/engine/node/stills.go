@@ -12,7 +12,7 @@ import (
 func (n *Node) HasStills() bool { return n.Level != nil && n.Level() >= wire.Level2 }
 
 func (n *Node) noteHabit(ask *Ask) {
-	if stills.Serve(&ask.Request) && n.HasStills() {
+	if stills.Serve(&ask.Request) && n.HasStills() && n.Ready(n.now) {
 		n.passStill()
 		ask.Recurs = n.habits.Note(n.now, n.Vantage, &ask.Request, deal.Caller{Client: ask.Client, Name: ask.Request.Client, Priority: ask.Priority, Budget: ask.Budget})
 		n.planner.SetStill(n.habits.Latest())
@@ -37,7 +37,6 @@ func Gathering(g *stills.Gathering) Ask {
 }
 
 func (n *Node) need(need evidence.Need) {
-	if n.gateway.Need(n.now, need); !need.Aged {
-		n.store.NoteFresh(n.now, need.SampleGroup)
-	}
+	n.gateway.Need(n.now, need)
+	n.store.NoteFresh(n.now, &need)
 }

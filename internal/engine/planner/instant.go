@@ -87,6 +87,8 @@ func (m *mover) passSpent(now clock.Time, r *round, g *group, gathered bool) {
 			r.moveTo(s.Station.JumpedAt())
 		} else if from := view.ReadCountsFrom(sensor); o.Prospect == prospect.Spent && from > s.Instant.At {
 			r.moveTo(from)
+		} else if later := view.SinceNewestReport(sensor); o.Prospect == prospect.Spent && s.Use == evidence.AtStill && later > s.Instant.At {
+			r.moveTo(later) // Unlike the present, that is the same instant for every round that the report is in the way of.
 		} else if o.Prospect == prospect.Spent && view.First != view.Last && s.SettlesInTime(&view, gathered) {
 			r.moveTo(s.NextClear(sensor, &view))
 		}

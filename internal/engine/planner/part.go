@@ -211,7 +211,7 @@ func (rd *reader) need(r *round, sampleGroup, stride int32, sample int64, began 
 	if r.needsNoted {
 		return
 	}
-	wanted := evidence.Need{SampleGroup: sampleGroup, Stride: stride, Sample: sample, Deadline: r.outlook().VouchDeadline(began), Aged: r.besideFresh}
+	wanted := evidence.Need{SampleGroup: sampleGroup, Stride: stride, Sample: sample, Deadline: r.outlook().VouchDeadline(began), Aged: r.besideFresh, FreshFor: r.freshFor}
 	last := &rd.needs[sampleGroup]
 	if last.Stride != 0 && wanted.Sample == last.Sample {
 		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline && (wanted.Aged || !last.Aged) {

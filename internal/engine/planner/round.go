@@ -84,8 +84,9 @@ type round struct {
 	leisure time.Duration
 	// patient says that its question is gathered at its instant, so that lapses will be heard of in time.
 	patient bool
-	// besideFresh says that the freshest of its waiters is at that stage.
+	// besideFresh says that the freshest of its waiters is at that stage, which should last for freshFor.
 	besideFresh bool
+	freshFor    time.Duration
 	// short says that some waiter has a short deadline.
 	short bool
 	// samplesEnd is about when the samples that are current at sampledFor begin to end.

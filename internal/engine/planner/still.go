@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/cover"
@@ -20,21 +21,27 @@ import (
 func (p *Planner) SetStill(at clock.Time) { p.still = at }
 
 func (p *Planner) plightIn(now clock.Time, l *lane) stills.Plight {
-	return stills.Plight{Still: p.still, Periodic: slices.ContainsFunc(l.layouts, func(set *layout) bool { return set.periodic }), AskedFresh: p.askedFresh(now, l)}
+	return stills.Plight{Still: p.still, Periodic: slices.ContainsFunc(l.layouts, func(set *layout) bool { return set.periodic }), AskedFresh: p.freshFor(now, l) > 0}
 }
 
-// askedFresh reports whether fresh queries keep bringing later evidence of much of a lane.
-func (p *Planner) askedFresh(now clock.Time, l *lane) bool {
+// freshFor is how much longer much of a lane is left to fresh queries, or zero if it is not.
+func (p *Planner) freshFor(now clock.Time, l *lane) (longest time.Duration) {
 	const looks = 32
-	fresh, all := 0, 0
+	fresh, beside, all := 0, 0, 0
 	for _, set := range l.layouts {
 		for i := 0; i < len(set.parts); i, all = i+1+l.parts/looks, all+1 {
-			if p.store.SampleGroup(set.parts[i].sampleGroup).AskedFresh(now) {
+			own, others := p.store.SampleGroup(set.parts[i].sampleGroup).FreshFor(now)
+			if longest = max(longest, own, others); own > 0 {
 				fresh++
+			} else if others > 0 {
+				beside++
 			}
 		}
 	}
-	return stills.MuchOf(fresh, all)
+	if !stills.MuchOf(fresh, beside, all) {
+		return 0
+	}
+	return longest
 }
 
 // atStill is false for a coordinator's round, which is given its instant and makes no replies.
@@ -45,12 +52,15 @@ func (p *Planner) beginAged(now clock.Time, r *round) {
 	freshest := slices.MinFunc(r.waiters, func(a, b *waiter) int { return cmp.Compare(a.stage, b.stage) }).stage
 	if r.atStill() {
 		r.instant.At = min(max(p.still, p.oldestFor(now, r.waiters)), p.confirmed.At)
-		if r.nextInstant, r.leisure = r.instant.At, 0; p.askedFresh(now, r.lane) {
+		if r.nextInstant, r.leisure = r.instant.At, 0; p.freshFor(now, r.lane) > 0 {
 			p.sendOn(now, r, func(w *waiter) bool { return w.Gathers })
 		}
 	}
 	r.patient = r.lane.use == evidence.AtStill && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Recurs || w.Gathers })
 	r.needsNoted, r.besideFresh = freshest > stills.BesideFresh, freshest == stills.BesideFresh
+	if r.besideFresh {
+		r.freshFor = p.freshFor(now, r.lane) - stills.Lead // It must not grow by being passed to and fro.
+	}
 }
 
 // needStills tells the gateways, once in a still, that a recurring question depends on a sample group's vouches.
@@ -105,7 +115,7 @@ func (r *round) mustLeaveStill(now clock.Time) bool {
 }
 
 func (r *round) attemptOf(w *waiter) *stills.Attempt {
-	return &stills.Attempt{Request: &w.Request, Goal: w.goal(), Gathers: w.Gathers, Instant: r.instant.At, ReplyBy: w.ReplyBy, Batch: prospect.BatchTime(r.lane.slowest)}
+	return &stills.Attempt{Request: &w.Request, Goal: w.goal(), Gathers: w.Gathers, Recurs: w.Recurs, Instant: r.instant.At, ReplyBy: w.ReplyBy, Batch: prospect.BatchTime(r.lane.slowest)}
 }
 
 // tellsDemand is false where a gathering has told the policy, or where it should not hear.

@@ -167,7 +167,7 @@ func (s *Setting) lastBeat() clock.Time {
 	if s.Station.Phase == 0 {
 		return s.View.Began
 	}
-	return max(s.View.Began, s.Instant.At.Add(evidence.Slack))
+	return max(s.View.Began, s.Instant.At.Add(s.View.Doubt+evidence.Slack))
 }
 
 // nextBeat is when the standing order next has the station vouch, from the start of the view's sample on.

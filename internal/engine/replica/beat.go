@@ -62,6 +62,8 @@ type Beat struct {
 	// Fences is as in SetFences, and NodeLoad as in SetNodeLoad. Only the site's replicas have them.
 	Fences   []uint64
 	NodeLoad float32
+	// SiteAge is as in ShareSiteAge, or zero if that is not told.
+	SiteAge time.Duration
 }
 
 // Position is how far the sender has got in one stream. Entries are numbered from 1.

@@ -62,3 +62,14 @@ func (r *Replica) Heard() iter.Seq2[Identity, Heard] {
 		}
 	}
 }
+
+// ShareSiteAge moves back the time at which the site began, to the earliest that a peer tells, and tells it on from then.
+// So all servers come to share one clock, which outlasts any of them. It is only roughly right, and no reply rests on it.
+func (r *Replica) ShareSiteAge(began *clock.Time) {
+	for _, p := range r.peers {
+		if p.latest != nil && p.latest.SiteAge > 0 {
+			*began = min(*began, p.arrivedAt.Add(-p.latest.SiteAge))
+		}
+	}
+	r.siteBegan = began
+}

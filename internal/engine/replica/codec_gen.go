@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Generation)
 	// array header, size 2
@@ -80,6 +80,7 @@ func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Fences[za0008])
 	}
 	o = msgp.AppendFloat32(o, z.NodeLoad)
+	o = msgp.AppendDuration(o, z.SiteAge)
 	return
 }
 
@@ -458,6 +459,14 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SiteAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SiteAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -488,7 +497,7 @@ func (z *Beat) Msgsize() (s int) {
 	for za0007 := range z.Runs {
 		s += z.Runs[za0007].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size)) + msgp.Float32Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size)) + msgp.Float32Size + msgp.DurationSize
 	return
 }
 

@@ -33,6 +33,8 @@ type Members struct {
 
 // Replica lasts for one generation and one identity. It is not safe for concurrent use.
 type Replica struct {
+	// siteBegan is nil unless it shares the site's age.
+	siteBegan *clock.Time
 	// OnGrid has routine beats leave at the multiples of Grid.
 	OnGrid bool
 
@@ -201,6 +203,9 @@ func (r *Replica) describe(now clock.Time) *Beat {
 		Cluster: r.cluster, Group: r.group, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: !r.WantsLinks(),
 		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted, Trip: r.trip,
 		Fences: r.fences, NodeLoad: r.nodeLoad,
+	}
+	if r.siteBegan != nil {
+		b.SiteAge = now.Sub(*r.siteBegan)
 	}
 	for _, p := range r.peers {
 		if !p.heardWithin(now, SuspectAfter) {

@@ -160,7 +160,7 @@ func (c *Coordinator) leaveEarlier(now clock.Time, r *round) {
 }
 
 func (r *round) attemptOf(q *Query) *stills.Attempt {
-	attempt := &stills.Attempt{Request: &q.Request, Goal: q.goal(), Gathers: q.Gathers, Instant: r.instant, ReplyBy: q.ReplyBy}
+	attempt := &stills.Attempt{Request: &q.Request, Goal: q.goal(), Gathers: q.Gathers, Recurs: q.Recurs, Instant: r.instant, ReplyBy: q.ReplyBy}
 	for i := range r.shares {
 		for k := 0; r.shares[i].report != nil && k < len(r.shares[i].Groups); k++ {
 			attempt.Batch = max(attempt.Batch, r.shares[i].report.Groups[k].Batch)
@@ -179,7 +179,7 @@ func (r *round) plight() (p stills.Plight) {
 			}
 		}
 	}
-	p.AskedFresh = stills.MuchOf(fresh, len(r.shares))
+	p.AskedFresh = stills.MuchOf(fresh, 0, len(r.shares))
 	return p
 }
 

@@ -12,7 +12,7 @@ import (
 type Attempt struct {
 	Request          *api.Request
 	Goal             tally.Goal
-	Gathers          bool
+	Gathers, Recurs  bool
 	Instant, ReplyBy clock.Time
 	// Batch is how long to allow for probing its slowest sensor.
 	Batch time.Duration
@@ -53,8 +53,9 @@ func (at *Attempt) Judge(now clock.Time, a tally.Arithmetic, sets int, total fun
 }
 
 // Blocked is the stage that follows if some sensors cannot be tightened. It needs the others as narrow as they can be, while that lasts.
+// A question that does not recur is not worth taking them from the stills.
 func (at *Attempt) Blocked(now clock.Time) Stage {
-	if at.ReplyBy.Sub(now) > at.deadline()/2 {
+	if at.Recurs && at.ReplyBy.Sub(now) > at.deadline()/2 {
 		return AsFresh
 	}
 	return Quietly

@@ -61,7 +61,8 @@ func (p Plight) Next(now clock.Time, request *api.Request) Stage {
 }
 
 // MuchOf says when the parts of a question that are asked about afresh are too many for a still to serve it.
-func MuchOf(fresh, all int) bool { return 3*fresh > all }
+// Those that are so only beside other aged questions count for less, or one fresh script would take the whole site, question by question.
+func MuchOf(fresh, beside, all int) bool { return 10*fresh+3*beside > 2*all }
 
 // Awaited is the still for a query that has so long left: the latest, unless the next is so near that the field should be asked once for both.
 func Awaited(now, latest clock.Time, left time.Duration) clock.Time {

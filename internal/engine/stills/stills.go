@@ -18,7 +18,6 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/wire"
 )
 
 // Age is how long a still lasts. A sensor that has not been heard for longer may be unreachable, so no age could use an older one.
@@ -121,7 +120,7 @@ func (h *Habits) Due(now clock.Time) bool { return len(h.all) > 0 && now >= h.ne
 func (h *Habits) Take(now clock.Time, site *deal.Vantage) (due []Gathering) {
 	// The clock that it goes by may have changed, or be a little behind.
 	since := sinceStill(now, site)
-	if h.latest = now.Add(-since); since > Every/2 {
+	if h.latest = now.Add(-since); since > Every-Lead {
 		h.latest = h.latest.Add(Every)
 	}
 	h.latest, h.next = min(now, h.latest), h.latest.Add(Every)
@@ -172,13 +171,6 @@ func PhaseOf(still clock.Time) time.Duration {
 	return still.Sub(clock.StartOf(still.Sample(Every), Every)).Truncate(time.Millisecond) + time.Millisecond
 }
 
-// sinceStill goes by the clock of the first server that this one hears, or else its own.
 func sinceStill(now clock.Time, site *deal.Vantage) time.Duration {
-	first, reading := wire.ReplyID{Origin: site.Origin}.Server(), now
-	for _, p := range site.Peers {
-		if server := (wire.ReplyID{Origin: p.Origin}).Server(); server < first && now.Sub(p.Arrived) < 6*Every {
-			first, reading = server, p.Sent.Add(now.Sub(p.Arrived)+min(p.Trip, time.Second)/2)
-		}
-	}
-	return reading.Sub(clock.StartOf(reading.Sample(Every), Every))
+	return max(0, now.Sub(site.SiteBegan)) % Every
 }

@@ -53,14 +53,9 @@ func TestCallersWithBudgetsPayForTheirOwnGatherings(t *testing.T) {
 	}
 }
 
-func TestServersShareTheStillsOfTheFirstThatTheyHear(t *testing.T) {
-	site := &deal.Vantage{Peers: []deal.Peer{{Origin: 3, Sent: at(1), Arrived: at(100)}, {Origin: 1, Sent: at(47), Arrived: at(100)}}}
-	site.Origin = 2
-	if since := sinceStill(at(101), site); since != 3*time.Second {
+func TestStillsCountFromWhenTheSiteBegan(t *testing.T) {
+	if since := sinceStill(at(101), &deal.Vantage{SiteBegan: at(53)}); since != 3*time.Second {
 		t.Errorf("the still was %v ago", since)
-	}
-	if since := sinceStill(at(202), site); since != 4*time.Second {
-		t.Errorf("with the first server long gone, the still was %v ago", since)
 	}
 }
 

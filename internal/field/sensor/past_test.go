@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/model/wire"
 )
@@ -36,6 +37,19 @@ func TestPastProbe(t *testing.T) {
 		}
 		if c.sample == 1 && !slices.Equal(r.Values, []float64{50, 55}) {
 			t.Errorf("%s: got the values %v", name, r.Values)
+		}
+	}
+}
+
+func TestPushWaitsForTheNextStillsSample(t *testing.T) {
+	s, terms := New(0, spec), centred
+	terms.Beat = wire.StillBeat(time.Second, 4500*time.Millisecond, 100*time.Millisecond)
+	s.Sample(0, 50)
+	s.Obey(&wire.Command{Probe: true, Terms: terms})
+	for k, v := range []float64{55, 60, 60, 60, 60} {
+		signal, r := s.Sample(int64(k+1), v)
+		if pushed := r != nil; pushed != (k+1 == 4) || k < 3 && signal.Promise != 0 {
+			t.Errorf("sample %d gave %+v and %+v", k+1, signal, r)
 		}
 	}
 }

@@ -1,25 +1,29 @@
 package chaos
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/inventory"
 )
 
 // atStills plays a scene in which every sample of every meter needs a contact, and all servers are at level 2.
-// Its seed is fixed. On many others, one later report spoils a still for so exact a question, and the saving is lost for a while.
 func atStills(t *testing.T, play func(s scene)) {
 	for name, most := range map[string]int{"whole": 0, "split": 5} {
-		t.Run(name, func(t *testing.T) {
-			play(sceneWith(t, 1, 3, 2, loneMeters(20, time.Second, jumping(90)), func(site *Site) {
-				if site.Raised = true; most > 0 {
-					site.Split = inventory.SiteOf(site.Inventory).Split(most)
-				}
-			}))
-		})
+		for seed := *firstSeed; seed < *firstSeed+8; seed++ {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				t.Parallel()
+				play(sceneWith(t, seed, 3, 2, loneMeters(20, time.Second, jumping(90)), func(site *Site) {
+					if site.Raised = true; most > 0 {
+						site.Split = inventory.SiteOf(site.Inventory).Split(most)
+					}
+				}))
+			})
+		}
 	}
 }
 
@@ -65,4 +69,60 @@ func TestRefusalIsNeverAboutAStill(t *testing.T) {
 			s.t.Errorf("after the station's return, %v were answered", answered)
 		}
 	})
+}
+
+// calmAtStills has meters that never move, once they have settled into stills. Each station has two.
+func calmAtStills(t *testing.T) scene {
+	t.Parallel()
+	meters := loneMeters(20, time.Second, twenty)
+	for i := range meters {
+		meters[i].station, meters[i].phase = meters[i/2].id, meters[i-i%2].phase
+	}
+	s := sceneWith(t, *firstSeed, 3, 2, meters, func(site *Site) { site.Raised = true })
+	s.askAround(25)
+	return s
+}
+
+func TestStationsVouchUnaskedOnceInAStill(t *testing.T) {
+	s := calmAtStills(t)
+	before := s.Totals()
+	answered, _ := s.askAround(17)
+	if after := s.Totals(); answered < 1 || after.Vouches-before.Vouches != 10*4 || after.BareOrders != before.BareOrders {
+		t.Errorf("%v were answered, and four stills took the totals from %+v to %+v", answered, before, after)
+	}
+}
+
+func TestStillsStayWhereTheyAreWhicheverServerRestarts(t *testing.T) {
+	s := calmAtStills(t)
+	stillAt := func() time.Duration {
+		sent := s.Now()
+		reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 1000, MaxAgeMs: 5000})
+		return sent - time.Duration(reply.InstantAgeMs)*time.Millisecond
+	}
+	// An answer may be about any instant in the samples of a still, which end within 100 ms of it.
+	first := stillAt()
+	for server := 1; server <= 3; server++ {
+		s.strike(2, workload.Fault{Kind: workload.Kill, Server: server})
+		s.wait(4)
+		s.askAround(14)
+		if moved := (stillAt() - first + stills.Every/2) % stills.Every; (moved - stills.Every/2).Abs() > 150*time.Millisecond {
+			t.Fatalf("after server %d restarted, stills have moved by %v", server, moved-stills.Every/2)
+		}
+	}
+}
+
+func TestSilentSensorWidensAgedRepliesBeforeTheNextStill(t *testing.T) {
+	s := calmAtStills(t)
+	aged := api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200, MaxAgeMs: 60_000}
+	for s.request(aged).InstantAgeMs > 600 {
+		s.wait(0.05) // The next still must be far off.
+	}
+	s.strike(10, workload.Fault{Kind: workload.Cut, Sensors: []string{"m3"}})
+	s.wait(1.8) // That is a period, and the time that its station takes to be sure.
+	for _, request := range []api.Request{aged, exactLoad(200)} {
+		reply := s.request(request)
+		if s.expectSensor(reply, "m3", 0, 100, 100); reply.Status != api.Refusal {
+			t.Errorf("with an age of %d ms, got %+v", request.MaxAgeMs, reply)
+		}
+	}
 }

@@ -73,6 +73,11 @@ var agedBugs = []bug{
 		aged("wrong:|false"),
 	},
 	{
+		"a vouch leaves without the pushes that wait for a still",
+		[]edit{{"field/station/station.go", "if due || sampling >= min(s.speakBy, s.knockAt, s.heldUntil)", "if sampling >= min(s.speakBy, s.knockAt, s.heldUntil)"}},
+		aged("wrong:|false"),
+	},
+	{
 		"a refusal may be about a still",
 		[]edit{{"engine/planner/still.go", "return r.lane.use == evidence.AtStill && r.dealt == nil }", "return r.lane.use == evidence.AtStill && r.dealt == nil && r.groups[0].layout == nil }"}},
 		aged("no instant|wrong:"),
