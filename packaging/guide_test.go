@@ -16,12 +16,19 @@ import (
 // guideBlocks returns the commands of the site guide. The first block installs.
 func guideBlocks(t *testing.T) []string { return blocksOf(t, "site-guide.md") }
 
+// startTheTrial is the link by which a protocol's guide has its reader run the commands of devices.md.
+const startTheTrial = "[Start a server and a station](devices.md#a-trial-on-one-machine)"
+
 func blocksOf(t *testing.T, name string) (blocks []string) {
 	t.Helper()
 	page, err := os.ReadFile("../docs/" + name)
 	testtool.Must(t, err)
-	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
-		blocks = append(blocks, match[1])
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```|"+regexp.QuoteMeta(startTheTrial)).FindAllStringSubmatch(string(page), -1) {
+		if match[0] == startTheTrial {
+			blocks = append(blocks, blocksOf(t, "devices.md")...)
+		} else {
+			blocks = append(blocks, match[1])
+		}
 	}
 	return blocks
 }
