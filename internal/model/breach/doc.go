@@ -28,6 +28,14 @@
 // or period_ms begins a new comparison. When another process takes the sensor over, the servers compare its first value with their last
 // evidence.
 //
+// A value also seems to jump when its station's machine has been paused. So the station first compares its clock with a server's, and the
+// rate is not used meanwhile. If a pause explains the jump, nothing is stored, and the rate is used again: at once for a sensor that is
+// read on demand, and after 10 s for any other. This needs a server that the station had used, and that ran through the pause.
+//
+// While a reading keeps rising, the log takes a bound that is twice as far outside the limits, so that it need not take every sample.
+// Replies still give the latest reading. For a sensor that is read on demand, they add what its max_rate allows in the read's age, two
+// periods and 5 s.
+//
 // # When the log cannot take one
 //
 // A server that rejoins adds the breaches that only its own log has, unless the cluster has seen them end. Until the cluster has stored
