@@ -216,7 +216,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 }
 
 func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []int32) {
-	store.InventoryVersion = n.Grid.Version
+	store.InventoryVersion, store.SiteSensors = n.Grid.Version, n.Grid.Site.Site().Size()
 	if store != n.store {
 		n.requests = evidence.Requests{}
 		n.keeper.Fill(store)

@@ -25,6 +25,9 @@ const (
 	// A sensor pushes if it is asked about in pushShare of its samples, for at least minLease of them.
 	// One that is too slow to lapse and be probed pushes for at least slowLease.
 	pushShare, minLease, slowLease = 0.6, 60, 1000
+	// A site has started, and its questions are known, within leastStart and startPerSensor.
+	// After that, a first promise would push only for a sensor that nobody asks about.
+	leastStart, startPerSensor = 25 * time.Second, 5 * time.Microsecond
 	// A server that has just started needs warmSamples to see the demand that the sensors' terms came from.
 	warmSamples = 3
 	// A probe shows that those terms may not serve, so it leaves them alone only for warmUp.
@@ -199,12 +202,15 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 
 	// A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is nearly
 	// free while most samples are asked about, and is needed where a lapse and a probe would not fit a deadline.
-	// A first promise pushes too. It is made before the questions are known, and short deadlines would probe every one that might have lapsed.
-	// That would keep an idle device on the sensor link signalling.
-	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil || state.Seq == 0 && !state.Fed() {
+	if wanted := int64(a.wantedUntil.Sub(now) / period); now < a.hurriedUntil {
 		terms.PushFor = max(wanted, slowLease)
 	} else if served.chance() >= pushShare {
 		terms.PushFor = max(wanted, minLease)
+	}
+	// A first promise pushes too. It is made before the questions are known, and short deadlines would probe every one that might have lapsed.
+	// That would keep an idle device on the sensor link signalling.
+	if state.Seq == 0 && !state.Fed() {
+		terms.PushFor = max(terms.PushFor, 1+int64((leastStart+time.Duration(p.store.SiteSensors)*startPerSensor)/period))
 	}
 	return terms
 }

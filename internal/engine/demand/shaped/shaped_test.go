@@ -320,3 +320,13 @@ func TestSumAllowsForWideBandsWhoseProfilesWereLost(t *testing.T) {
 		t.Errorf("the others pay %g beside wide bands, and %g beside even ones", wide, even)
 	}
 }
+
+func TestFirstPromisePushesOnlyWhileTheSiteStarts(t *testing.T) {
+	s := newSite(t, 1)
+	s.store.Sensor(0).Seq = 0
+	for sensors, want := range map[int]int64{100_000: 26, 10_000_000: 76} {
+		if s.store.SiteSensors = sensors; s.Terms(s.now, 0, false).PushFor != want {
+			t.Errorf("among %d sensors, it pushes for %d samples, and not %d", sensors, s.Terms(s.now, 0, false).PushFor, want)
+		}
+	}
+}
