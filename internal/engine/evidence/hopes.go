@@ -10,7 +10,7 @@ import (
 // ShortenPatience notes a request for a vouch with that patience. A server that has just started has heard of no order.
 func (s *Store) ShortenPatience(station int32, patience time.Duration) {
 	l := &s.stations[station].Link
-	l.Patience = min(cmp.Or(l.Patience, patience), patience)
+	l.Patience, l.AskedPatience = min(cmp.Or(l.Patience, patience), patience), patience
 }
 
 // HopeUntil sets a station's HopedUntil.

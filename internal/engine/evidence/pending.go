@@ -82,6 +82,8 @@ type Link struct {
 	// OwedSince is when it was first asked for a reply that has not come, and ReplyDue is when that is overdue.
 	// Both are Never if it owes none.
 	OwedSince, ReplyDue, AskedAt clock.Time
+	// AskedPatience is that of the last request.
+	AskedPatience time.Duration
 	// SpokeAt is when its last frame was applied, or would have been if it had not been held up.
 	// That frame left the station at leftAt.
 	SpokeAt, leftAt clock.Time

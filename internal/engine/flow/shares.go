@@ -38,6 +38,12 @@ func (s *Shares) Alone(c Caller) bool {
 	return len(s.byCaller) == 0 || len(s.byCaller) == 1 && known
 }
 
+// Hogs reports whether a caller has lately sent over so many probes, and more than all the others together.
+func (s *Shares) Hogs(now clock.Time, c Caller, many int) bool {
+	s.fade(now)
+	return s.byCaller[c] > max(float64(many), s.all/2) && !s.Alone(c)
+}
+
 // Add counts a caller's probes.
 func (s *Shares) Add(c Caller, probes int) {
 	if s.byCaller == nil {

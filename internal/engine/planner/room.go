@@ -24,13 +24,19 @@ func (t *trickle) waits(now clock.Time) bool { return t.begun && now < t.nextAt 
 // fit leaves in a plan the probes that the field's links have room for now, and holds the group back if there were others.
 func (tg *tightener) fit(now clock.Time, g *group, payer *waiter, p *plan) {
 	now, wanted := max(now, tg.tickedAt), len(p.probes)
-	large := wanted > urgentProbes || payer.dealt != nil && wanted > tg.store.Flow.Few()
-	patient := g.trickle.patient || large && !payer.Request.Hurry && payer.deadline() > patientAbove+2*prospect.TimeToSend(wanted)
-	need := flow.Need{Probes: wanted, Patient: patient, Whole: !large && !patient, Deadline: payer.deadline(), Left: payer.ReplyBy.Sub(now) - g.slowest}
-	if wanted == 0 || !tg.store.Flow.Limits(now, need) {
+	if wanted == 0 {
 		return
 	}
+	large := wanted > urgentProbes || payer.dealt != nil && wanted > tg.store.Flow.Few()
+	patient := g.trickle.patient || large && !payer.Request.Hurry && payer.deadline() > patientAbove+2*prospect.TimeToSend(wanted)
 	caller := flow.Caller{Client: payer.Client, Name: payer.Request.Client}
+	// Many small plans of one caller take as much of a link as one large plan.
+	few := !large && !tg.linkShares.Hogs(now, caller, min(urgentProbes, tg.store.Flow.Few()))
+	need := flow.Need{Probes: wanted, Patient: patient, Whole: few && !patient, Deadline: payer.deadline(), Left: payer.ReplyBy.Sub(now) - g.slowest}
+	if !tg.store.Flow.Limits(now, need) {
+		tg.linkShares.Add(caller, wanted)
+		return
+	}
 	need.Share, need.Alone = tg.linkShares.Of(now, caller, wanted), tg.linkShares.Alone(caller)
 	// A question that needs most of its sensors is too fine for any band that a narrow link could bear.
 	room, tooFine := tg.store.Flow.RoomFor(now, need), large && 2*wanted > len(g.members)

@@ -18,12 +18,11 @@ const urgentProbes = 320
 // tightener decides when a group needs another plan, and then pays for it and sends it.
 type tightener struct {
 	*shared
-	reader  *reader
-	prober  *Prober
-	mover   *mover
-	chooser *chooser
-	notes   *notes
-	// linkShares counts only the plans that the field's links may hold back.
+	reader     *reader
+	prober     *Prober
+	mover      *mover
+	chooser    *chooser
+	notes      *notes
 	linkShares flow.Shares
 }
 

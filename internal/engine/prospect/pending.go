@@ -53,7 +53,8 @@ func (p *Pending) NoteVouch(at clock.Time, r evidence.VouchRequest) (isNew bool)
 		patience = NoPatience
 	}
 	owes := state.OwedSince != clock.Never
-	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < askAgainAfter && state.Patience <= patience {
+	hastens := patience < min(state.Patience, state.AskedPatience) // A lease may have overruled the last request, and would this one too.
+	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < askAgainAfter && !hastens {
 		return false
 	}
 	if p.store.HoldsBackVouchRequest(at, station) {

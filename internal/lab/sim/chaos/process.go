@@ -141,8 +141,7 @@ func (p *process) Send(server int, up *wire.Up) {
 	if p.key = up.Process; c == nil {
 		return
 	}
-	sent := w.Now()
-	w.queueUp(c, p.field.SentBytes(), func() { c.sendUp(up, sent) })
+	w.queueUp(c, p.field.SentBytes(), up)
 }
 
 func (c *connection) sendUp(up *wire.Up, sent time.Duration) {

@@ -3,6 +3,8 @@ package chaos
 import (
 	"slices"
 	"time"
+
+	"halden.example/bracket/internal/model/wire"
 )
 
 const (
@@ -48,17 +50,20 @@ func (u *Uplink) timeFor(bytes int) time.Duration {
 type queued struct {
 	bytes int
 	since time.Duration
-	leave func()
+	up    *wire.Up
 }
 
-// queueUp calls leave once a message has passed the uplink.
-func (w *World) queueUp(c *connection, bytes int, leave func()) {
+// queueUp sends a message on once it has passed the uplink. As on a real link, a ping is not added to one that is still waiting.
+func (w *World) queueUp(c *connection, bytes int, up *wire.Up) {
 	u := &w.Uplink
 	if u.KbitPerSecond == 0 && len(c.queue) == 0 || u.Machines > 0 && -c.process.machine.number > u.Machines {
-		leave()
+		c.sendUp(up, w.Now())
 		return
 	}
-	if c.queue = append(c.queue, queued{bytes, w.Now(), leave}); len(c.queue) == 1 {
+	if up.Ping && slices.ContainsFunc(c.queue, func(m queued) bool { return m.up.Ping && m.up.Partition == up.Partition && m.up.Move == up.Move }) {
+		return
+	}
+	if c.queue = append(c.queue, queued{bytes, w.Now(), up}); len(c.queue) == 1 {
 		w.awaitTurn(c, w.Now())
 	}
 }
@@ -103,7 +108,7 @@ func (w *World) sendPacket(at time.Duration) {
 			w.at(again, func() { w.awaitTurn(c, again) })
 		} else {
 			for _, m := range c.queue[:whole] {
-				m.leave()
+				c.sendUp(m.up, m.since)
 			}
 			if c.queue = slices.Delete(c.queue, 0, whole); c.closed {
 				c.queue = nil

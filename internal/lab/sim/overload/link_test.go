@@ -78,7 +78,20 @@ func randomJam(seed uint64) jam {
 		j.queries = []string{"sum(load)", "avg(temperature)", "avg(voltage)"}[random.IntN(2):]
 		j.deadline = time.Duration([]int{200, 300, 500, 1000, 2000, 5000}[random.IntN(6)]) * time.Millisecond
 	}
+	if other := random.IntN(3) == 0; other && j.cause == squeeze {
+		j.seconds *= 4
+	} else if other && j.cause == exactQuestions {
+		j.queries = exactFeeders(70)
+	}
 	return j
+}
+
+// exactFeeders is questions that each need few probes.
+func exactFeeders(feeders int) (queries []string) {
+	for feeder := range feeders {
+		queries = append(queries, fmt.Sprintf(`sum(load{feeder="%d"})`, feeder), fmt.Sprintf(`avg(voltage{line="%d"})`, feeder))
+	}
+	return queries
 }
 
 func (j jam) String() string {
