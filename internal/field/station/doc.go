@@ -8,7 +8,7 @@
 //   - The link closes, its server stops serving, or another server calls it over: It moves at once. With many replies on their way, it
 //     first pings the caller, since they may only be in a queue.
 //   - Acknowledgements are 30 ms later than usual: It pings its server, then all of them, and then each in turn. It moves to one that is
-//     much quicker.
+//     much quicker. It stays while its link is working through a long queue, or if the spare's answer has been in one too.
 //   - A ping has had no answer for 10 s: It dials that link again.
 //   - Its server's round trip to a majority is over twice another server's, and 40 ms longer: It moves to another, if one answers.
 //   - It is away from its first choice: It tries that server again after 4 to 8 s. The wait doubles with each try, up to 20 minutes,

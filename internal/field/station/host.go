@@ -239,6 +239,9 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 		if !o.Resync && !o.Resend {
 			h.beginReading(index)
 		}
+		if s.isLate(o.Ack, sampling) {
+			h.routeOf[index].lateAt = now
+		}
 		h.noteTurns(index, sampling)
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
 	}

@@ -19,6 +19,8 @@ const (
 	enoughServers = 3
 	// With manyReplies on their way, a ping costs far less than a needless move.
 	manyReplies = 20
+	// A ping has been in a queue if it takes over queuedAbove longer than the link's quickest.
+	queuedAbove = 500 * time.Millisecond
 )
 
 // checkLinks sends the pings that are due, and returns when the next are.
@@ -66,9 +68,12 @@ func (r *route) checkLinks(now clock.Time) clock.Time {
 	return min(r.homeAt, r.pingAt)
 }
 
-// mayBeQueued reports whether the link in use may be late only because of the replies that are on it.
+// mayBeQueued reports whether the link in use may be late only because of what is on it.
 // A server cannot tell that from a cut, and a move would put them all in the same queue again.
-func (r *route) mayBeQueued() bool {
+func (r *route) mayBeQueued(now clock.Time) bool {
+	if r.isDraining(now) || r.waited(now) > resendFor {
+		return true
+	}
 	replies := 0
 	for _, i := range r.riders {
 		for _, frame := range r.host.stations[i].unacked {
@@ -81,6 +86,9 @@ func (r *route) mayBeQueued() bool {
 	}
 	return replies >= manyReplies && r.waits.since != clock.Never
 }
+
+// isDraining reports whether the link in use is working through a long queue.
+func (r *route) isDraining(now clock.Time) bool { return now.Sub(r.lateAt) < resendFor }
 
 // lookElsewhere dials afresh when servers answer but none serves. An address may be a balancer's, or a name for all
 // the servers, and so lead to a better one next time.

@@ -27,6 +27,8 @@ type link struct {
 	heardAt clock.Time
 	// pingedAt is when the first unanswered ping left, or Never.
 	pingedAt clock.Time
+	// quickest is the least that the answer to a ping has taken, or zero.
+	quickest time.Duration
 	// stops outlasts a connection, which a long stop ends. It is by the clock of the server witness.
 	// That begins again from zero when the server does, which can only hide a stop.
 	stops   clock.Stops
@@ -59,8 +61,10 @@ type route struct {
 	// answeredAt is when the link in use last showed that the host is heard. pings counts the rounds of them since.
 	answeredAt, pingAt clock.Time
 	pings              int
-	waits              waits
-	receipts           receipts
+	// lateAt is when a frame was last acknowledged that had grown too old to send again.
+	lateAt   clock.Time
+	waits    waits
+	receipts receipts
 	// noneServes says that no server that serves has been heard since the last search.
 	noneServes bool
 	// While no link is usable, those that answer are next dialled afresh at elsewhereAt, which is elsewhereGap after the last time.
@@ -77,7 +81,7 @@ func newRoute(h *Host, partition, generation uint64) *route {
 	return &route{
 		host: h, partition: partition, generation: generation, recalled: generation != 0, aheadAt: clock.Never,
 		links: slices.Repeat([]link{{pingedAt: clock.Never}}, h.Servers), inUse: none, chooseAt: clock.Never,
-		sentAt: -clock.Never, answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), receipts: receipts{checkAt: clock.Never},
+		sentAt: -clock.Never, answeredAt: -clock.Never, lateAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), receipts: receipts{checkAt: clock.Never},
 		homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
 	}
 }
@@ -135,6 +139,9 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 	greets := (l.last.Server == 0 || l.last.Absent != 0) && down.Absent == 0
 	wasPinged, wasUsable := l.pingedAt != clock.Never, r.usable(l)
 	took := now.Sub(l.pingedAt)
+	if bare && wasPinged && !down.Call && (l.quickest == 0 || took < l.quickest) {
+		l.quickest = max(took, 1)
+	}
 	if index == r.inUse && down.Distant && !l.last.Distant {
 		r.homeAt = now
 	}
@@ -166,16 +173,26 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 		if r.usable(l) && bare && wasPinged && !down.Call {
 			r.checkStations(now, down.Stations)
 		}
-	case r.inUse != none && r.usable(l) && down.Call && r.mayBeQueued():
+	case r.inUse != none && r.usable(l) && down.Call && r.mayBeQueued(now):
 		r.pings = max(r.pings, 2) // It moves, as after a search, if this ping is answered quickly.
 		r.send(now, index, nil)
-	case r.inUse != none && r.usable(l) && (down.Call || bare && wasPinged && (r.pings > 1 && 2*took < r.waited(now) || now <= r.homeBy && r.prefers(index, r.inUse))):
-		r.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
+	case r.inUse != none && r.usable(l) && (down.Call || bare && wasPinged && r.isBetter(now, index, took)):
+		r.move(now, index)
 	case r.inUse != none && now < r.settledAt && !wasUsable && index == r.best(r.usable):
 		r.move(now, index)
 	case greets || down.Generation < r.generation && down.Serving && !wasPinged:
 		r.send(now, index, nil) // The server learns whose link this is, and of a generation that it has lost.
 	}
+}
+
+// isBetter reports whether to move to a spare that has answered a ping in that time.
+func (r *route) isBetter(now clock.Time, spare int, took time.Duration) bool {
+	waited := r.waited(now)
+	if r.isDraining(now) || waited > resendFor && took > r.links[spare].quickest+queuedAbove {
+		return false // A move would add snapshots to a link that is full.
+	}
+	// A spare that is hardly quicker shares a slow way out with the link in use.
+	return r.pings > 1 && 2*took < waited || now <= r.homeBy && r.prefers(spare, r.inUse)
 }
 
 func (r *route) noteAhead(now clock.Time, down *wire.Down) {

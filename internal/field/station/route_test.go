@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -285,6 +286,55 @@ func TestCalledHostWithManyRepliesOnTheirWayMovesOnlyToAQuickerLink(t *testing.T
 		y.pass(pingTakes)
 		if y.Receive(y.now, spare, status(spare)); (y.inUse == spare) != moves {
 			t.Errorf("after a ping of %v it uses link %d, and began on %d", pingTakes, y.inUse, first)
+		}
+	}
+}
+
+// A move would send a snapshot of every station into the same queue.
+func TestHostStaysOnALinkThatIsWorkingThroughALongQueue(t *testing.T) {
+	y := newYard()
+	first, spare := y.inUse, (y.inUse+1)%3
+	y.push()
+	oldest := y.stations[0].sent
+	y.push()
+	y.pass(2 * resendFor)
+	y.order(wire.Order{Ack: oldest})
+	call := status(spare)
+	call.Call = true
+	y.Receive(y.now, spare, call)
+	y.push()
+	if y.answerPingsOf(spare, resendFor/2); y.inUse != first {
+		t.Fatalf("it has moved to link %d", y.inUse)
+	}
+	if y.answerPingsOf(spare, 2*resendFor); y.inUse != spare {
+		t.Error("it stays although the link has fallen silent")
+	}
+}
+
+func TestHostThatHasLongWaitedStaysIfItsSpareIsQueuedToo(t *testing.T) {
+	y := newYard()
+	first, spare := y.inUse, (y.inUse+1)%3
+	y.push()
+	y.pass(3 * resendFor)
+	y.Receive(y.now, spare, status(spare))
+	y.links[spare].quickest = time.Millisecond
+	for y.links[spare].pingedAt == clock.Never {
+		y.pass(time.Millisecond)
+	}
+	y.pass(2 * queuedAbove)
+	if y.Receive(y.now, spare, status(spare)); y.inUse != first {
+		t.Fatalf("it has moved to link %d", y.inUse)
+	}
+	if y.answerPingsOf(spare, 3*resendFor); y.inUse != spare {
+		t.Error("it stays although the spare has become quick")
+	}
+}
+
+// answerPingsOf is answerPings for only one server.
+func (y *yard) answerPingsOf(link int, lasting time.Duration) {
+	for end := y.now.Add(lasting); y.now < end && y.inUse != link; y.pass(time.Millisecond) {
+		if y.links[link].pingedAt != clock.Never {
+			y.Receive(y.now, link, status(link))
 		}
 	}
 }

@@ -181,6 +181,20 @@ func (s *station) acknowledged(frame uint64) {
 	s.keepOnly(func(f *wire.Frame) bool { return f.Seq > s.acked })
 }
 
+// isLate reports whether an acknowledgement is for a frame that is too old to send again.
+func (s *station) isLate(ack uint64, sampling clock.Time) bool {
+	for i := range s.unacked {
+		if s.unacked[i].Seq == ack {
+			return !s.isFresh(&s.unacked[i], sampling)
+		}
+	}
+	return ack > s.acked && ack <= s.sent
+}
+
+func (s *station) isFresh(f *wire.Frame, sampling clock.Time) bool {
+	return sampling.Sub(f.Sampling) < resendFor+s.ackDelay()
+}
+
 // settled reports whether the servers have acknowledged all that the station has to say.
 func (s *station) settled() bool { return s.welcomed && !s.snapshotDue && s.acked == s.sent }
 
@@ -191,7 +205,7 @@ func (s *station) keepOnly(wanted func(*wire.Frame) bool) {
 
 // resend arranges to send again all that was not acknowledged, or a snapshot if some of that is too old.
 func (s *station) resend(sampling clock.Time) {
-	s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor+s.ackDelay() })
+	s.keepOnly(func(f *wire.Frame) bool { return s.isFresh(f, sampling) })
 	s.resendDue, s.resentAt = len(s.unacked), sampling
 	if s.acked < s.sent && (len(s.unacked) == 0 || !s.unacked[0].Snapshot && s.unacked[0].Seq != s.acked+1) {
 		s.snapshotDue = true
@@ -223,7 +237,7 @@ func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, w
 		frame, wake = s.speak(sampling)
 	}
 	if frame != nil {
-		s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor+s.ackDelay() })
+		s.keepOnly(func(f *wire.Frame) bool { return s.isFresh(f, sampling) })
 		s.unacked = append(s.unacked, *frame)
 	}
 	return frame, wake
