@@ -10,4 +10,9 @@
 // A flood is also played at several rates, since its answers must level off as it grows, and never fall.
 //
 //	go test ./internal/lab/sim/overload -run Search -first 1000 -seeds 200 -v
+//
+// A jam is an overload of the field's link, under the same rule. Its cause is one caller's exact questions, a restart of the field,
+// or a squeeze of the link. The link may lose packets, have a bloated buffer, or carry only some of the field.
+//
+//	go test ./internal/lab/sim/overload -run SearchOfJams -first-jam 1000 -jams 48 -v
 package overload

@@ -56,7 +56,10 @@ type jam struct {
 	seconds        int
 	// These are the heavy caller's.
 	queries  []string
+	accuracy float64
 	deadline time.Duration
+	// detour is added to the way for good, once the jam begins.
+	detour time.Duration
 }
 
 func randomJam(seed uint64) jam {
@@ -213,8 +216,9 @@ func (j jam) begin(world *chaos.World, second int) {
 			world.Inject(workload.Fault{Kind: chaos.KillField, Server: machine, At: world.Now(), For: 100 * time.Millisecond})
 		}
 	case second >= jamFrom && second < jamFrom+j.seconds:
+		world.Weather.Reach = j.detour
 		for _, query := range j.queries {
-			world.Ask(api.Request{Query: query, Accuracy: api.Within(0), DeadlineMs: int(j.deadline.Milliseconds()), Client: heavyCaller})
+			world.Ask(api.Request{Query: query, Accuracy: api.Within(j.accuracy), DeadlineMs: int(j.deadline.Milliseconds()), Client: heavyCaller})
 		}
 	}
 }
@@ -271,21 +275,44 @@ func TestSearchOfJams(t *testing.T) {
 
 // Only the first wave may cost the others answers, since nothing has shown the link to be narrow by then.
 func TestExactQuestionsLeaveANarrowLinkToOtherCallers(t *testing.T) {
-	for _, deadline := range []time.Duration{200 * time.Millisecond, time.Second} {
-		for _, partitions := range []int{1, 4} {
-			if !testtool.Sampled(deadline, partitions) {
-				continue
+	for deadline, partitions := range map[time.Duration]int{200 * time.Millisecond: 1, time.Second: 4, 5 * time.Second: 1} {
+		t.Run(fmt.Sprint(deadline), func(t *testing.T) {
+			t.Parallel()
+			j := jam{
+				seed: 1, cause: exactQuestions, scale: 0.06, servers: 3, processes: 6, partitions: partitions, room: 1.5, seconds: 10,
+				queries: []string{"sum(load)", "avg(temperature)", "avg(voltage)"}, deadline: deadline,
 			}
-			t.Run(fmt.Sprint(deadline, " in ", partitions), func(t *testing.T) {
-				t.Parallel()
-				j := jam{
-					seed: 1, cause: exactQuestions, scale: 0.06, servers: 3, processes: 6, partitions: partitions, room: 1.5, seconds: 10,
-					queries: []string{"sum(load)", "avg(temperature)", "avg(voltage)"}, deadline: deadline,
-				}
-				if a := j.play(t); a.before < 0.95 || a.during < 0.75 || a.lasted > 0 || a.stationCost > 2 {
-					t.Error(a)
-				}
-			})
-		}
+			if a := j.play(t); a.before < 0.95 || a.during < 0.8 || a.lasted > 0 || a.stationCost > 2 {
+				t.Error(a)
+			}
+		})
+	}
+}
+
+func TestManySmallExactQuestionsLeaveANarrowLinkToOtherCallers(t *testing.T) {
+	t.Parallel()
+	j := jam{seed: 1, cause: exactQuestions, scale: 0.06, servers: 3, processes: 6, room: 1.4, seconds: 5, queries: exactFeeders(70), deadline: 5 * time.Second}
+	if a := j.play(t); a.before < 0.95 || a.during < 0.7 || a.lasted > 0 {
+		t.Error(a)
+	}
+}
+
+func TestSiteRecoversOnceItsLinkIsNoLongerTooNarrow(t *testing.T) {
+	t.Parallel()
+	j := jam{seed: 1, cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 1.5, squeezed: 0.1, seconds: 10}
+	if a := j.play(t); a.during > 0.5 || a.lasted > recoverSeconds || a.stationCost > 2 {
+		t.Error(a)
+	}
+}
+
+// A longer way looks like a queue at first, but no restraint would shorten it.
+func TestFineQuestionsAreAnsweredOverALinkThatHasSlowedForGood(t *testing.T) {
+	t.Parallel()
+	j := jam{
+		seed: 1, cause: exactQuestions, scale: 0.06, servers: 3, processes: 4, room: 100, seconds: 5,
+		queries: []string{"sum(load)"}, accuracy: 1500, deadline: 5 * time.Second, detour: 300 * time.Millisecond,
+	}
+	if a := j.play(t); a.heavy < 0.75 {
+		t.Error(a)
 	}
 }
