@@ -25,6 +25,13 @@ We ran five servers on one busy machine, with the built-in grid for 70 s. From a
 | 9010 | 4; 495; 181 ms, not valid | 0; 1; 115 ms, valid |
 | 9011 | 0; 329; 210 ms, not valid | 0; 5; 115 ms, valid |
 
-Field cost fell by 1 to 5%. The Python client and plain callers do not have this, though `bracket proxy` gives it to them.
+[A health check now also waits for the engine](../servers/servers-that-stall.md), which was built at the same time for the same fault. Each helps:
+
+| seed | with that alone: late; bad refusals; p99 | with both |
+| --- | --- | --- |
+| 9012 | 0; 169; 159 ms | 0; 1; 115 ms |
+| 9013 | 0; 163; 166 ms | 0; 3; 114 ms |
+
+In the first two runs, field cost fell by 1 to 5%. The Python client and plain callers do not have this, though `bracket proxy` gives it to them.
 
 **Wrong guess.** We first played stolen time by stopping two servers' whole processes for half the time, in spells of up to 200 ms. Both builds were valid then, with at most one bad refusal. A whole process that stops is the easy case.

@@ -40,3 +40,30 @@ So the senders' machines are the likely cause, but that is not proven: two serve
 **Wrong guesses.** We expected the cold start to be what failed. And we took ten seconds' measure of stolen time for a guide to the next five minutes: the worst sender had shown 5%.
 
 **For the next loan.** Let the machines choose the start once the import has ended. Use four or five senders, so that each has less to catch up on after a stall. Take profiles in a run of their own.
+
+## Is five million valid now, and what stops ten?
+
+Since that loan the machines choose their own start, frames pass with fewer copies, and the client avoids a server that stutters. Ten million has never been run, and does not fit on one machine.
+We took nine servers and four senders of eight cores, and 16 field hosts of four. Each machine logged its stolen time every second. This question was in the plan for the round, but was written here only after the loan.
+
+**Five million was not valid** (29650b71, seed 9021, 80 s). No reply of 2,400,165 was wrong.
+One sender's host took over half of its time for most of the run. That sender fell up to 1.6 s behind, and had about 54,000 late replies. The steadiest sender had one, in the first second.
+The first sender had 2% of its queries refused, two thirds of them in ten seconds in which a field host was losing a third to two thirds of its cores. The servers' machines used 3.3 to 4.7 cores, tunnels included.
+
+**Ten million was not valid** (2af22ec5, seed 9022, 100 s). The three steadiest machines were the senders. One server lost its power at 46 s, and was started again 6 s later.
+
+| | measured | target |
+| --- | --- | --- |
+| wrong, stale, backwards or dropped | 0 of 2,997,872 | 0 |
+| late | 259, most of them in the first 20 s at one sender | 0 |
+| answered after 30 s | 94.4% | |
+| worst class | 63%: counts of 500 ms from 60 s | 99% |
+| one server's process, before the fault | 3.3 cores; 4.9 GB live, 12 GB resident | 2.5 cores; 5 GB live |
+| the first import | about 85 s, and 15 GB resident | |
+
+What stops it, in order of size:
+
+- **The loss and return of a server.** About 8% of queries were refused from 50 to 80 s, against 1 to 2% in the 20 s before. The returning server's host took 40% of its time, so we cannot say how much is Bracket's.
+- **Stolen time.** Three servers and four field hosts lost about a fifth or more of theirs. The judge takes a simulated sensor to be prompt even while its host is frozen.
+- **The cold start,** which refused about 12% of queries for 20 s.
+- **CPU.** The profile is flat. Taking frames is 17% of it, system calls 9%, decoding 7% and reading the parts of queries 7%.
