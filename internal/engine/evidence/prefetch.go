@@ -11,6 +11,9 @@ func (s *Store) PrefetchView(sampleGroup, station int32) {
 	prefetch.Of(&s.stations[station])
 }
 
+// PrefetchNeed does so for NoteFresh.
+func (s *Store) PrefetchNeed(sampleGroup int32) { prefetch.Of(&s.sampleGroups[sampleGroup]) }
+
 // PrefetchCells does so for Held. The row may be the zero one, or out of date.
 func (s *Store) PrefetchCells(row Row, sensors []int32) { prefetchColumn(s.cells, row.offset, sensors) }
 
@@ -103,6 +106,7 @@ func (s *Store) prefetchReport(station int32, r *wire.Report) {
 			at := func(k int64) *cell { return &s.row(sampleGroup, k)[sensor-sampleGroup.First] }
 			prefetch.Each(at(r.Sample), at(r.Sample-1), at(r.Sample-2), &s.probes[sensor].InFlight)
 			prefetch.Of(r)
+			prefetch.Of(&s.shared.Pushes[sensor])
 			return
 		}
 	}
@@ -120,4 +124,8 @@ const prefetchAhead = 8
 func (s *Store) prefetchExtend(sampleGroup *SampleGroup, sensor int32, k int64) {
 	prefetch.Of(&s.sensors[sensor].proof)
 	prefetch.Each(&s.row(sampleGroup, k)[sensor-sampleGroup.First], &s.sketches[sensor], &s.sensors[sensor].SilentSince, sampleGroup)
+	// A vouch often covers several samples, and each has a row of its own.
+	for earlier := k - 1; earlier > max(s.sketches[sensor].sample, k-MaxStride); earlier-- {
+		prefetch.Of(&s.row(sampleGroup, earlier)[sensor-sampleGroup.First])
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"halden.example/bracket/internal/base/prefetch"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/engine/stills"
@@ -61,6 +62,9 @@ func (g *Gateway) Need(now clock.Time, wanted evidence.Need) {
 		n.tightest = min(n.tightest, int8(wanted.Stride))
 	}
 }
+
+// PrefetchNeed asks memory for what Need will change.
+func (g *Gateway) PrefetchNeed(sampleGroup int32) { prefetch.Of(&g.needs[sampleGroup]) }
 
 // pass takes in the noted sample, and the later ones in which nothing was wanted, up to the given number in all.
 func (n *vouchNeed) pass(samples int64) {

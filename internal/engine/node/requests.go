@@ -23,9 +23,7 @@ func (n *Node) actOnOwn() {
 		n.noteDemand(asked)
 	}
 	n.reprice()
-	for _, need := range n.requests.Needs {
-		n.need(need)
-	}
+	n.noteNeeds(n.requests.Needs)
 	for i, probe := range n.requests.Probes {
 		n.prefetchProbes(n.requests.Probes[i:])
 		n.gateway.Probe(n.now, probe)
@@ -43,9 +41,7 @@ func (n *Node) actOnPeers(made evidence.Moment, r *evidence.Requests) {
 	}
 	n.takeNotes(r.Asked)
 	n.reprice()
-	for _, need := range r.Needs {
-		n.need(need)
-	}
+	n.noteNeeds(r.Needs)
 	for _, lease := range r.Leases {
 		n.store.NoteLease(at, lease)
 	}

@@ -36,7 +36,14 @@ func Gathering(g *stills.Gathering) Ask {
 	return Ask{Request: g.Request, Left: g.Left(), Client: g.Caller.Client, Priority: g.Caller.Priority, Budget: g.Caller.Budget, Gathers: true}
 }
 
-func (n *Node) need(need evidence.Need) {
-	n.gateway.Need(n.now, need)
-	n.store.NoteFresh(n.now, &need)
+func (n *Node) noteNeeds(needs []evidence.Need) {
+	const ahead = 8
+	for i := range needs {
+		if i+ahead < len(needs) {
+			n.gateway.PrefetchNeed(needs[i+ahead].SampleGroup)
+			n.store.PrefetchNeed(needs[i+ahead].SampleGroup)
+		}
+		n.gateway.Need(n.now, needs[i])
+		n.store.NoteFresh(n.now, &needs[i])
+	}
 }
