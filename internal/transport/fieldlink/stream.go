@@ -54,8 +54,9 @@ type stream struct {
 	ctx  context.Context
 	// One of the codecs belongs to run, and the other to the one writer that has the stream.
 	codecs *wire.Connection
-	// sentSigner is that of the last witness, and belongs to the writer.
+	// These belong to the writer. sentSigner is that of the last witness.
 	sentSigner []byte
+	deadline   time.Time
 
 	mu    sync.Mutex
 	queue []message
@@ -171,7 +172,7 @@ func (s *stream) write(messages []message) error {
 		if batch.Len() < keptBuffer/4 && i < len(messages)-1 {
 			continue
 		}
-		if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		if err := s.putOffDeadline(); err != nil {
 			return err
 		}
 		if _, err := batch.WriteTo(s.conn); err != nil {
@@ -179,4 +180,13 @@ func (s *stream) write(messages []message) error {
 		}
 	}
 	return nil
+}
+
+// putOffDeadline leaves a write at least writeTimeout. Most find that it has, and need not move a timer.
+func (s *stream) putOffDeadline() error {
+	if time.Until(s.deadline) >= writeTimeout {
+		return nil
+	}
+	s.deadline = time.Now().Add(writeTimeout + time.Second)
+	return s.conn.SetWriteDeadline(s.deadline)
 }
