@@ -209,7 +209,7 @@ func cellOf(row inventory.Row, heading string) string {
 	case field == nil:
 		return row.Label(strings.TrimPrefix(heading, inventory.LabelMark))
 	default:
-		return fieldText(field, &row.Sensor)
+		return fieldText(field, new(row.Sensor)) // A pointer into row would put every row on the heap.
 	}
 }
 
