@@ -41,3 +41,19 @@ On real machines the field runs for a minute before the first query. We replayed
 Guesses had been spread by their age, and after a long lead they were all due at once.
 
 A real sensor would mostly have left its first band within a minute, and then holds a wide one that does not push. So a real site that is first asked much later still has a first wave. None of this was run on many machines.
+
+## The tail of first pushes
+
+A million sensors then cost 8% more than at d92c87f0, in seconds 30 to 45. Replays of `utility` showed the same, and a bisection led here. Small `day` had not shown it.
+Most feeders of a large grid are never asked about. Each of their loads still pushed once, whenever it left its first band, and that went on for minutes.
+
+A first promise now pushes for 25 s, and 5 s more for each million sensors, since a larger site takes longer to start. A site that is first asked later than that has its first wave again.
+
+| seconds 30 to 45, seed 8501, five servers | 50,000 sensors in ten partitions | 200,000 in four | kB/s there |
+| --- | --- | --- | --- |
+| d92c87f0 | 3,284 | 11,354 | 149 |
+| pushing for 1,000 samples | 3,403 | 12,045 | 161 |
+| **pushing while the site starts** | 3,302 | 11,202 | 145 |
+
+The first ten seconds cost the same as before. On real processes, a million sensors at 3,000 queries a second fell from 45,400 to 40,700, in one pair of runs that were late in their cold start.
+Three `site` cases moved by under 0.1% with a limit of 20 s. The other changes of the same commit, such as the cap on pushes, had no part in the rise.

@@ -44,6 +44,19 @@ Five servers on 32 cores had a million sensors and 30,000 queries a second for 4
 No reply was wrong. The first run of a26be9e5 refused 12% of all queries and had 19,150 late replies, and the second had 6 late. The first also lost the most time to its host, but we did not show that to be the cause.
 Ten partitions on five servers make seven nodes on each, so **this site has no pulse**. The aim of a third less CPU was missed. A lower `fewNodes` is the next thing to try there.
 
+## From six nodes on
+
+That was tried next, on the same site with seed 9111. A site with up to four partitions still runs as it did.
+
+| | cores of the four survivors | median of 200 ms queries | field cost | valid | seconds that the cores waited |
+| --- | --- | --- | --- | --- | --- |
+| no pulse | 11.0, 11.8 | 61, 56 ms | 51,600, 51,900 | no, yes | 359, 62 |
+| the pulse | 9.0, 9.4 | 72, 63 ms | 53,800, 52,400 | no, yes | 421, 264 |
+| the pulse, in a profile-guided build | 9.0 | 62 ms | 52,700 | yes | 103 |
+
+So it saves a fifth of the CPU, and costs about 6 ms and 1% in the field. d92c87f0 takes 11.4 to 11.8 cores in valid runs, so the aim of a third less is still missed.
+Its own run in this series lost 436 s, and was overloaded. Writes to peers still take an eighth of a server.
+
 ## What the simulation found
 
 Its sites have at most four partitions, so `PulseSeeds` makes any split site use the pulse. Three of the first 150 seeds refused a query on a healed site, with most of its 2 s left.
