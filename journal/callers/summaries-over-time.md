@@ -40,11 +40,4 @@ Hurried queries to the server that was reading, about 90 a second for 7 s, alter
 
 A summary keeps one core busy. It was not tried on a server that has none to spare, nor beside 3,000 queries a second, whose records it must also decode.
 
-## `spread` is not built
-
-Subtracting a `min` reply from a `max` reply is wrong, since they speak of two instants. It has to be one aggregate:
-
-- For sensors' intervals at one instant, the low is the greatest low less the least high, or zero. The high is the greatest `high[i] - low[j]` with `i` not `j`, so one sensor gives exactly zero. That needs the two greatest highs and two least lows.
-- Those six numbers merge across partitions, so a divided question needs a longer report. That, and the new aggregate, must wait for level 2.
-- To plan, tighten the candidates for the max and for the min as those aggregates do, each with half the accuracy. A yes needs only one pair far enough apart, and a no needs both outer ends.
-- The limits, the refusal's `reachable` part, the bands, the checker and the simulation each need the new case.
+`spread` was built later, as [a question that ranks](../planning/spread.md).

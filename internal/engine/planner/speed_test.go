@@ -56,6 +56,7 @@ func BenchmarkNewQuestion(b *testing.B) {
 		{"same-max", 10 * ms, func(*rand.Rand, int, float64) api.Request { return request("max(temperature)", 0.1, 1000) }},
 		{"same-topk", 10 * ms, func(*rand.Rand, int, float64) api.Request { return request("topk(10, temperature)", 0.1, 1000) }},
 		{"same-quantile", 10 * ms, func(*rand.Rand, int, float64) api.Request { return request("quantile(0.95, temperature)", 1, 1000) }},
+		{"same-spread", 10 * ms, func(*rand.Rand, int, float64) api.Request { return request("spread(temperature)", 0.2, 1000) }},
 		{"max", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request { return request(over("max", i), 0.1, 1000) }},
 	}
 	for _, sensors := range []int{48_000, 480_000} {
@@ -64,7 +65,7 @@ func BenchmarkNewQuestion(b *testing.B) {
 				random := rand.New(rand.NewPCG(1, 1))
 				p := newPlant(random, utility(random, sensors), Config{})
 				// A silent sensor would leave a max no answer.
-				for sensor := int32(7); int(sensor) < len(p.sensors) && !strings.HasSuffix(kind.name, "max") && !strings.HasSuffix(kind.name, "topk"); sensor += 4001 {
+				for sensor := int32(7); int(sensor) < len(p.sensors) && !strings.HasSuffix(kind.name, "max") && !strings.HasSuffix(kind.name, "topk") && kind.name != "same-spread"; sensor += 4001 {
 					p.silence(sensor, true)
 				}
 				p.run(6 * time.Second)
@@ -105,7 +106,9 @@ func BenchmarkLongestTick(b *testing.B) {
 	for name, r := range map[string]api.Request{
 		"count": request("count(temperature > 70)", 0, 5000), "sum": request("sum(temperature)", 50_000, 5000), "max": request("max(temperature)", 0, 5000),
 		"by-station": request(`sum(temperature{station=~"s0.*"}) by (station)`, 4, 5000), "topk": request("topk(1000, temperature)", 0, 5000), "quantile": request("quantile(0.5, temperature)", 0, 5000),
-		"explain-quantile": ranked, "list": listed, "explain": explained,
+		"spread": request("spread(temperature)", 0, 5000), "explain-quantile": ranked,
+		"spread-by-station": request(`spread(temperature{station=~"s0.*"}) by (station)`, 0, 5000),
+		"list":              listed, "explain": explained,
 	} {
 		b.Run(name, func(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 1))

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/model/rank"
 )
 
@@ -125,7 +126,7 @@ const manyLate = 30
 
 // Extend adds what the query needs to an aim.
 func (g Goal) Extend(aim *Aim, t *Total, outlook Outlook) {
-	if late := t.Order.Classes[Late].Ends.Lows.Len(); outlook == Wary && late >= manyLate && !g.Question.Aggregate.Lists() {
+	if late := t.Order.Classes[Late].Ends.Lows.Len(); outlook == Wary && late >= manyLate && g.Question.Aggregate == query.Quantile {
 		outlook = Guessing
 	}
 	m := aiming{Goal: g, Order: t.Order, Aim: aim, open: 1<<Settled | 1<<Hoped, fixed: 1<<Stuck | 1<<Spent, guessing: outlook <= Doubting, doubting: outlook == Doubting, wary: outlook == Wary}
@@ -134,6 +135,8 @@ func (g Goal) Extend(aim *Aim, t *Total, outlook Outlook) {
 	}
 	switch {
 	case len(m.ends(m.open, 0)) == 0 || g.metIn(m.Order, m.open|m.fixed, false):
+	case g.spreads():
+		m.aimAtSpread(t)
 	case g.Question.Aggregate.Lists():
 		m.aimAtLeaders()
 	default:
@@ -317,13 +320,17 @@ func (g Goal) Level(t *Total) float64 {
 	lows, highs := t.Order.ends(1<<Guessed, 0), t.Order.ends(0, 1<<Guessed)
 	if len(lows) == 0 {
 		return g.ranked(t.Order, known).Mid()
+	} else if g.spreads() {
+		return g.spreadOf(t.Order, 1<<Guessed).Mid()
 	}
 	return interval.Interval{Lo: g.Question.AtRank(lows), Hi: g.Question.AtRank(highs)}.Mid()
 }
 
 // rankWanted is Wanted for a question that ranks.
 func (g Goal) rankWanted(t *Total) float64 {
-	if d := g.Question.Decision; d != nil {
+	if d := g.Question.Decision; d != nil && g.spreads() {
+		return decisionShare / 2 * math.Abs(g.Level(t)-d.Limit) // As for a max, the width may be all on one side.
+	} else if d != nil {
 		return decisionShare * math.Abs(g.Level(t)-d.Limit)
 	}
 	return g.allowsNear(g.Level(t))
@@ -331,6 +338,9 @@ func (g Goal) rankWanted(t *Total) float64 {
 
 // InTheWay catches the blockers that keep the query from an answer.
 func (g Goal) InTheWay(t *Total) Window {
+	if g.spreads() {
+		return Window{Everywhere, g.rankWanted(t) / 2}
+	}
 	doubt := Window{g.reachIn(t.Order, expected), g.rankWanted(t)}
 	if g.Question.Aggregate.Lists() {
 		doubt.Lo = math.Inf(-1)
@@ -352,6 +362,9 @@ func (g Goal) rankTarget(t *Total) float64 {
 // spentWidth is how much the spent sensors are likely to add.
 func (g Goal) spentWidth(o *Order) float64 {
 	const others = 1<<Guessed | 1<<Stuck
+	if g.spreads() {
+		return max(0, g.spreadOf(o, others|1<<Spent).Width()-g.spreadOf(o, others).Width())
+	}
 	at := func(lows, highs Classes) float64 { return g.Question.AtRank(o.ends(lows, highs)) }
 	if g.Question.Aggregate.Lists() {
 		return o.spread(1<<Spent, at(0, others|1<<Spent)).Width()
@@ -370,7 +383,7 @@ func Strictest(goals []Goal, t *Total) Goal {
 // Refocus returns the focus that a quantile's order needs for some goals, and reports whether its own will not do.
 // A refusal must be exact, and also needs to tell apart what is only awaited.
 func Refocus(goals []Goal, t *Total, refusing bool) (focus interval.Interval, needed bool) {
-	if goals[0].Question.Aggregate.Lists() {
+	if goals[0].Question.Aggregate != query.Quantile {
 		return Everywhere, false
 	}
 	g, o := Strictest(goals, t), t.Order
@@ -410,6 +423,8 @@ func (a Arithmetic) AimAlone(t *Total, width float64) *Aim {
 	w := Window{Everywhere, width}
 	if a.Question.Aggregate.Lists() {
 		w.Hi = t.Order.ends(0, expected).At(a.Question.Rank.K - 1)
+	} else if a.Question.Aggregate == query.Spread {
+		w.Width /= 2
 	}
 	return &Aim{Windows: []Window{w}}
 }

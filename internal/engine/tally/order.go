@@ -23,7 +23,7 @@ type Order struct {
 }
 
 // Class is the terms of some sensors. Leaders is for a topk: the k with the lowest upper ends, and the k+1 with the lowest lower ends.
-// The Ends of all the others then stand at +Inf.
+// The Ends of all the others then stand at +Inf. A spread has one leader from each partition, which is its outermost term.
 type Class struct {
 	Ends    rank.Ends
 	Leaders []Contender
@@ -104,6 +104,9 @@ func (o *Order) ends(lows, highs Classes) rank.Lists {
 
 // ranked bounds the question's value among the terms of some classes.
 func (g Goal) ranked(o *Order, of Classes) interval.Interval {
+	if g.spreads() {
+		return g.spreadOf(o, of)
+	}
 	return g.Question.RankBounds(o.ends(of, 0), o.ends(0, of))
 }
 

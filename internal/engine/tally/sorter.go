@@ -18,10 +18,12 @@ type Sorter struct {
 	Spend func(work int)
 	Arithmetic
 	surveys bool
+	spreads bool
 	k       int
 	focus   interval.Interval
 	sieves  [classes]rank.Sieve
 	leading [classes]leading
+	outer   [classes]outermost
 }
 
 // leading is the terms of one class that a topk may need.
@@ -38,6 +40,7 @@ type ranked struct {
 // Reset begins an order. Only a quantile has a focus.
 func (s *Sorter) Reset(a Arithmetic, focus interval.Interval) {
 	s.Arithmetic, s.k, s.focus, s.surveys = a, a.Question.Rank.K, focus, false
+	s.spreads, s.outer = a.Question.Aggregate == query.Spread, [classes]outermost{}
 	for i := range classes {
 		s.sieves[i].Reset(focus)
 		s.leading[i].byLow.Reset(s.k + 1)
@@ -47,7 +50,7 @@ func (s *Sorter) Reset(a Arithmetic, focus interval.Interval) {
 }
 
 // OnlySurvey is for a quantile that has no focus yet. Its order gives true bounds, but is too rough to aim by, so no sensor needs a guess.
-func (s *Sorter) OnlySurvey() { s.surveys = s.k == 0 }
+func (s *Sorter) OnlySurvey() { s.surveys = s.k == 0 && !s.spreads }
 
 // Surveys reports whether that is so.
 func (s *Sorter) Surveys() bool { return s.surveys }
@@ -57,6 +60,10 @@ func (s *Sorter) AddSettled(terms []interval.Interval) { s.sieves[Settled].AddWi
 
 // Add puts a sensor's term in a class.
 func (s *Sorter) Add(class int, sensor int32, term interval.Interval) {
+	if s.spreads {
+		s.outer[class].add(term)
+		return
+	}
 	if s.k == 0 {
 		s.sieves[class].Add(term)
 		return
@@ -85,6 +92,9 @@ func (s *Sorter) Near() interval.Interval {
 
 // NeedsGuess reports whether it matters where in a term its sensor is.
 func (s *Sorter) NeedsGuess(term interval.Interval) bool {
+	if guessed := &s.outer[Guessed]; s.spreads {
+		return term.Lo < term.Hi && (guessed.terms == 0 || term.Lo < guessed.outer.Lo || term.Hi > guessed.outer.Hi)
+	}
 	if s.k > 0 {
 		return term.Lo < min(term.Hi, s.leading[Guessed].byHigh.Bar)
 	}
@@ -103,6 +113,10 @@ func (s *Sorter) AddFar(below, above int) {
 func (s *Sorter) Order(hull interval.Interval, exactly int, id func(sensor int32) string) *Order {
 	o := &Order{Focus: s.focus}
 	for i := range o.Classes {
+		if s.spreads {
+			o.Classes[i] = s.outer[i].class()
+			continue
+		}
 		if s.k > 0 {
 			o.Classes[i] = s.leading[i].class(s.Arithmetic, i == Guessed, id)
 			continue

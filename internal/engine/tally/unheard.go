@@ -52,6 +52,8 @@ func (g Goal) RestsOn(a Arithmetic, set int, t *Total, bounds interval.Interval,
 func (u Unheard) widen(a Arithmetic, t *Total, bounds interval.Interval) interval.Interval {
 	wide := Everywhere
 	switch {
+	case a.Question.Aggregate == query.Spread:
+		wide = u.widenSpread(t, bounds)
 	case a.Ranked:
 		wide = u.widenRank(a.Question.Place(t.Sensors), t, bounds)
 	case a.Extreme:

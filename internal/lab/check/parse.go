@@ -91,7 +91,7 @@ const (
 )
 
 var (
-	operandPattern = regexp.MustCompile(`^\s*([-+]?)\s*(?:` + numberPattern + `\s*\*\s*)?(count|sum|avg|min|max|topk|bottomk|quantile)\s*` + byPattern +
+	operandPattern = regexp.MustCompile(`^\s*([-+]?)\s*(?:` + numberPattern + `\s*\*\s*)?(count|sum|avg|min|max|topk|bottomk|quantile|spread)\s*` + byPattern +
 		`\(\s*(` + namePattern + `)\s*(?:\{((?:[^"}]|` + quotedPattern + `)*)\}\s*)?` + scalingPattern + comparisonPattern + `(?:or\s*` + comparisonPattern + `)?\)\s*` +
 		byPattern + `(?:\*\s*` + numberPattern + `\s*)?` + byPattern)
 	rankPattern     = regexp.MustCompile(`^(\s*(?:topk|bottomk|quantile)\s*` + byPattern + `\()\s*` + numberPattern + `\s*,`)

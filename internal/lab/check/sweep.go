@@ -65,6 +65,8 @@ func newGauge(q *question, ofTerms bool, limits []float64, cohorts, sensors int)
 	switch {
 	case q.aggregate == "count" && !ofTerms:
 		return newCounter(q.test.operator, limits)
+	case q.aggregate == "spread":
+		return new(spreader)
 	case q.ranks():
 		return newRanker(q, sensors)
 	}

@@ -102,7 +102,7 @@ func (j *judge) hear(trialList []*trial) {
 	slices.SortStableFunc(admitted, func(a, b *instantSearch) int { return cmp.Compare(a.Opens(), b.Opens()) })
 	h.search(admitted)
 	for _, in := range admitted {
-		if in.best < holdsSilent && j.Skew > 0 {
+		if in.best < holdsSilent && j.Skew > 0 && q.aggregate != "spread" { // A spread need not rise with each value, so it gets no such allowance.
 			doubtful = append(doubtful, in)
 		} else {
 			h.convict(in)

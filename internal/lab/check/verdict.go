@@ -36,6 +36,8 @@ func (t *track) exactly(truth float64) *big.Rat {
 		return r.exactly(terms)
 	}
 	switch t.aggregate {
+	case "spread":
+		return exactSpread(terms)
 	case "min":
 		return slices.MinFunc(terms, (*big.Rat).Cmp)
 	case "max":

@@ -30,6 +30,9 @@ func (t *track) withUnknown(places []bound, test comparison) span {
 	if r, ranks := t.gauge.(*ranker); ranks {
 		return r.withUnknown(t, places)
 	}
+	if t.aggregate == "spread" {
+		return t.spreadWithUnknown(places)
+	}
 	truth, _ := t.gauge.read(test)
 	if t.aggregate == "min" || t.aggregate == "max" {
 		return t.extremeWithUnknown(places, truth)

@@ -81,6 +81,9 @@ func (c Comparison) Cut() float64 {
 
 // Of is the question's aggregate of exact values, of which there must be at least one.
 func (q *Question) Of(values []float64) float64 {
+	if q.Aggregate == Spread {
+		return q.exactly(Gap{Lo: slices.Min(values), Hi: slices.Max(values)})
+	}
 	if q.Aggregate.Ranks() {
 		steps := rank.Of(slices.Clone(values))
 		return q.rankOf(rank.Ends{Lows: steps, Highs: steps}).Lo

@@ -162,7 +162,7 @@ func checkMistake(t *testing.T, err error, code, message string) {
 }
 
 var mistakes = []struct{ text, code, message string }{
-	{``, CodeMalformed, "character 1: expected count, sum, avg, min, max, topk, bottomk or quantile, found the end"},
+	{``, CodeMalformed, "character 1: expected count, sum, avg, min, max, topk, bottomk, quantile or spread, found the end"},
 	{`cuont(load > 1)`, CodeMalformed, `did you mean "count"?`},
 	{`sum(load`, CodeMalformed, `character 9: expected ")", found the end`},
 	{`count(load)`, CodeMalformed, "character 11: expected a comparison"},

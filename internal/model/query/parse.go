@@ -21,7 +21,7 @@ const (
 const compareByDifference = "a limit is a number; to compare two sums, subtract one, as in sum(load) - 2 * sum(solar) > 0"
 
 var (
-	aggregateNames = []string{Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max", TopK: "topk", BottomK: "bottomk", Quantile: "quantile"}
+	aggregateNames = []string{Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max", TopK: "topk", BottomK: "bottomk", Quantile: "quantile", Spread: "spread"}
 	operatorNames  = []string{Above: ">", AtLeast: ">=", Below: "<", AtMost: "<="}
 )
 
@@ -106,7 +106,7 @@ func parse(text string) (_ *statement, err error) {
 		p.expected("by (label), one of >, >=, < and <=, or the end")
 	}
 	if p.isCombination() && slices.ContainsFunc(p.operands, func(o operand) bool { return o.aggregate != Sum }) {
-		p.failAt(0, "only sums can be added, subtracted and scaled")
+		p.failAt(0, "only sums can be added, subtracted and scaled%s", p.adviseOnCombination())
 	}
 	return &p.statement, p.err
 }
@@ -172,7 +172,7 @@ func (p *parser) readFactor() {
 
 func (p *parser) readAggregate() {
 	at := p.mark()
-	word := p.word("count, sum, avg, min, max, topk, bottomk or quantile")
+	word := p.word("count, sum, avg, min, max, topk, bottomk, quantile or spread")
 	i := slices.Index(aggregateNames, strings.ToLower(word))
 	if i < 0 {
 		p.failAt(at, "unknown aggregate %.40q%s", word, cmp.Or(p.rankHint(word), hint(word, aggregateNames)))
@@ -208,7 +208,10 @@ func (p *parser) readSelector() {
 	if p.accept("{") {
 		p.readMatchers()
 	}
-	p.readScaling()
+	at := p.mark()
+	if p.readScaling(); p.aggregate == Spread && p.scaling.number != "" {
+		p.failAt(at, "a spread takes no factor or divisor; ask for the max and the min")
+	}
 }
 
 // readMatchers reads what follows an opening brace.

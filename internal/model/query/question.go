@@ -20,6 +20,7 @@ const (
 	TopK
 	BottomK
 	Quantile
+	Spread
 )
 
 // CountUnit is the unit of a count.

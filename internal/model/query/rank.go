@@ -21,15 +21,15 @@ type Rank struct {
 // Lists reports whether the aggregate is topk or bottomk.
 func (a Aggregate) Lists() bool { return a == TopK || a == BottomK }
 
-// Ranks reports whether the aggregate is the value at a rank.
-func (a Aggregate) Ranks() bool { return a.Lists() || a == Quantile }
+// Ranks reports whether the aggregate is the value at a rank, or comes from two such.
+func (a Aggregate) Ranks() bool { return a.Lists() || a == Quantile || a == Spread }
 
 // Descends reports whether the aggregate counts from the highest value.
 func (a Aggregate) Descends() bool { return a == Max || a == TopK }
 
 // readRank reads the first argument of an aggregate that ranks, and its comma.
 func (p *parser) readRank() {
-	if !p.aggregate.Ranks() {
+	if !p.aggregate.Ranks() || p.aggregate == Spread {
 		return
 	}
 	wanted := "a number from 0 to 1, as in quantile(0.95, load)"
@@ -166,6 +166,9 @@ func (t tally) steps() rank.Steps {
 
 func (q *Question) rankOf(ends rank.Ends) interval.Interval {
 	lows, highs := rank.Lists{ends.Lows}, rank.Lists{ends.Highs}
+	if q.Aggregate == Spread {
+		return q.spreadOfLimits(lows, highs)
+	}
 	if n := lows.Len(); q.Aggregate == TopK {
 		index := n - 1 - q.Place(n).Index
 		return interval.Interval{Lo: lows.At(index), Hi: highs.At(index)}

@@ -25,6 +25,9 @@ func TestMistakenRanksNameTheirCause(t *testing.T) {
 		"topk(3, sum(load) by (feeder))":  "topk ranks sensors, and not the results of sum",
 		"topk(3, sum by (feeder) (load))": "topk ranks sensors",
 		"2 * quantile(0.5, load)":         "only sums",
+		"max(load) - min(load)":           "write spread(current)",
+		"spread(load / rating)":           "takes no factor",
+		"spread(load > 5)":                "only count compares",
 		"median(load)":                    "write quantile(0.5, load)",
 		`load{id="a"}`:                    `to see each sensor's value, write topk(1000, load)`,
 	} {

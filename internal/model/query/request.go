@@ -61,7 +61,7 @@ func checkFields(r *api.Request, q *Question) error {
 		return mistake(CodeBadAccuracy, `accuracy is required: the greatest width allowed, such as 25 or "2%%"`)
 	case !(r.Accuracy.Value >= 0) || math.IsInf(r.Accuracy.Value, 1):
 		return mistake(CodeBadAccuracy, "accuracy must be a finite number, zero or more, not %v", r.Accuracy)
-	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg || q.Aggregate == Quantile):
+	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg || q.Aggregate == Quantile || q.Aggregate == Spread):
 		return mistake(CodeBadList, "list applies to count, min, max, topk and bottomk, not to %s; use explain to see each sensor", q.Aggregate)
 	case len(r.Client) > api.MaxClientBytes:
 		return mistake(CodeBadClient, "client must be a name of at most %d bytes, not %d", api.MaxClientBytes, len(r.Client))

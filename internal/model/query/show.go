@@ -31,7 +31,7 @@ func (c *Catalog) checkShow(r *api.Request, q *Question) error {
 	switch {
 	case len(r.Show) > maxShown:
 		return mistake(CodeBadList, "show takes at most %d labels, not %d", maxShown, len(r.Show))
-	case len(r.Show) > 0 && (q.Aggregate == Sum || q.Aggregate == Avg):
+	case len(r.Show) > 0 && (q.Aggregate == Sum || q.Aggregate == Avg || q.Aggregate == Spread):
 		return mistake(CodeBadList, "show adds labels to a list of sensors, and %s has none", q.Aggregate)
 	case len(r.Show) > 0 && !q.Lists(r):
 		return mistake(CodeBadList, "show adds labels to a list of sensors; ask for list too")

@@ -24,7 +24,7 @@ func TestWhatAnOlderServerWouldDropWaitsForLevel2(t *testing.T) {
 	for operation, bodies := range map[string][]string{
 		PutQuestion: {
 			`{"query": "sum(load) > 5", "clear_margin": 0.5}`, `{"query": "sum(load) > 5", "severity": "info"}`,
-			`{"query": "sum(load) > 5", "labels": {"desk": "north"}}`, `{"query": "count(load > 5) > 0", "each": true}`,
+			`{"query": "sum(load) > 5", "labels": {"desk": "north"}}`, `{"query": "count(load > 5) > 0", "each": true}`, `{"query": "spread(load) > 5"}`,
 		},
 		Acknowledge: {""},
 	} {

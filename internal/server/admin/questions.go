@@ -46,6 +46,9 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 		if err := needLevel2(state, "a standing question with max_age_ms needs"); err != nil && wanted.MaxAgeMs != 0 {
 			return nil, err
 		}
+		if err := needLevel2(state, "a standing spread needs"); err != nil && query.HasSpread(wanted.Query) {
+			return nil, err
+		}
 		change := &registry.Change{PutQuestions: []api.Standing{wanted}}
 		if err := state.CheckQuestions(change); err != nil {
 			return nil, rpc.Mistake("bad_question", "%v", err)

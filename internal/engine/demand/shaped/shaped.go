@@ -104,7 +104,11 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 		if !asked.AtStills {
 			age = min(age, asked.Deadline)
 		}
-		p.note(now.Add(-age), keyOf(q, set, width), asked)
+		if q.Aggregate == query.Spread {
+			p.askedSpread(now.Add(-age), *asked)
+		} else {
+			p.note(now.Add(-age), keyOf(q, set, width), asked)
+		}
 		return
 	}
 	eachTest(q, set, func(k key, test query.Comparison, own *query.OwnTest) {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"regexp"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/inventory"
@@ -50,6 +51,16 @@ func ranked(request api.Request, aggregate string, pick int) api.Request {
 		request.Query = fmt.Sprintf("%s(%d, %s", name, []int{3, 1, 2, 5, 1000}[pick/2%5], rest)
 	default:
 		request.Query, request.List = fmt.Sprintf("quantile(%v, %s", []float64{0.5, 0.9, 0.25, 0.33, 0, 0.75, 1}[pick/2%7], rest), false
+	}
+	return request
+}
+
+var anyUnscaledPick = regexp.MustCompile(`^(?:avg|min|max|topk|bottomk|quantile)\((?:[\d.]+, )?([^*/)]*\))`)
+
+// asSpread draws nothing either.
+func asSpread(request api.Request) api.Request {
+	if anyUnscaledPick.MatchString(request.Query) {
+		request.Query, request.List, request.Show = anyUnscaledPick.ReplaceAllString(request.Query, "spread($1"), false, nil
 	}
 	return request
 }

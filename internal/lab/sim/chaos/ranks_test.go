@@ -73,6 +73,7 @@ func TestRanksAreThoseOfPrometheus(t *testing.T) {
 				text := fmt.Sprintf("quantile(%v, %s)", share, selector)
 				compare(text, text)
 			}
+			compare("spread("+selector+")", "(max("+selector+") - min("+selector+"))")
 			compare("topk(7, "+selector+")", "min(topk(7, "+selector+"))")
 			compare("bottomk(7, "+selector+")", "max(bottomk(7, "+selector+"))")
 		}

@@ -48,6 +48,8 @@ const (
 	HealingSeeds = 10_000_000_000_000_000
 	// PulseSeeds may be added to a trial with partitions. Its nodes then take their turns in pulses, however few they are.
 	PulseSeeds = 1_000_000_000_000_000_000
+	// SpreadSeeds may be added to any trial. Most of its questions that are not counts or sums are then spreads.
+	SpreadSeeds = 10_000_000_000_000_000_000
 	// WhenAskedSeeds may be added to any trial. Some of its sensors are then read when asked.
 	WhenAskedSeeds = 100_000_000_000_000_000
 )
@@ -64,6 +66,8 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 
 // trial takes away the distance between the centres if they are to be sideBySide.
 func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.Result, error) {
+	spreads := seed >= SpreadSeeds
+	seed %= SpreadSeeds
 	pulsed := seed >= PulseSeeds
 	seed %= PulseSeeds
 	whenAsked := seed >= WhenAskedSeeds
@@ -192,6 +196,9 @@ func trial(seed uint64, seams Seams, trace io.Writer, sideBySide bool) (*check.R
 				server = oneOf(d, w.Members()...)
 			}
 			request := shape(question)
+			if spreads {
+				request = asSpread(request)
+			}
 			if edited {
 				request.SkipOutOfService = d.IntN(4) == 0
 				if _, err := w.catalog.Resolve(request.Query, request.SkipOutOfService); err != nil {

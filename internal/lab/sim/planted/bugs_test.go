@@ -39,6 +39,11 @@ var bugs = []bug{
 		simulation("wrong:"),
 	},
 	{
+		"a spread takes its lowest sensor for its highest too",
+		[]edit{{"engine/tally/spread.go", "if c.Term == hull {", "if c.Term.Lo == hull.Lo {"}},
+		catcher{"lab/sim/chaos", "ForSpreads", "wrong:"},
+	},
+	{
 		"every group has the first one's limit",
 		[]edit{{"model/query/grouplimits.go", "return q.bySet[set]", "return q.bySet[0]"}},
 		ownNumbers,

@@ -91,6 +91,7 @@ func TestRanksCostLittleMoreThanAMaxOrACount(t *testing.T) {
 				}
 			}
 			compare("topk(10, %s)", 3, trial.cost(t, "max(%s)", accuracy))
+			compare("spread(%s)", 1.5, trial.cost(t, "max(%s)", accuracy/2)+trial.cost(t, "min(%s)", accuracy/2))
 			for _, share := range []float64{0.5, 0.95} {
 				// A count is as exact if it may miss as many sensors as lie within the accuracy.
 				v := trial.at(share)
