@@ -10,7 +10,7 @@ The site had three servers and one field process on loopback, all on three share
 
 | job | what was done |
 | --- | --- |
-| Release | Made and signed in 14 s with a warm cache. OpenSSL and cosign verified it. The deb was installed with apt, ran the main job and was purged, and the wheel went into a virtual environment. The RPM, the image and the systemd unit were not run. |
+| Release | Made and signed in 14 s with a warm cache. OpenSSL and cosign verified it. The deb was installed with apt, ran the main job and was purged, and the wheel went into a virtual environment. The RPM and the systemd unit were not run, nor the image in a container. |
 | Audit trail | It named a token and a signed-in person, by sensor and by caller, after the leader was killed and all three were restarted. Denials were in the JSON log. |
 | Alarms | `each` over 50,000 transformers named the two hot ones. One stayed on inside its margin, and one while its meter was bad. An acknowledgement outlasted the leader's kill, and a second was made while it was down. |
 | Console | In Chromium, a signed-in operator acknowledged, added and edited alarms, and took a meter out and back. A wall left a paused server, and kept its token. |
@@ -19,6 +19,9 @@ The site had three servers and one field process on loopback, all on three share
 | Proxy | Each server was paused for 4 s in turn. Node got 975 answers of 975 with deadlines of 200 ms, the slowest in 61 ms. The manual's Java script ran. |
 | Publishing | `mbpoll` and Mosquitto read it. With two servers paused, the point was NaN and `overdue` in both. |
 | Deployments | The 14 scripted cases hold, two of them once their inventories had `assume`. SIGHUP and HEAD on a watch were tried by hand. The standby OPC UA server has only its Go test. |
+
+A second pass followed the rewritten pages, on the practice site. Alertmanager routed each sensor's alert to its desk, from a Prometheus that trusted only the company's root. A provider that was down stopped no query, and a removed role signed its member out.
+A renewed certificate was taken with no restart. The site was rebuilt from one survivor, with its capacities and its trail. The program in the unpacked image ran. On five servers, the console showed a killed one's three moves.
 
 ## The stumbles
 
@@ -74,3 +77,4 @@ Each is one run of the whole command, or from the click to the result, in ms. At
 
 **`each` over 500,000 transformers did not work on these three cores,** where the manual asks for 40. The idle site took one core. The question's first rounds took all three, and it had not settled after 70 s, with deadlines of 1 s or of 15 s.
 The servers lost their majority at times, and it said `cannot tell`. With 15 s it did raise the two right alarms. The site was still starved a minute after the question was first removed, and well again within four of the last. It has not been tried on enough cores.
+Over 144,000 transformers, in three partitions of `bracket up`, the same cores named 580 within 4 s and then used half a core more than when idle. Acknowledging 617 took 87 ms.

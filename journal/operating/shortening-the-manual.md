@@ -28,6 +28,7 @@ These were rewritten after [doing their jobs as a new user](../checking/a-new-us
 | pages | words before | words after |
 | --- | --- | --- |
 | The 31 tasks | 16,350 | 10,800 |
+| The generated list of commands, which now describes each flag once | 10,604 | 6,650 |
 | Alerts, the console, standing questions, security and the tutorial | 8,057 | 5,600 |
 
 Most of the gain came from four things: output that only repeats what the user is about to see, tables of messages that already give their own remedy, the same opening on every page, and rules that were stated in two places.

@@ -38,7 +38,7 @@ A recurring spread of 48,000 sensors takes 1.7 ms of the planner, and of 480,000
 
 ## Checks
 
-- 1,500 new seeds of ten kinds passed, with 384,000 replies. In those seeds, the unscaled questions that are not counts or sums are spreads. That was before the change to digits.
+- 1,500 new seeds of ten kinds passed, with 384,000 replies. In those seeds, the unscaled questions that are not counts or sums are spreads. After the change to digits, 250 more did.
 - Two wrong bounds that we put in by hand were caught within five seeds of a kind. An aim that gave one end the whole width was not, since probes mostly overshoot.
 - The bounds equal those of all pairs on 20,000 random orders, and exact answers equal Prometheus's `max - min`.
 - A new server beside two of d92c87f0 answered it on a small site.
