@@ -39,7 +39,7 @@ The machine was shared, and one build's CPU varied from 2.6 to 4.0 cores. So eac
 | Remember which stations a link may speak for, and skip an empty list of revocations. | 2.2% | 0.9% |
 | Fetch every row that a vouch writes, and not only the last. | 1.3%, and 2.6% on the real server | 0.6% |
 | Fetch the sample groups of the next needs. | 1.2%, and 2.0% there | 0.8% |
-| Look for trouble at a sound station every 2.5 s, and not ten times a second. Pass over no sample group while none can lapse. | 0.9%; a fifth of an idle server | not in the profile |
+| Look for trouble at a sound station every 2.5 s, and not ten times a second. Pass over no sample group while none can lapse. | 0.9%; a fifth of an idle server | 0.2% |
 | Keep a link's log of frames by pointer, reuse short codecs, and copy no frames in the gateway. | not measured alone | |
 | Make room for anchors only when one is needed. | 38 bytes a sensor | none here |
 
