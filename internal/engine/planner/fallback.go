@@ -19,6 +19,7 @@ func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
 		if !w.fallbacks.Due(now, changed) || r.unchecked || r.atStill() {
 			continue
 		}
+		p.mayPauseAfter(replyWork)
 		var gap time.Duration
 		if w.detailed() {
 			replier.readCopy()

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -210,7 +211,8 @@ func (p *Planner) open(now clock.Time, l *lane) {
 		}
 	}
 	// A round's instant suits its newest query. Second tries would lose by that the evidence that has come since their first.
-	slices.SortStableFunc(waiters, func(a, b *waiter) int { return b.ageClass() - a.ageClass() })
+	// Within a round, thousands of replies take long enough for their order to matter.
+	slices.SortStableFunc(waiters, func(a, b *waiter) int { return cmp.Or(b.ageClass()-a.ageClass(), cmp.Compare(a.ReplyBy, b.ReplyBy)) })
 	for len(waiters) > 0 {
 		n := 1
 		for n < len(waiters) && waiters[n].ageClass() == waiters[0].ageClass() {

@@ -344,6 +344,7 @@ func (p *Planner) settle(now clock.Time, r *round, final bool) {
 				p.void(w)
 			}
 		} else if over := final || w.overdrawn || now >= w.ReplyBy; over || w.met(r) {
+			p.mayPauseAfter(replyWork)
 			switch reply := replier.reply(w, over); {
 			case reply == nil:
 			case reply.Status == api.Refusal && !final && r.worthOvertime(now, w):

@@ -175,7 +175,7 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 	for _, r := range p.rounds {
 		if r.step != nil {
-			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.step.turn(now, r), order: len(tasks)})
+			tasks = append(tasks, task{round: r, lane: r.lane, turn: p.stepTurn(now, r), order: len(tasks)})
 		} else if now >= r.nextLook || p.checkHasCome(r) {
 			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.turn(now), order: len(tasks)})
 		}

@@ -24,8 +24,8 @@ const usualPiece = 2048
 // largeShare is the most of a slice that goes on such steps, after their first piece.
 const largeShare = 0.75
 
-// Sending a probe takes as long as reading probeWork sensors.
-const probeWork = 4
+// Sending a probe takes as long as reading probeWork sensors, and a reply or a fallback as replyWork.
+const probeWork, replyWork = 4, 64
 
 // step is the opening of a large round, or a look at it.
 type step struct {
@@ -57,7 +57,13 @@ type pieces struct {
 
 // spend counts work, and may pause.
 func (p *pieces) spend(work int) {
-	if p.workLeft, p.spent = p.workLeft-work, p.spent+work; p.workLeft < 0 {
+	p.spent += work
+	p.mayPauseAfter(work)
+}
+
+// mayPauseAfter is for work that is not reading.
+func (p *pieces) mayPauseAfter(work int) {
+	if p.workLeft -= work; p.workLeft < 0 {
 		p.endPiece()
 	}
 }
@@ -70,6 +76,8 @@ func (p *Planner) piece() int { return cmp.Or(p.Piece, usualPiece) }
 func (p *Planner) isLarge(l *lane) bool {
 	return l.openingTime*time.Duration(l.Question.DecimalWork()) > time.Duration(p.piece())*sensorTime
 }
+
+func (p *Planner) hasManyWaiters(r *round) bool { return (len(r.waiters)-1)*replyWork > p.piece() }
 
 // mustPause reports whether large work has had its share of this tick. The time since the last charge is then nobody else's.
 func (p *Planner) mustPause() bool {
@@ -89,9 +97,9 @@ func (p *Planner) pauseIfDue() {
 	}
 }
 
-// start does some work on a round, until that ends or pauses.
+// start does some work on a round, until that ends or pauses. One with few sensors may still have thousands of queries to reply to.
 func (p *Planner) start(now clock.Time, r *round, work func(*Planner, clock.Time, *round)) {
-	if !p.isLarge(r.lane) {
+	if !p.isLarge(r.lane) && !p.hasManyWaiters(r) {
 		if work(p, now, r); len(r.waiters) == 0 {
 			p.spares.keep(r)
 		}
@@ -170,7 +178,12 @@ func (p *Planner) Close() {
 	}
 }
 
-// turn is that of a new round of the same lane, less the time that the step has taken. So steps end in about the order that they began.
-func (s *step) turn(now clock.Time, r *round) time.Duration {
+// stepTurn is that of a new round of the same lane, less the time that the step has taken. So steps end in about the order that they began.
+// One that has many queries to reply to wastes nothing by waiting, so it goes by its deadline alone.
+func (p *Planner) stepTurn(now clock.Time, r *round) time.Duration {
+	if p.hasManyWaiters(r) {
+		return slack(now, r.lastReplyBy) - haste(now, r.lastReplyBy)
+	}
+	s := r.step
 	return max(0, slack(s.began, r.lastReplyBy)-now.Sub(s.began)) - haste(now, r.lastReplyBy) + weighed(r.lane.openingTime, len(r.waiters)) - now.Sub(s.began)
 }

@@ -111,7 +111,7 @@ func (d *Desk) Look(now clock.Time) bool {
 			break
 		}
 		if heap.Pop(&d.looks); q != nil && q.stage == awaitsPlace {
-			d.turnAway(now, q)
+			d.gate.TurnAway(now, &q.place)
 		} else if q != nil {
 			d.looking = true
 			d.advanceAndUnlock(now, q)

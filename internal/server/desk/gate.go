@@ -26,11 +26,12 @@ func (q *Query) patience(now clock.Time) time.Duration {
 func (d *Desk) gateAccepts(now clock.Time, q *Query) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.gate.Accepts(now, &q.place, q.patience(now), d.restedAt < now.Add(-pressedAfter))
+	q.place.Until = now.Add(q.patience(now))
+	return d.gate.Accepts(now, &q.place, d.restedAt < now.Add(-pressedAfter))
 }
 
 // Enter is for a query that has been admitted, and reports whether it may go on to Begin at once. Otherwise proceed is called when it may,
-// and must neither wait nor call the desk. The query is no longer Admitted then, if it has waited too long.
+// and must neither wait nor call the desk. The query is no longer Admitted then, if it was turned away.
 func (d *Desk) Enter(now clock.Time, q *Query, proceed func()) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -40,21 +41,16 @@ func (d *Desk) Enter(now clock.Time, q *Query, proceed func()) bool {
 	d.lastTicket++
 	ticket := d.lastTicket
 	d.unsettled[ticket], q.stage = q, awaitsPlace
-	q.place.Opened = func() {
-		delete(d.unsettled, ticket)
+	q.place.Called = func() {
+		if delete(d.unsettled, ticket); !q.place.Inside() {
+			d.limiter.Release(&q.work)
+			d.shed.Add(1)
+			q.work.Memory = 0
+		}
 		proceed()
 	}
-	d.lookAt(now.Add(q.patience(now)), ticket)
+	d.lookAt(q.place.Until, ticket)
 	return false
-}
-
-// turnAway sheds a query that has waited too long for a place.
-func (d *Desk) turnAway(now clock.Time, q *Query) {
-	d.gate.Leave(now, &q.place)
-	d.limiter.Release(&q.work)
-	d.shed.Add(1)
-	q.work.Memory = 0
-	q.place.Opened()
 }
 
 // Rested says that each of this server's loops has had nothing to do at some time since restedAt. A query that the engine has had for

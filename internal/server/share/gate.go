@@ -45,8 +45,10 @@ type Place struct {
 	Caller
 	// New says that the query's text has not been seen lately. Those have their own window, so they do not hold up even their caller's others.
 	New bool
-	// Opened is called when a query that had to wait is inside. It must not call the gate.
-	Opened func()
+	// Until is how long it may wait outside.
+	Until clock.Time
+	// Called ends that wait, with the query inside or turned away. It must not call the gate.
+	Called func()
 
 	// entrance is nil until it has entered. party is nil unless it is inside, or else is queued.
 	entrance  *entrance
@@ -95,14 +97,17 @@ func (e *entrance) flooded(now clock.Time) bool {
 
 func lately(at, now clock.Time) bool { return now < at.Add(troubleLasts) }
 
-// Accepts reports whether a query could be inside within its patience. Unless the server is pressed, the pace so far says little of that.
-func (g *Gate) Accepts(now clock.Time, p *Place, patience time.Duration, pressed bool) bool {
+// Accepts reports whether a query could be inside in time. Unless the server is pressed, the pace so far says little of that.
+//
+// If not, it also turns away the last in that queue, unless that one can still get in. A queue that was taken on at a pace
+// which did not last then shrinks while there is time to refuse it, and not all at once when its patience ends.
+func (g *Gate) Accepts(now clock.Time, p *Place, pressed bool) bool {
 	e := g.entrances[entranceKey{p.Owner, p.New}]
 	if e == nil {
 		return true
 	}
-	inside, queued := 0, 0
-	if own := e.parties[p.Name]; own != nil {
+	own, inside, queued, patience := e.parties[p.Name], 0, 0, p.Until.Sub(now)
+	if own != nil {
 		inside, queued = own.inside, own.queue.Len()
 	}
 	if lately(e.shedAt, now) {
@@ -114,10 +119,17 @@ func (g *Gate) Accepts(now clock.Time, p *Place, patience time.Duration, pressed
 	if e.flooded(now) {
 		ahead = min((queued+1)*len(e.turns), e.queued)
 	}
-	if e.hasRoom(inside) || time.Duration(ahead)*max(e.took, now.Sub(e.movedAt)) <= time.Duration(e.inside)*patience {
+	fits := func(patience time.Duration) bool {
+		return time.Duration(ahead)*max(e.took, now.Sub(e.movedAt)) <= time.Duration(e.inside)*patience
+	}
+	if e.hasRoom(inside) || fits(patience) {
 		return true
 	}
-	e.shedAt = now
+	if e.shedAt = now; queued > 0 {
+		if last := own.queue.Back().Value.(*Place); !fits(last.Until.Sub(now)) {
+			g.TurnAway(now, last)
+		}
+	}
 	return false
 }
 
@@ -206,6 +218,12 @@ func (e *entrance) resize(change float64) {
 	e.window = max(e.least, e.window+change*e.window/max(e.window, float64(e.inside)))
 }
 
+// TurnAway is Leave for a query that waits outside.
+func (g *Gate) TurnAway(now clock.Time, p *Place) {
+	g.Leave(now, p)
+	p.Called()
+}
+
 // Leave takes a query out of the gate, if it is there, and lets others in.
 func (g *Gate) Leave(now clock.Time, p *Place) {
 	own := p.party
@@ -236,7 +254,7 @@ func (e *entrance) open(now clock.Time) {
 			p := next.queue.Remove(next.queue.Front()).(*Place)
 			e.queued, passed = e.queued-1, 0
 			e.letIn(now, p)
-			p.Opened()
+			p.Called()
 		}
 		if next.queue.Len() > 0 {
 			e.turns = append(e.turns, next)

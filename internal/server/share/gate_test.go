@@ -18,6 +18,7 @@ type counter struct {
 	waiting     []clock.Due[*Place]
 	served      map[string]int
 	longest     time.Duration
+	turnedAway  []clock.Time
 }
 
 const (
@@ -26,12 +27,19 @@ const (
 )
 
 func (c *counter) ask(name string) {
-	p := &Place{Caller: Caller{Name: name}, New: true}
-	if p.Opened = func() { c.inside = append(c.inside, p) }; !c.Accepts(c.now, p, gatePatience, true) {
+	p := &Place{Caller: Caller{Name: name}, New: true, Until: c.now.Add(gatePatience)}
+	p.Called = func() {
+		if p.Inside() {
+			c.inside = append(c.inside, p)
+		} else {
+			c.turnedAway = append(c.turnedAway, c.now)
+		}
+	}
+	if !c.Accepts(c.now, p, true) {
 		return
 	}
 	if c.Enter(c.now, p); p.Inside() {
-		p.Opened()
+		p.Called()
 	} else {
 		c.waiting = append(c.waiting, clock.Due[*Place]{At: c.now.Add(gatePatience), Value: p})
 	}
