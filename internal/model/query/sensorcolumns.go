@@ -65,9 +65,15 @@ func (r *ranking) tally(members []int32) tally {
 		return r.tallyFew(members)
 	}
 	counts := make([]int32, len(r.values))
-	for _, i := range members {
-		counts[r.ranks[i]]++
+	// Neighbours mostly share a limit, and each increment of one count would wait for the last.
+	ranks, run, first := r.ranks, int32(0), 0
+	for at, i := range members {
+		if ranks[i] != run {
+			counts[run] += int32(at - first)
+			run, first = ranks[i], at
+		}
 	}
+	counts[run] += int32(len(members) - first)
 	t, upTo := make(tally, 0, min(len(counts), len(members))), 0
 	for rank, count := range counts {
 		if upTo += int(count); count > 0 {

@@ -11,10 +11,6 @@ import (
 	"halden.example/bracket/internal/server/share"
 )
 
-// These are the least that a query costs a server: on a stream, as a request on the shortcut, and as any other.
-// They only keep some cores for the field and the other servers. What a query costs the engine is measured, at the gate.
-const LineCost, QuickRequestCost, RequestCost = 15 * time.Microsecond, 20 * time.Microsecond, 60 * time.Microsecond
-
 const (
 	// leastPatience is as long as a busy machine may keep any goroutine waiting.
 	leastPatience = 20 * time.Millisecond
@@ -28,15 +24,15 @@ const (
 	mostPaid = 1 << 14
 )
 
-// Admit charges the caller for a query, and reports false if it is over its share. That needs no look at the question.
+// Admit reports false if a query's caller is over its share of memory, or could get no place at the gate. That needs no look at the question.
 // One that has queued for long is shed whoever sent it, or it and those behind it would be late.
-func (d *Desk) Admit(now clock.Time, q *Query, cost time.Duration, memory int) bool {
+func (d *Desk) Admit(now clock.Time, q *Query, memory int) bool {
 	q.place, q.startAt = share.Place{Caller: q.Caller(), New: q.New}, q.Sent
 	if q.work = (share.Work{Caller: q.Caller()}); q.Queued > max(leastPatience, milliseconds(q.Request.DeadlineMs)/8) || !d.gateAccepts(now, q) {
 		d.shed.Add(1)
 		return false
 	}
-	q.work.Cost, q.work.Memory = cost, memory
+	q.work.Memory = memory
 	return d.reserve(now, q, &q.work)
 }
 

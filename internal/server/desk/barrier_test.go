@@ -19,7 +19,7 @@ func TestShedQueryWaitsForDistantServersIfItHasTime(t *testing.T) {
 		host.status.Trip = c.trip
 		d, now, took := New(host, share.NewLimiter(1, 0)), clock.Time(1), time.Duration(0)
 		q := &Query{Request: api.Request{DeadlineMs: c.deadlineMs}, Sent: 1, Received: 1, Settled: func() { took = now.Sub(1) }}
-		d.Admit(1, q, LineCost, 1)
+		d.Admit(1, q, 1)
 		for d.Begin(1, q, question); d.Unsettled() > 0; d.Look(now) {
 			now = now.Add(ms)
 			host.status.At, host.status.BarrierAt = now, now.Add(-c.trip)

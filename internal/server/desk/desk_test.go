@@ -115,7 +115,7 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 					}
 				}
 				q.New = random.IntN(2) == 0
-				if !d.Admit(now, q, RequestCost, 1) || d.Enter(now, q, func() { entered = append(entered, q) }) {
+				if !d.Admit(now, q, 1) || d.Enter(now, q, func() { entered = append(entered, q) }) {
 					d.Begin(now, q, question)
 				}
 			}
@@ -162,7 +162,7 @@ func TestShedQueryLeavesAsSoonAsItsBarrierHasPassed(t *testing.T) {
 	host, question := soundHost()
 	d, settled := New(host, share.NewLimiter(1, 0)), false
 	q := &Query{Request: api.Request{DeadlineMs: 200}, Sent: 1, Received: 1, Settled: func() { settled = true }}
-	d.Admit(1, q, LineCost, 1)
+	d.Admit(1, q, 1)
 	if d.Begin(1, q, question); settled || !host.wanted || d.Shed() != 1 {
 		t.Fatal("it did not wait for a barrier")
 	}
@@ -178,7 +178,7 @@ func TestFallbackAgesUntilItIsSent(t *testing.T) {
 		host, question := soundHost()
 		d := New(host, share.NewLimiter(1, 64))
 		q := &Query{Request: api.Request{DeadlineMs: 1000}, Sent: 1, Received: 1, Settled: func() {}}
-		d.Admit(1, q, LineCost, 1)
+		d.Admit(1, q, 1)
 		d.Begin(1, q, question)
 		d.Fallback(clock.Time(100*ms), q.Ticket(), &api.Reply{Status: api.Refusal, Version: 1, SampleAgeMs: ageMs})
 		d.Abandon(1, q)
@@ -193,7 +193,7 @@ func TestInterimRefusalLeavesSoonerWhenCoresAreShort(t *testing.T) {
 		host, question := soundHost()
 		d, now, sentAt := New(host, share.NewLimiter(1, 64)), clock.Time(1), clock.Never
 		q := &Query{Request: api.Request{DeadlineMs: 200}, Sent: 1, Received: 1, Settled: func() {}, Interim: func(*api.Reply) { sentAt = now }}
-		d.Admit(1, q, LineCost, 1)
+		d.Admit(1, q, 1)
 		d.Begin(1, q, question)
 		for host.lag = lag; d.Unsettled() > 0; d.Look(now) {
 			now = host.wakeAt
@@ -224,7 +224,7 @@ func TestExplainedQueryHasAnInterimRefusal(t *testing.T) {
 				t.Errorf("with %d sensors, it was %s %s, from %g to %g", c.sensors, r.Status, r.Reason, r.Low, r.High)
 			}
 		}
-		d.Admit(1, q, LineCost, 1)
+		d.Admit(1, q, 1)
 		d.Begin(1, q, testtool.MustGet(catalog.Resolve("sum(load)", false)))
 		d.Fallback(1, q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Low: 5, High: 900, Version: 1, Explain: make([]api.Explanation, c.sensors)})
 		for host.lag = c.lag; d.Unsettled() > 0; d.Look(now) {
@@ -241,7 +241,7 @@ func TestNoQuorumRefusalBlamesNoSensor(t *testing.T) {
 		host, question := soundHost()
 		d := New(host, share.NewLimiter(1, 64))
 		q := &Query{Request: api.Request{DeadlineMs: 1000}, Sent: 1, Received: 1, Settled: func() {}}
-		d.Admit(1, q, LineCost, 1)
+		d.Admit(1, q, 1)
 		d.Begin(1, q, question)
 		host.status.Vague, host.status.Answering = true, false
 		refusal := &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1, Blockers: []string{"a"}, Reachable: new(api.Reachable)}
@@ -263,7 +263,7 @@ func TestInterimRefusalOfALongListIsThatOfAQueryThatWasNotBegun(t *testing.T) {
 	host.status.Catalog = query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(string(csv)))))
 	d, got := New(host, share.NewLimiter(1, 1<<16)), new(api.Reply)
 	q := &Query{Request: api.Request{DeadlineMs: 200, List: true}, Settled: func() {}, Interim: func(r *api.Reply) { got = r }}
-	d.Admit(1, q, LineCost, 1)
+	d.Admit(1, q, 1)
 	d.Begin(1, q, testtool.MustGet(host.status.Catalog.Resolve("count(load > 5)", false)))
 	d.Fallback(1, q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.Overloaded, Version: 1, Possible: make([]string, 20_000)})
 	for ; d.Unsettled() > 0; d.Look(host.wakeAt) {

@@ -24,7 +24,7 @@ func TestOnlyQueriesThatWaitForACoreKeepOthersOut(t *testing.T) {
 		d.Rested(now, now)
 		for range sent {
 			q := &Query{Request: api.Request{DeadlineMs: 1000}, New: true, Sent: now, Received: now, Settled: func() {}}
-			if enter := func() { entered = append(entered, q) }; d.Admit(now, q, LineCost, 1) && d.Enter(now, q, enter) {
+			if enter := func() { entered = append(entered, q) }; d.Admit(now, q, 1) && d.Enter(now, q, enter) {
 				enter()
 			}
 		}

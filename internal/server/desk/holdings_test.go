@@ -36,7 +36,7 @@ func TestWaitingQuestionsAreChargedOnceByTheirBytes(t *testing.T) {
 		var all []*Query
 		ask := func(owner string, i int) {
 			q := &Query{Request: api.Request{DeadlineMs: 60_000}, Owner: owner, Rank: -1, Sent: now, Received: now, Settled: func() {}}
-			d.Admit(now, q, LineCost, 1)
+			d.Admit(now, q, 1)
 			d.Begin(now, q, testtool.MustGet(catalog.Resolve(strings.Replace(form, "%d", fmt.Sprint(i), 1), false)))
 			all = append(all, q)
 		}

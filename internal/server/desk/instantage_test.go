@@ -16,7 +16,7 @@ func TestInstantAgesUntilItsReplyLeaves(t *testing.T) {
 		host, question := soundHost()
 		d := New(host, share.NewLimiter(1, 64))
 		q := &Query{Request: api.Request{DeadlineMs: 1000, MaxAgeMs: c.maxAgeMs, AgeMs: c.firstTryMs}, Settled: func() {}}
-		d.Admit(0, q, LineCost, 1)
+		d.Admit(0, q, 1)
 		d.Begin(0, q, question)
 		d.Reply(1, q.Ticket(), &api.Reply{Status: api.Answer, Version: 1, InstantAgeMs: c.engineMs})
 		if got := d.Outcome(clock.Time(800*ms), q).InstantAgeMs; got != c.want {

@@ -30,7 +30,7 @@ func TestLagLeavesMoreTimeOnlyToACallerThatHasAnInterimRefusal(t *testing.T) {
 		host, now := &timedHost{stubHost: stub}, clock.Time(1)
 		d := New(host, share.NewLimiter(1, 64))
 		q := &Query{Request: api.Request{DeadlineMs: 200}, Sent: 1, Received: 1, Settled: func() {}, Interim: interim}
-		d.Admit(1, q, LineCost, 1)
+		d.Admit(1, q, 1)
 		for d.Begin(1, q, question); d.Unsettled() > 0; d.Look(now) {
 			now = host.wakeAt
 		}
@@ -53,7 +53,7 @@ func TestEngineThatGoesOnAfterAStallFirstSendsItsLatestRefusal(t *testing.T) {
 	q := &Query{Request: api.Request{DeadlineMs: 200}, Sent: 1, Received: 1, Settled: func() {}, Interim: func(r *api.Reply) {
 		highs, times = append(highs, int(r.High)), append(times, int(now.Sub(1).Round(ms)/ms))
 	}}
-	d.Admit(1, q, LineCost, 1)
+	d.Admit(1, q, 1)
 	for d.Begin(1, q, question); d.Unsettled() > 0; d.Look(now) {
 		now = host.wakeAt
 		d.Fallback(now, q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1, High: float64(20 - len(highs))})
@@ -70,7 +70,7 @@ func TestQueryThatSurelyWaitedMaySpeakOfThatTimeUnlessItsServerIsAlone(t *testin
 		host := &timedHost{stubHost: stub}
 		d := New(host, share.NewLimiter(1, 64))
 		q := &Query{Request: api.Request{DeadlineMs: 200, SpentMs: 5, AgeMs: 5}, Sent: 1, Received: 1, Older: 30*ms + ms/2}
-		d.Admit(1, q, LineCost, 1)
+		d.Admit(1, q, 1)
 		if d.Begin(1, q, question); host.ageMs != want {
 			t.Errorf("alone %v: the engine was given an age of %d ms", alone, host.ageMs)
 		}

@@ -64,7 +64,7 @@ func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 	settled := make(chan struct{})
 	q.gone, q.Settled = ctx.Done(), func() { close(settled) }
 	entered := make(chan struct{})
-	if !qs.enter(clock.Now(), q, desk.RequestCost, func() { close(entered) }) {
+	if !qs.enter(clock.Now(), q, func() { close(entered) }) {
 		<-entered
 	}
 	if err := qs.begin(q); err != nil {
@@ -82,11 +82,11 @@ func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 }
 
 // enter admits or sheds a request of its own, and reports whether it may begin at once. Otherwise it is as for Desk.Enter.
-func (qs *Queries) enter(now clock.Time, q *activeQuery, cost time.Duration, proceed func()) bool {
+func (qs *Queries) enter(now clock.Time, q *activeQuery, proceed func()) bool {
 	if q.New = !qs.Engine.Status().Catalog.Remembers(q.Request.Query, q.Request.SkipOutOfService); q.shed {
 		q.Queued = time.Duration(clock.Never)
 	}
-	return !qs.desk.Admit(now, &q.Query, cost, 1) || qs.desk.Enter(now, &q.Query, proceed)
+	return !qs.desk.Admit(now, &q.Query, 1) || qs.desk.Enter(now, &q.Query, proceed)
 }
 
 // begin either returns an error, or sees to it that q is settled.

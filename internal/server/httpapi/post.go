@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/share"
@@ -58,7 +57,7 @@ func (h *Handler) takePost(call *shortcut.Call) bool {
 func (p *quickPost) enter(now clock.Time) {
 	defer reportPanic()
 	p.Settled = func() { p.call.Later(p.settled) }
-	if p.h.Queries.enter(now, &p.activeQuery, desk.QuickRequestCost, func() { p.call.Later(func() { p.begin(clock.Now()) }) }) {
+	if p.h.Queries.enter(now, &p.activeQuery, func() { p.call.Later(func() { p.begin(clock.Now()) }) }) {
 		p.begin(now)
 	}
 }

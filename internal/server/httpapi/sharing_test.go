@@ -13,7 +13,7 @@ import (
 	"halden.example/bracket/internal/server/share"
 )
 
-// planningEngine takes 8 ms over each new selector, one at a time, and answers all else at once.
+// planningEngine takes 15 µs over each of a script's queries and 8 ms more over a new selector, one at a time. It answers all else at once.
 type planningEngine struct {
 	*stuckEngine
 	queries  *Queries
@@ -22,9 +22,11 @@ type planningEngine struct {
 
 func (e *planningEngine) Ask(ticket uint64, ask node.Ask) bool {
 	go func() {
-		if strings.Contains(ask.Request.Query, "!=") {
+		if ask.Request.Client == "script" && !ask.Request.Explain {
 			e.planning <- struct{}{}
-			time.Sleep(8 * ms)
+			if time.Sleep(15 * time.Microsecond); strings.Contains(ask.Request.Query, "!=") {
+				time.Sleep(8 * ms)
+			}
 			<-e.planning
 		}
 		e.queries.Reply(ticket, &api.Reply{Status: api.Answer})

@@ -5,7 +5,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/transport/tagged"
 )
@@ -38,7 +37,7 @@ func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed 
 	q := newQuery(who, s.conn, request, came.sent, came.read)
 	q.gone, q.revoked, q.Older = s.gone, s.revoked, came.older
 	q.Queued, q.New = came.queued, known == nil && !grounds.Catalog.Remembers(request.Query, request.SkipOutOfService)
-	if s.Queries.desk.Admit(now, &q.Query, desk.LineCost, 1) || q.New && s.examining.Allow(now, examineEvery, examineBurst) {
+	if s.Queries.desk.Admit(now, &q.Query, 1) || q.New && s.examining.Allow(now, examineEvery, examineBurst) {
 		if shed.count > 0 && now.Sub(shed.since) > shedWait {
 			s.oweShed(shed) // Beginning queries is slow just now, and those refusals must not wait for it.
 		}

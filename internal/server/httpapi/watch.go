@@ -45,7 +45,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 		return errDraining
 	}
 	open := each.Query
-	if !h.Queries.desk.Admit(clock.Now(), &open, 0, watchMemory) {
+	if !h.Queries.desk.Admit(clock.Now(), &open, watchMemory) {
 		return rpc.Unavailable("this server has no room for another watcher")
 	}
 	defer func() { h.Queries.desk.Finish(clock.Now(), &open) }()

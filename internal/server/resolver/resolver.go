@@ -38,6 +38,7 @@ type Resolver struct {
 	Limiter *share.Limiter
 	// searches has a channel for each that others may follow, which is closed at its end.
 	searches sync.Map
+	prices   prices
 }
 
 // New starts with an empty limiter.
@@ -53,6 +54,7 @@ var ErrBusy = errors.New("this server is too busy to look up a new selector with
 func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Caller, giveUp time.Time) (*query.Question, error) {
 	holding := share.Work{Caller: caller.Caller, Kind: share.Search}
 	var done func()
+	var timed stopwatch
 	defer func() {
 		if done != nil {
 			done()
@@ -70,14 +72,18 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 		}
 		return ErrBusy
 	}
-	// The cost is counted and not timed. A clock would charge a stall of the server to whoever it caught.
-	return catalog.CheckPausing(request, func(cost time.Duration) error {
+	// A pattern's cost is counted and not timed. A clock would blame a stall of the server on whoever it caught.
+	question, err := catalog.CheckPausing(request, func(cost time.Duration) error {
 		if caller.Shed {
 			return ErrBusy
 		}
 		// A pattern must have its own try, which alone can show that it is too slow.
-		if done == nil && !query.HasPattern(request.Query) {
-			done = r.follow(search{catalog, request.Query, request.SkipOutOfService}, caller.Gone, giveUp)
+		if !query.HasPattern(request.Query) {
+			if timed.stop(); done == nil {
+				done = r.follow(search{catalog, request.Query, request.SkipOutOfService}, caller.Gone, giveUp)
+			}
+			defer timed.start(cost)
+			cost = r.prices.of(cost)
 		}
 		if spent += cost; spent > grace && !time.Now().Before(giveUp) {
 			return outOfTime()
@@ -92,6 +98,10 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 		}
 		return nil
 	})
+	if timed.stop(); err == nil {
+		r.prices.learn(&timed)
+	}
+	return question, err
 }
 
 // await returns once the work is admitted, or cannot be.

@@ -19,6 +19,8 @@ const (
 	slowBreak = 100 * time.Millisecond
 	// Each time that is measured counts for one part in tookMemory of the mean.
 	tookMemory = 8
+	// The owners' shares are compared each balanceEvery. One that has too much aims at as little as leastAim of the target.
+	balanceEvery, leastAim = 100 * time.Millisecond, 0.5
 )
 
 // The first window lets a crowd through. A new question may cost a thousand times as much as a known one, whose queries share their rounds.
@@ -33,11 +35,13 @@ type windows struct{ first, least float64 }
 //
 // It has no price for work. Each query that leaves tells how long it took, whether in the scheduler, in the search for its sensors or in the engine's queue.
 // The owner's window moves towards the number that would have taken the query's target (Little's law). So it follows what the work really costs.
+// That alone would let the first of two floods keep all that it had, so owners who wait with known questions are also brought to shares by their weights.
+// New questions differ too much in cost for places to be a fair measure. The engine orders those by the time that their callers have used.
 //
 // The zero value is ready. It is not safe for concurrent use.
 type Gate struct {
 	entrances map[entranceKey]*entrance
-	sweepAt   clock.Time
+	balanceAt clock.Time
 }
 
 // Place is one query's at a Gate. Its caller fills in the exported fields.
@@ -68,7 +72,9 @@ type entranceKey struct {
 // entrance is one owner's, for one kind of query.
 type entrance struct {
 	windows
-	window         float64
+	window float64
+	// weight is its owner's, and aim the part of a query's target that it goes by.
+	weight, aim    float64
 	inside, queued int
 	parties        map[string]*party
 	// turns is the parties that have a queue, in their order.
@@ -136,6 +142,7 @@ func (g *Gate) Accepts(now clock.Time, p *Place, pressed bool) bool {
 // Enter lets a query in, or queues it. Leave must follow either.
 func (g *Gate) Enter(now clock.Time, p *Place) {
 	e := g.entrance(now, entranceKey{p.Owner, p.New})
+	e.weight = float64(p.weight())
 	if p.entrance, p.party = e, e.parties[p.Name]; p.party == nil {
 		p.party = &party{name: p.Name}
 		e.parties[p.Name] = p.party
@@ -151,14 +158,15 @@ func (g *Gate) Enter(now clock.Time, p *Place) {
 
 func (g *Gate) entrance(now clock.Time, key entranceKey) *entrance {
 	if g.entrances == nil {
-		g.entrances, g.sweepAt = map[entranceKey]*entrance{}, now
-	} else if now >= g.sweepAt {
-		g.sweepAt = now.Add(troubleLasts)
+		g.entrances, g.balanceAt = map[entranceKey]*entrance{}, now
+	} else if now >= g.balanceAt {
+		g.balanceAt = now.Add(balanceEvery)
+		g.balance(now)
 		maps.DeleteFunc(g.entrances, func(_ entranceKey, e *entrance) bool { return len(e.parties) == 0 && !lately(e.usedAt, now) })
 	}
 	e := g.entrances[key]
 	if e == nil {
-		e = &entrance{windows: knownWindows, parties: map[string]*party{}, slowSince: -clock.Never, slowAt: -clock.Never, shedAt: -clock.Never}
+		e = &entrance{windows: knownWindows, aim: 1, parties: map[string]*party{}, slowSince: -clock.Never, slowAt: -clock.Never, shedAt: -clock.Never}
 		if key.isNew {
 			e.windows = newWindows
 		}
@@ -166,6 +174,22 @@ func (g *Gate) entrance(now clock.Time, key entranceKey) *entrance {
 	}
 	e.usedAt = now
 	return e
+}
+
+func (g *Gate) balance(now clock.Time) {
+	// The sums are of whole numbers, so the order of the map cannot change them.
+	var places, weights float64
+	wants := func(key entranceKey, e *entrance) bool { return !key.isNew && (e.queued > 0 || lately(e.shedAt, now)) }
+	for key, e := range g.entrances {
+		if wants(key, e) {
+			places, weights = places+float64(e.inside), weights+e.weight
+		}
+	}
+	for key, e := range g.entrances {
+		if e.aim = 1; wants(key, e) && e.inside > 0 {
+			e.aim = min(max(places*e.weight/weights/float64(e.inside), leastAim), 1)
+		}
+	}
 }
 
 func (e *entrance) letIn(now clock.Time, p *Place) {
@@ -181,7 +205,7 @@ func (g *Gate) Done(now clock.Time, p *Place, at clock.Time, target time.Duratio
 	}
 	e, took := p.entrance, max(1, at.Sub(p.enteredAt))
 	e.took += (now.Sub(p.enteredAt) - e.took) / tookMemory
-	change := min(float64(target)/float64(took)-1, 1)
+	change := min(e.aim*float64(target)/float64(took)-1, 1)
 	switch {
 	case change < 0:
 		change *= e.blame(now, p)

@@ -18,7 +18,7 @@ type counter struct {
 	waiting     []clock.Due[*Place]
 	served      map[string]int
 	longest     time.Duration
-	turnedAway  []clock.Time
+	turnedAway  int
 }
 
 const (
@@ -26,13 +26,15 @@ const (
 	gatePatience = 500 * time.Millisecond
 )
 
-func (c *counter) ask(name string) {
-	p := &Place{Caller: Caller{Name: name}, New: true, Until: c.now.Add(gatePatience)}
+func (c *counter) ask(name string) { c.askAs(Caller{Name: name}, true) }
+
+func (c *counter) askAs(caller Caller, isNew bool) {
+	p := &Place{Caller: caller, New: isNew, Until: c.now.Add(gatePatience)}
 	p.Called = func() {
 		if p.Inside() {
 			c.inside = append(c.inside, p)
 		} else {
-			c.turnedAway = append(c.turnedAway, c.now)
+			c.turnedAway++
 		}
 	}
 	if !c.Accepts(c.now, p, true) {
@@ -129,5 +131,38 @@ func TestCrowdOfManyNamesIsLetInHoweverSlowlyItIsServed(t *testing.T) {
 	})
 	if len(c.served) != names || c.longest < 3*gateTarget {
 		t.Errorf("%d names were served, and the slowest query took %v", len(c.served), c.longest)
+	}
+}
+
+func TestOwnersWhoFloodWithKnownQuestionsComeToShareByTheirWeights(t *testing.T) {
+	for rank, want := range map[int]float64{-1: 0.5, 0: 1, 1: 2} {
+		c, callers := &counter{cost: 50 * time.Microsecond}, []Caller{{Owner: "first", Name: "first"}}
+		flood := func() {
+			for i := range 40 * len(callers) {
+				c.askAs(callers[i%len(callers)], false)
+			}
+		}
+		c.run(2*time.Second, flood)
+		callers = append(callers, Caller{Owner: "second", Name: "second", Rank: rank})
+		c.run(4*time.Second, flood)
+		c.run(time.Second, flood)
+		if got := float64(c.served["second"]) / float64(c.served["first"]); got < want*0.8 || got > want/0.8 || c.served["first"]+c.served["second"] < 19_000 {
+			t.Errorf("with the second at rank %d, they were served %v", rank, c.served)
+		}
+	}
+}
+
+func TestQueueThatHasBecomeTooLongShrinksBeforeItsPatienceEnds(t *testing.T) {
+	c := &counter{cost: 100 * time.Microsecond}
+	flood := func() {
+		for range 100 {
+			c.ask("script")
+		}
+	}
+	c.run(30*time.Millisecond, flood)
+	queued := c.entrances[entranceKey{isNew: true}].queued
+	c.cost = 10 * time.Millisecond
+	if c.run(gatePatience/2, flood); queued < 1000 || c.turnedAway < queued/2 {
+		t.Errorf("%d of %d were turned away", c.turnedAway, queued)
 	}
 }

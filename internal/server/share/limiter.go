@@ -1,6 +1,9 @@
 // Package share divides a server's time and memory fairly between its callers, with no settings.
 //
-// All work is charged to its caller as a debt. The server's capacity pays debts off: equally between the owners
+// The Gate admits queries by the time that they are measured to take. The Limiter bounds memory, and paces the work that would hold a core
+// for long before it could be measured: long replies, large tables and searches for sensors.
+//
+// That work is charged to its caller as a debt. The server's capacity pays debts off: equally between the owners
 // that have any, by their weights, and within an owner equally between names. This is generalized processor
 // sharing (Parekh and Gallager, 1993), kept only as accounts. Work may start when that ideal server would be
 // about to start it. So a caller that uses less than its share never waits, one that uses more is paced, and
@@ -34,6 +37,8 @@ type Caller struct {
 	// Name is the caller's own choice, or else its connection's.
 	Name string
 }
+
+func (c *Caller) weight() int { return 1 << (c.Rank + 1) }
 
 // Kind is a sort of work. Each has its own account under a name, so that it does not delay even that caller's other work.
 type Kind int
@@ -148,7 +153,7 @@ func (l *Limiter) Held() int {
 }
 
 func (l *Limiter) account(w *Work) *node {
-	return child(child(&l.root, ownerKey{w.Owner, w.Rank}, 1<<(w.Rank+1)), accountKey{w.Name, w.Kind}, 1)
+	return child(child(&l.root, ownerKey{w.Owner, w.Rank}, w.weight()), accountKey{w.Name, w.Kind}, 1)
 }
 
 // room is the most that one of an owner's names may hold. It shrinks with what is free, so there is

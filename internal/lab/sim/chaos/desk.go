@@ -62,7 +62,7 @@ func (l *life) admit(c *call, q *desk.Query, replied func(*api.Reply)) {
 		q.Queued = now.Sub(q.Received)
 	}
 	begin := func() { l.begin(c, q, replied) }
-	admitted := l.desk.Admit(now, q, desk.LineCost, 1)
+	admitted := l.desk.Admit(now, q, 1)
 	if admitted || q.New {
 		l.cpu.spend(perRequest)
 	}
