@@ -30,9 +30,9 @@ func (e *engine) queue(ticket uint64, ask node.Ask, catalog *query.Catalog, queu
 	}
 	select {
 	case e.asks <- func(n *node.Node, now clock.Time) {
-		ask.Waited = now.Sub(queued)
-		ask.Left -= ask.Waited
-		e.askWait.Store(int64(ask.Waited))
+		waited := now.Sub(queued)
+		ask.Waited, ask.Left = ask.Waited+waited, ask.Left-waited
+		e.askWait.Store(int64(waited))
 		n.Ask(now, ticket, ask)
 	}:
 		return true

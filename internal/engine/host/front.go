@@ -135,6 +135,7 @@ func newQuery(now clock.Time, site *siteState, ticket uint64, ask node.Ask) *spa
 		Ticket: ticket, Request: ask.Request, Caller: deal.Caller{Client: ask.Client, Name: ask.Request.Client, Priority: ask.Priority, Budget: ask.Budget},
 		Arrived: now, Deadline: waiting.In(now, ask.Left, ask.Overtime), Met: site.Vantage, Floor: clock.Never,
 	}
+	q.Request.AgeMs += int(ask.Waited.Milliseconds())
 	if id := ask.Request.SampledAfter; id != "" {
 		q.Floor = min(now, site.MadeAt(id))
 	}

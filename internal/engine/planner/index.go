@@ -58,11 +58,18 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 		lowerCut = evidence.CutAt(q.Under.Cut())
 	}
 	total, sampledAt, soonestMs := 0, clock.Never, outlook.VouchDeadline(r.instant.At).Milliseconds()
+	// The keys from markedFrom up to markedTo have been compared with the cut. A pause could change them, so it comes only before the next such run.
+	var marks evidence.Marks
+	markedFrom, markedTo, spent, end := 0, 0, 0, 0
 	for i := range parts {
-		rd.spend(1)
-		p := &parts[i]
-		own, first := keys[:p.size], len(g.members)-len(keys)
-		keys = keys[p.size:]
+		p, first := &parts[i], end
+		if end += int(p.size); end > markedTo {
+			rd.spend(i - spent)
+			if markedFrom, markedTo, spent = first, min(first+max(min(rd.pieceSize, evidence.MostMarks), int(p.size)), len(keys)), i; ownCuts == nil {
+				marks.Mark(cut, keys[markedFrom:markedTo])
+			}
+		}
+		own := keys[first:end]
 		if deadlineMs := int64(p.deadlineMs); !p.holds(r) || p.revision != rd.store.Revision(p.station) ||
 			deadlineMs > soonestMs && deadlineMs > outlook.VouchDeadline(p.takenAt).Milliseconds() {
 			unread = append(unread, int32(i))
@@ -70,7 +77,7 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 		}
 		var surely, maybe int
 		if ownCuts == nil {
-			surely, maybe = cut.Above(own)
+			surely, maybe = marks.Above(uint(first-markedFrom), uint(p.size))
 		} else {
 			surely, maybe = ownCuts.count(g.members[first:], own)
 		}
@@ -95,6 +102,7 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 		}
 	}
 	g.exact.AddSettled(r.lane.Arithmetic, counted(total, total), 0, sampledAt)
+	rd.spend(len(parts) - spent)
 	return unread
 }
 

@@ -40,7 +40,7 @@ func (d *Desk) Enter(now clock.Time, q *Query, proceed func()) bool {
 	}
 	d.lastTicket++
 	ticket := d.lastTicket
-	d.unsettled[ticket], q.stage = q, awaitsPlace
+	d.unsettled[ticket], q.stage, q.waited = q, awaitsPlace, true
 	q.place.Called = func() {
 		if delete(d.unsettled, ticket); !q.place.Inside() {
 			d.limiter.Release(&q.work)

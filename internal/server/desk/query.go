@@ -62,6 +62,8 @@ type Query struct {
 	stage    stage
 	// covered says that its caller gets an interim refusal, so that a lag cannot make it late.
 	covered bool
+	// waited says that it had to, outside the gate.
+	waited bool
 	// interimAt is Never until that has been sent. The engine may go on for later after the usual time to give up.
 	interimAt clock.Time
 	later     time.Duration
@@ -124,6 +126,9 @@ func (q *Query) TooLateToEncode(now clock.Time) bool { return q.Due().Sub(now) <
 // so it gets a little, and only where the servers stand apart, and the evidence takes longer to come.
 func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 	ask := node.Ask{Request: q.Request, Left: q.FirstSent().Add(q.times.Engine - sooner).Sub(now), Client: q.Owner, Priority: q.Rank, Budget: q.Budget}
+	if q.waited { // The evidence about its instant has come meanwhile, which makes its round cheaper.
+		ask.Waited = now.Sub(q.Received)
+	}
 	if ask.Request.AgeMs = q.ageMs(); q.Interim != nil {
 		ask.Left, ask.Overtime = timetable.BeginInOvertime(ask.Left, q.times.Overtime()+q.later)
 	} else if apart {

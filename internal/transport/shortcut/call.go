@@ -139,8 +139,8 @@ func (c *Call) advance() {
 	if c.state != idle || !c.stirred && !c.unwatched {
 		return
 	}
-	now, begun := clock.Now(), len(c.pending) > 0
-	data := c.read()
+	begun := len(c.pending) > 0
+	data, now := c.read(), clock.Now() // A reply may speak of that time, so the request must have been sent by then.
 	if !begun && len(data) > 0 {
 		c.since = now
 	}
