@@ -104,6 +104,8 @@ type Planner struct {
 	sparedCheck bool
 	// steadyHidden is what both of the last two checks found. A link that has slowed looks like a loss each time.
 	steadyHidden time.Duration
+	// peakHidden is about the most that any has found lately.
+	peakHidden time.Duration
 	// inTouch says that a majority of the servers has answered lately. cutOff is set sooner, while it may yet be a brief stall.
 	inTouch, cutOff bool
 	// apart says that the servers are far from each other.

@@ -106,12 +106,14 @@ func (r *round) outlook() prospect.Round {
 }
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Time, doubt time.Duration) {
-	instant := evidence.Instant{At: at, Hidden: p.likelyHidden() + doubt}
+	instant := evidence.Instant{At: at, Hidden: p.hiddenFor(l) + doubt}
 	r := &round{lane: l, doubt: doubt, instant: instant, nextInstant: instant.At, clockLosses: p.store.ClockLosses, refutations: p.store.Refutations, waiters: waiters, groups: make([]group, len(l.layouts))}
 	if r.dealt = waiters[0].dealt; r.dealt != nil {
 		r.dealt.round = r
 	}
-	p.awaitCheck(r, at.Add(doubt))
+	if p.awaitCheck(r, at.Add(doubt)); p.checkHasCome(r) { // Its queries have waited, and need not be read twice.
+		p.allowForCheck(r)
+	}
 	if l.rounds++; p.Witness != nil {
 		r.witness = p.Witness(p.store)
 	}

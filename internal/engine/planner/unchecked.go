@@ -6,15 +6,20 @@ import (
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 )
 
 // A lone server's barrier does not check its clock. The field does that while the round is at work,
 // and until then no reply may rest on the evidence.
 
+// The most that a check has found counts as mostPeak at most, and fades by one part in peakMemory with each later one.
+const mostPeak, peakMemory = 10 * time.Millisecond, 64
+
 // SetClockChecked says by when any loss of time has been allowed for. Among other servers, that is never before the last barrier.
 func (p *Planner) SetClockChecked(checked evidence.Instant) {
 	if checked.At != p.checked.At {
 		p.steadyHidden = p.checked.Hidden
+		p.peakHidden = max(min(checked.Hidden, mostPeak), p.peakHidden-p.peakHidden/peakMemory)
 	}
 	p.checked, p.steadyHidden = checked, min(checked.Hidden, p.steadyHidden)
 }
@@ -33,6 +38,14 @@ func (p *Planner) likelyHidden() time.Duration {
 		return p.confirmed.Hidden
 	}
 	return max(p.steadyHidden, min(2*p.checked.Hidden-p.steadyHidden+time.Millisecond, evidence.Slack))
+}
+
+// hiddenFor allows more for a large count. A busy server's checks vary, and one that was guessed too low would have hundreds of those read again.
+func (p *Planner) hiddenFor(l *lane) time.Duration {
+	if p.checked.At < p.confirmed.At && l.Question.Aggregate == query.Count && p.isLarge(l) {
+		return max(p.likelyHidden(), p.peakHidden+time.Millisecond)
+	}
+	return p.likelyHidden()
 }
 
 // awaitCheck holds back a round's replies until the clock has been checked after a time, and after its queries came.
@@ -93,14 +106,20 @@ func (p *Planner) mixesClocks(r *round) bool {
 
 func (p *Planner) checkHasCome(r *round) bool { return r.unchecked && p.checked.At >= r.checkFrom }
 
+// allowForCheck needs the round's check to have come. It reports whether that found more than the round had allowed for.
+func (p *Planner) allowForCheck(r *round) (more bool) {
+	allowed := r.instant.Hidden
+	r.unchecked, r.instant.Hidden = false, max(allowed, p.checked.Hidden+r.doubt)
+	return r.instant.Hidden > allowed
+}
+
 // takeCheck reports whether a round's check has just come.
 func (p *Planner) takeCheck(now clock.Time, r *round) bool {
 	if !p.checkHasCome(r) {
 		p.askCheck(now, r)
 		return false
 	}
-	if r.unchecked = false; p.checked.Hidden+r.doubt > r.instant.Hidden || p.store.WidenedAt != r.widenedAt {
-		r.instant.Hidden = max(r.instant.Hidden, p.checked.Hidden+r.doubt)
+	if p.allowForCheck(r) || p.store.WidenedAt != r.widenedAt {
 		for i := range r.groups {
 			r.groups[i].planned = 0
 			p.reader.readAll(now, r, &r.groups[i])
