@@ -119,7 +119,7 @@ func (rd *reader) draw(r *round, g *group, index int32) {
 	part, p := &g.parts[index], &g.memory.index.parts[index]
 	summary := &rd.sampleGroups[part.sampleGroup]
 	// A round that is read again must not take the index back from a later sample, which the next count needs.
-	if !rd.isCurrent(summary, r, part) || p.revision == summary.revision && summary.until <= p.from && p.from < p.until {
+	if !rd.isCurrent(summary, r, part) || r.needsNoted && p.revision == summary.revision && summary.until <= p.from && p.from < p.until {
 		return
 	}
 	members, need := g.members[part.first:part.end], rd.needs[part.sampleGroup]

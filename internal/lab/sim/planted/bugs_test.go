@@ -233,7 +233,7 @@ var bugs = []bug{
 		[]edit{
 			{"engine/planner/lane.go", "case w.notBefore <= p.confirmed.At:", "case w.notBefore <= now:"},
 			{"engine/planner/lane.go", "joins := w.notBefore <= p.confirmed.At", "joins := w.notBefore <= now"},
-			{"engine/planner/round.go", "instant := evidence.Instant{At: at, Hidden: p.likelyHidden() + doubt}", "instant := evidence.Instant{At: now}"},
+			{"engine/planner/round.go", "instant := evidence.Instant{At: at, Hidden: p.hiddenFor(l) + doubt}", "instant := evidence.Instant{At: now}"},
 			{"engine/planner/round.go", "\tif changed || now >= r.replyBy || r.mustLeaveStill(now) {", `
 				if r.instant.At > p.confirmed.At {
 					p.Out.Confirm()
