@@ -206,7 +206,7 @@ func (rd *reader) readFully(now clock.Time, r *round, g *group, part int32) {
 	}
 	var t partTally
 	switch a := r.lane.Arithmetic; {
-	case !rd.tallyPart(now, r, g, part, &t):
+	case !rd.tallyShared(now, r, g, part, &t):
 		a.Add(&g.exact, &t.Tally)
 	case t.Waiting():
 		g.open = append(g.open, t)

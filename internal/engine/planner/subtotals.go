@@ -13,6 +13,7 @@ import (
 // subtotals is kept only while large sums that have no memory of their own follow each other closely.
 type subtotals struct {
 	bySampleGroup []subtotal
+	awaited       []*awaitedPart
 	wanted        clock.Time
 }
 
@@ -45,7 +46,7 @@ func (rd *reader) subtotalsFor(now clock.Time, r *round, g *group) []subtotal {
 		return nil
 	}
 	if s.bySampleGroup == nil {
-		s.bySampleGroup = make([]subtotal, len(rd.sampleGroups))
+		s.bySampleGroup, s.awaited = make([]subtotal, len(rd.sampleGroups)), make([]*awaitedPart, len(rd.sampleGroups))
 	}
 	return s.bySampleGroup
 }

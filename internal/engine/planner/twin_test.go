@@ -319,4 +319,7 @@ func TestSumsThatShareSubtotalsAgreeWithTheSlowTwin(t *testing.T) {
 	if !slices.ContainsFunc(p.reader.subtotals.bySampleGroup, func(s subtotal) bool { return s.of.members != 0 }) {
 		t.Error("no subtotal was kept")
 	}
+	if !slices.ContainsFunc(p.reader.subtotals.awaited, func(a *awaitedPart) bool { return a != nil && a.Coming > 0 }) {
+		t.Error("no tally of an awaited part was kept")
+	}
 }
