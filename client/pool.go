@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 )
 
@@ -13,6 +14,7 @@ type pool struct {
 	servers []*server
 	turn    atomic.Uint32
 	races   listeners
+	ranking sync.Mutex
 	// interims says that its servers send interim refusals.
 	interims bool
 	outage
@@ -50,7 +52,7 @@ func (s *server) rank(query string) uint64 {
 	if s.near {
 		rank |= 1 << 63
 	}
-	if !s.stutters() {
+	if !s.avoided.Load() {
 		rank |= 1 << 62
 	}
 	return rank

@@ -54,6 +54,8 @@ type race struct {
 	tried    func(server int)      // nil unless WithTries gave one
 
 	askedAnother, askedReady, hastened bool
+	// lastTry is how long before the deadline a third server is asked, if neither of the two has sent anything.
+	lastTry time.Duration
 }
 
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
@@ -92,7 +94,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		if overdue == 0 {
 			stalls.nextLook = 0
 		}
-		closing.Reset(time.Until(r.deadline) - max(margin, overdue, stalls.nextLook))
+		closing.Reset(time.Until(r.deadline) - max(margin, overdue, stalls.nextLook, r.lastTry))
 		select {
 		case o := <-r.outcomes:
 			if r.settles(o) {
@@ -101,6 +103,8 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		case <-changed.signal:
 		case <-closing.C:
 			switch hasInterim := r.interim.Load() != nil; {
+			case r.lastTry > margin:
+				r.askThird()
 			case stalls.nextLook > margin && stalls.nextLook >= overdue:
 				if stalls.look(r.readyHolder(), time.Until(r.deadline)) && r.another() >= 0 {
 					r.askAnother()
@@ -178,6 +182,18 @@ func (r *race) askAnother() {
 	r.askedAnother = true
 	if another := r.another(); another >= 0 && len(r.outcomes) == 0 {
 		r.send(another)
+		if r.pool.interims && !r.request.Explain && !r.request.List {
+			r.lastTry = time.Until(r.deadline) - quietSpell - r.pool.servers[another].trips.roundTrip()
+		}
+	}
+}
+
+// askThird covers two servers that stall together. A timer that fires late means that this process may not have read what they sent.
+func (r *race) askThird() {
+	prompt := r.lastTry-time.Until(r.deadline) < quietSpell/4
+	r.lastTry = 0
+	if third := r.another(); prompt && third >= 0 && r.best == nil && r.interim.Load() == nil && len(r.outcomes) == 0 {
+		r.send(third)
 	}
 }
 
@@ -193,11 +209,18 @@ func (r *race) another() (choice int) {
 	return choice
 }
 
+func (s *server) betterHome(than *server) bool {
+	if s.near != than.near {
+		return s.near
+	}
+	return s.steadier(than)
+}
+
 func (s *server) betterSpare(than *server) bool {
 	if s.far != than.far {
 		return s.far
 	}
-	return than.stutters() && !s.stutters()
+	return s.steadier(than)
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.
@@ -228,15 +251,15 @@ func (r *race) advance() health {
 		i := (r.first + offset) % len(r.standing)
 		s := r.pool.servers[i]
 		h := s.health()
-		// Only a health check will tell when a server is ready again. And a far one must be connected and timed before it is needed.
-		if h != ready || s.far && s.trips.roundTrip() == 0 {
+		// Only a health check will tell when a server is ready or steady again. And a far one must be connected and timed before it is needed.
+		if h != ready || s.stutters.Load() || s.far && s.trips.roundTrip() == 0 {
 			s.wake.raise()
 		}
 		// One refusal is enough, so only a query that has none goes to a server that is not ready.
 		willing := r.standing[i] == untried && r.best == nil || h == ready && (!refusedForLoad || s.hasRoom() && r.standing[i] != overloaded)
 		if r.standing[i] == running {
 			holder = min(holder, h)
-		} else if willing && (h < choiceHealth || h == choiceHealth && choice >= 0 && s.near && !r.pool.servers[choice].near) {
+		} else if willing && (h < choiceHealth || h == choiceHealth && choice >= 0 && s.betterHome(r.pool.servers[choice])) {
 			choice, choiceHealth = i, h
 		}
 	}

@@ -66,7 +66,9 @@ type server struct {
 	// unchecked says that a proxy does not pass health checks on, so only a query can show that the server is well.
 	unchecked atomic.Bool
 	trips     trips
-	stutter   stutter
+	lag       lag
+	// One that stutters is the last to be asked as a spare. The worst of those are also avoided as homes.
+	stutters, avoided atomic.Bool
 
 	checkTime, timeout time.Duration // Only the monitor uses these. checkTime is smoothed.
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"halden.example/bracket/api"
 )
 
 // inUse gives five servers three seconds of health checks, and returns those that are then a question's home, and those that are a spare.
@@ -45,30 +47,54 @@ func TestServerThatStuttersIsAvoidedUntilItIsSteady(t *testing.T) {
 		}
 		return 0
 	}
+	// Every host takes some time, and the worst two are avoided whichever began first.
+	graded := func(server, check int) time.Duration {
+		return time.Duration(check%2*[]int{12, 2, 2, 30 * min(1, check/10), 16}[server]) * time.Millisecond
+	}
 	all := []int{0, 1, 2, 3, 4}
 	for name, c := range map[string]struct {
-		lag  func(int, int) time.Duration
-		want []int
+		lag          func(int, int) time.Duration
+		want, spares []int
 	}{
-		"far but steady": {uneven(), all},
-		"one pause":      {onePause, all},
-		"one stutters":   {uneven(3), []int{0, 1, 2, 4}},
-		"two stutter":    {uneven(0, 3), []int{1, 2, 4}},
-		"all seem to":    {func(_, check int) time.Duration { return time.Duration(check%3) * 9 * time.Millisecond }, all},
+		"far but steady": {uneven(), all, all},
+		"one pause":      {onePause, all, all},
+		"one stutters":   {uneven(3), []int{0, 1, 2, 4}, []int{0, 1, 2, 4}},
+		"two stutter":    {uneven(0, 3), []int{1, 2, 4}, []int{1, 2, 4}},
+		"three stutter":  {graded, []int{0, 1, 2}, []int{1, 2}},
+		"all seem to":    {func(_, check int) time.Duration { return time.Duration(check%3) * 9 * time.Millisecond }, all, all},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := newPool([]string{"a", "b", "c", "d", "e"}, func(*server) carrier { return nil })
-			if homes, spares := inUse(p, c.lag); !slices.Equal(homes, c.want) || !slices.Equal(spares, c.want) {
-				t.Errorf("%s: the homes are %v and the spares %v, want %v", name, homes, spares, c.want)
+			if homes, spares := inUse(p, c.lag); !slices.Equal(homes, c.want) || !slices.Equal(spares, c.spares) {
+				t.Errorf("%s: the homes are %v and the spares %v, want %v and %v", name, homes, spares, c.want, c.spares)
 			}
 			if homes, _ := inUse(p, uneven(1, 2)); len(homes) < 3 {
 				t.Errorf("%s: when two more stutter, only %v are in use", name, homes)
 			}
-			inUse(p, uneven())
-			inUse(p, uneven())
+			for range 3 {
+				inUse(p, uneven())
+			}
 			if homes, _ := inUse(p, uneven()); !slices.Equal(homes, all) {
 				t.Errorf("%s: once all are steady, only %v are in use", name, homes)
 			}
 		})
 	}
+}
+
+// muteCarrier is a server that has stalled.
+type muteCarrier struct{ cannedCarrier }
+
+func (muteCarrier) ask([]byte, time.Time, func([]byte, error)) {}
+
+func TestThirdServerIsAskedIfTwoStallTogether(t *testing.T) {
+	p := newPool([]string{"a", "b", "c"}, func(*server) carrier { return muteCarrier{} })
+	p.interims = true
+	synctest.Test(t, func(t *testing.T) {
+		r := newRace(p, aQuestion, time.Now().Add(200*time.Millisecond))
+		r.spare = r.first
+		p.servers[(r.first+2)%3].carrier = cannedCarrier(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`)
+		if reply, err := r.run(t.Context()); err != nil || reply == nil || reply.Reason != api.Overloaded {
+			t.Errorf("got %+v, %v", reply, err)
+		}
+	})
 }
