@@ -77,13 +77,21 @@ func (c crowdedField) answersAround(t *testing.T, seconds int, event func(scene)
 }
 
 // recoversFrom checks the rule: a site has the time to carry one report of each sensor, and 5 s more.
+// Most answers must be back from 10 s on, whatever the rule allows.
 func (c crowdedField) recoversFrom(t *testing.T, event func(scene)) {
 	t.Parallel()
 	const watchFor = 12
 	by := 5 + int(crowdedStations*crowdedEach*c.perReport/time.Second)
-	if before, after := c.answersAround(t, by+watchFor, event); before < 0.8 || slices.Min(after[by:]) < 0.9 {
+	if before, after := c.answersAround(t, by+watchFor, event); before < 0.9 || slices.Min(after[by:]) < 0.9 || meanOf(after[10:15]) < 0.8 {
 		t.Errorf("it answered %.2f before, and then %.2f", before, after)
 	}
+}
+
+func meanOf(shares []float64) (mean float64) {
+	for _, share := range shares {
+		mean += share / float64(len(shares))
+	}
+	return mean
 }
 
 func restartTheField(s scene) {
@@ -127,11 +135,7 @@ func TestDividingANearlyFullSiteCostsFewAnswers(t *testing.T) {
 	t.Parallel()
 	before, after := crowdedField{perReport: 4 * time.Millisecond, calm: 5}.answersAround(t, 25, divideInFour)
 	for window := range slices.Chunk(after, 5) {
-		mean := 0.0
-		for _, share := range window {
-			mean += share / 5
-		}
-		if min(before, mean) < 0.8 {
+		if min(before, meanOf(window)) < 0.8 {
 			t.Fatalf("it answered %.2f before, and then %.2f", before, after)
 		}
 	}

@@ -36,7 +36,7 @@ const (
 	// Seconds count from the first query. The link's use is measured from measureFrom, and it is narrowed at narrowFrom.
 	measureFrom, narrowFrom, jamFrom = 19, 22, 26
 	// A site has recoverSeconds after a jam's end, and is watched for watchSeconds more.
-	recoverSeconds, watchSeconds = 5, 8
+	recoverSeconds, watchSeconds = 5, 20
 	// A run is given up once a second's station cost is stormCost times the usual, since playing it out takes many minutes.
 	stormCost   = 100
 	heavyCaller = "report"
@@ -149,7 +149,8 @@ func (j jam) ends(sensors int, kbitPerSecond float64) int {
 }
 
 func (j jam) play(t *testing.T) aftermath {
-	w := testtool.MustGet(workload.Generate("utility", j.seed, workload.Options{Scale: j.scale, Duration: 90 * time.Second, QPS: usualRate}))
+	length := time.Duration(max(90, jamFrom+j.seconds+2*recoverSeconds+watchSeconds)) * time.Second
+	w := testtool.MustGet(workload.Generate("utility", j.seed, workload.Options{Scale: j.scale, Duration: length, QPS: usualRate}))
 	truth, queries := testtool.MustGet(w.Truth(nil)), testtool.MustGet(w.Queries())
 	site := chaos.Site{
 		Seed: j.seed, Servers: j.servers, Processes: j.processes, Inventory: w.Inventory, Readings: truth, Truth: truth, Start: -headStart, Quick: true, Unacknowledged: true,
