@@ -67,3 +67,8 @@ What stops it, in order of size:
 - **Stolen time.** Three servers and four field hosts lost about a fifth or more of theirs. The judge takes a simulated sensor to be prompt even while its host is frozen.
 - **The cold start,** which refused about 12% of queries for 20 s.
 - **CPU.** The profile is flat. Taking frames is 17% of it, system calls 9%, decoding 7% and reading the parts of queries 7%.
+
+## Is five million valid on machines that are left alone?
+
+Each failure so far had a machine that was losing a third of its time or more. Such machines mostly stay so from one run to the next, and about half are steady.
+So the next loan has 20 large machines and 20 small ones. A trial of 30 s chooses the steadiest three as senders, the next nine as servers, and 14 field hosts. That shows what Bracket itself lacks, if anything.
