@@ -50,7 +50,7 @@ These are the seeds 9000 to 9047. Their links have room for 1.2 to 1.8 times the
 | a restart, beyond the time to read each sensor | 12 | 20%, 22% | 6, 3 | 3.2, 1.9 |
 
 The real case held three times in three with each deadline of 200 ms, 500 ms, 1 s and 2 s. Others got 81 to 90% of their answers during the burst, or 98% with 2 s, and all of them from 5 s after it.
-A real divided site of 10,000 sensors on that link answered 95% again 12 and 13 s after a restart of its field, where it had taken 18 and 21 s.
+A real divided site of 10,000 sensors on that link answered 95% again 12, 13 and 15 s after a restart of its field, where it had taken 18 and 21 s. Undivided, it took 8 s.
 
 Replays of ten small sites and of full-size `trip` cost the same as before to within 1.5%, and refused as many. Small `day` and `tail` did not change at all.
 
@@ -67,6 +67,7 @@ Replays of ten small sites and of full-size `trip` cost the same as before to wi
 
 - A burst's first wave still costs others most of their answers for one or two seconds. If only some processes are behind the narrow link, the others open the window for them, and one seed took 4 s to recover.
 - A link that has never been full before gets the whole first wave of a restart. The divided scene then takes 13 to 16 s, where the rule allows 13.
-- The real restart above also misses the rule, if the link's whole width is counted for reading the sensors, which gives 9 s. Vouches need over half of it.
+- The real restart above also misses the rule, if the link's whole width is counted for reading the sensors, which gives 9 s.
+  The link stayed full with only 800 probes a second. Vouches need over half of it, and we suspect that with a short queue each reply takes a packet of its own. A gap between messages is the next thing to try.
 - A squeezed link still costs about 1.6 times the usual station cost, in pings and requests for vouches. Stations go on vouching into the queue.
   A real divided site took 4 and 6 s to recover from 12 s at 40 kbit/s. A station that waited for its acknowledgements would bound that, but must tell a queue from a cut, and from a link that is only slow.
