@@ -35,3 +35,38 @@ A host's thefts came in spells of 15 to 60 s, and most of the eight large machin
 - [The client now avoids a server that stutters](../callers/servers-that-stutter.md).
 - After each restart, a server closed every field link with "may not speak for station", because it had not yet caught up on the assignments. It now ignores those frames and keeps the link.
 - The run has one sender and not two, which is the steadiest of six machines in a trial of half a minute. A sender that is frozen cannot be answered on time by anything.
+
+## 1,000 machines could not be had
+
+We asked twice, 17 minutes apart, and were told that no cluster of over 500 was available. So both runs had 500: five servers, one sender, and 494 field hosts with two field processes each. 25 field hosts were parted, for about 30 s.
+They shared one start, and used 275 core-hours in all. The second had a changed client, whose cure we had first shown on one machine.
+
+**Neither was valid.** No reply was wrong, stale, backwards or dropped. The cold start, the slow sensors, the parting and the loss of one server broke no promise in either, so the cause of the earlier failures on 1,000 did not recur.
+
+| | 40935065, seed 9006 | 03a1da3a, seed 9007 |
+| --- | --- | --- |
+| late, of about 1,079,500 | 1 | 6 |
+| bad refusals; the one class that failed | 339; 98.93% | 314; 98.87% |
+| answered after the warm-up | 93.5% | 91.1% |
+| p99 | 438 ms | 650 ms |
+| field cost a second; kB/s | 10,083; 356 | 9,769; 353 |
+| extra refusals at one server's loss | 0 | 1 |
+| refusals at the blackout lasted | 5.7 s | 14.2 s |
+| time stolen from the five servers, after the blackout | 8 to 50% | 3 to 53% |
+| time stolen from the sender | 1.4% | 4.3% |
+
+**The first run failed in seconds 325 and 326,** when three of the five servers were being robbed at once. The late query's home stalled for 76 ms, and the client then asked the worst server of all. [That is cured](../callers/servers-that-stutter.md#the-median-was-the-wrong-yardstick).
+
+**The second had no such reply.** Its six late queries fell in two moments at which the sender's own machine was frozen for 70 to 90 ms of their last 110.
+An interim refusal leaves at 135 ms of 200, so it had not yet been read.
+Its class failed from 250 to 253 s, just after the blackout, with about 70 `overloaded` refusals. The leader was then losing two thirds of its time. We did not trace why that reached callers who should have been avoiding it.
+That blackout also lasted longer: the servers waited 4 s after the last of them had started before they chose a leader. We did not trace that either.
+
+## What to try next
+
+- Send the interim refusal at 85 ms of 200, as a starved server already does. All six late queries would then have had it before the freeze. About a quarter of such queries would get one, so measure the cost on `day`, `trip` and a million first.
+- Find how a robbed leader causes `overloaded` refusals just after a blackout. The client's ranking may still hold the lags of the rush, and stations may stay on that server.
+
+Only a traced and cured cause earns another start.
+
+**Wrong guesses.** We expected the number of machines to be the difficulty, and it caused nothing. What failed every run was a host that took time from a server or the sender, which 20 machines show as well as 500.
