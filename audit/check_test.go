@@ -84,6 +84,7 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 	const (
 		groups   = `"low":10,"high":20,"groups":[{"value":"one","status":"answer","sensors":1,"low":20,"high":20},{"value":"two","status":"answer","sensors":1,"low":20,"high":20}]`
 		byGroups = `{"query":"sum(load) by (station)","accuracy":5,"deadline_ms":2000}`
+		aged     = `{"query":"sum(load)","accuracy":5,"deadline_ms":200,"max_age_ms":1000}`
 		decision = `{"query":"sum(load) > 34","deadline_ms":200}`
 		refusal  = `"status":"refusal","reason":"unreachable","blockers":["b"],`
 		widest   = `"low":-1.7976931348623157e308,"high":1.7976931348623157e308`
@@ -99,6 +100,8 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		{"unbounded from the evidence", malformed, 3000, 3010, sumOfLoad, `"status":"refusal","reason":"no_quorum","version":0,` + widest, "no_quorum", "too_slow", ""},
 		{"misses the truth", wrong, 3000, 3010, sumOfLoad, `"low":34,"high":36`, "34", "35.001", ""},
 		{"true only before the window", wrong, 1102, 1110, sumOfLoad, `"low":40,"high":40`, "40", "30", ""},
+		{"true only before its age", wrong, 2200, 2210, aged, `"low":40,"high":40,"instant_age_ms":1500`, "40", "30", ""},
+		{"an instant that is older than it says", wrong, 2200, 2210, aged, `"low":40,"high":40,"instant_age_ms":700`, "700", "500", ""},
 		{"sensors of different instants", wrong, 1000, 1700, sumOfLoad, `"low":30,"high":30`, "30", "25", ""},
 		{"groups of different instants", wrong, 1000, 1700, byGroups, strings.Replace(groups, `"low":20,"high":20}]`, `"low":15,"high":15}]`, 1), `"low":20,"high":20},`, `"low":10,"high":10},`, ""},
 		{"a false explanation", wrong, 3000, 3010, explained, `"low":34,"high":36,` + explains, `"low":14`, `"low":15.5`, ""},

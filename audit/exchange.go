@@ -19,6 +19,7 @@ type request struct {
 
 	SkipOutOfService bool   `json:"skip_out_of_service,omitempty"`
 	SampledAfter     string `json:"sampled_after,omitempty"`
+	MaxAgeMs         int64  `json:"max_age_ms,omitempty"`
 }
 
 // allowedWidth is the widest that an answer v may be.
@@ -81,6 +82,8 @@ type reply struct {
 	Certain    []string      `json:"certain"`
 	Possible   []string      `json:"possible"`
 	Explain    []explanation `json:"explain"`
+
+	InstantAgeMs int64 `json:"instant_age_ms"`
 }
 
 // unbounded is true for the refusals of a server that cannot confirm its inventory.
@@ -102,6 +105,11 @@ type exchange struct {
 	sender   int
 	question *question
 	reply    *reply // nil after a failure
+}
+
+// opens is the earliest instant that the reply may speak of. It left no sooner than the query did.
+func (e *exchange) opens() float64 {
+	return e.Sent - float64(min(e.Request.MaxAgeMs, e.reply.InstantAgeMs))
 }
 
 func (e *exchange) due() float64 { return e.Sent + float64(e.Request.DeadlineMs) }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -25,7 +26,7 @@ type window struct {
 }
 
 func (a *audit) windowOf(e *exchange) *window {
-	from := int64(max(0, e.Sent-a.clockError))
+	from := int64(max(0, e.opens()-a.clockError))
 	return &window{exchange: e, from: from, possible: slices.Repeat([]bool{true}, int(int64(e.Received+a.clockError)-from+1))}
 }
 
@@ -161,6 +162,7 @@ func (a *audit) claimsOf(w *window) (claims []claim) {
 }
 
 func (a *audit) testClaims(claims []claim) {
+	slices.SortStableFunc(claims, func(x, y claim) int { return cmp.Compare(x.window.from, y.window.from) })
 	q, silences := claims[0].question, claims[0].window.silences
 	line := newTimeline(q, func(s *sensor, t int64) span { return a.required(s, t, silences) }, claims[0].window.skew)
 	tolerance := q.tolerance()
