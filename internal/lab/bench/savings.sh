@@ -2,6 +2,7 @@
 # Replays nine sites under the default policy and each baseline, and prints the tables of docs/performance.md and the README.
 # Usage: savings.sh NEW_FOLDER [CASE:SEED...]
 # The folder keeps each run's output, and runs.tsv lists them all. JOBS is how many run at once. FAULTS=1 adds random faults of the field.
+# AGE_MS gives each query that age. The baselines then look at each sensor only once in that time, and need no common instant.
 set -euo pipefail
 export out=${1:?name a new folder} bracket=${BRACKET:-bracket}
 sites=("${@:2}")
@@ -16,19 +17,35 @@ policies=(
 
 # A replay that is not valid exits with 1, and still has figures. One with no verdict has failed.
 replay() {
-	local log="$out/$1/$2.txt"
-	GOMAXPROCS=1 "$bracket" replay --check --workload "$out/$1/workload" --policy "$2" >"$log" 2>&1 || grep -q '^valid' "$log"
+	local log="$out/$1/$2.txt" workload=workload age=0
+	if [[ -n ${AGE_MS:-} && $2 == shaped ]]; then age=$AGE_MS; elif [[ -n ${AGE_MS:-} ]]; then workload=thinned; fi
+	GOMAXPROCS=1 "$bracket" replay --check --workload "$out/$1/$workload" --max-age "${age}ms" --policy "$2" >"$log" 2>&1 || grep -q '^valid' "$log"
 	awk -v site="$1" -v policy="$2" -v OFS='\t' '
 		$1 == "mean" { cost = $4; contacts = $8 + $9 + $10; bytes = $14 }
 		/^A plain stream/ { plain = $6 }
 		$1 == "valid" { print site, policy, $2, contacts, cost, bytes, plain }' "$log" >"$log.row"
 }
 export -f replay
+
+# thin copies a site's workload with only one sample in each AGE_MS.
+thin() {
+	cp -r "$out/$1/workload" "$out/$1/thinned"
+	awk -F, -v OFS=, -v age="$AGE_MS" -v to="$out/$1/thinned" '
+		NR == 1 { for (i = 1; i <= NF; i++) column[$i] = i; print >(to "/sensors.csv"); next }
+		NR == FNR {
+			n = int(age / $column["period_ms"])
+			$column["period_ms"] *= stride[$column["id"]] = n > 1 ? n : 1
+			print >(to "/sensors.csv")
+			next
+		}
+		{ row = $1 OFS $2; for (i = 3; i <= NF; i += stride[$1]) row = row OFS $i; print row >(to "/values.csv") }' "$out/$1/workload/"{sensors,values}.csv
+}
 each_run() { for site in "${sites[@]}"; do for policy in "${policies[@]}"; do echo "$site $policy"; done; done; }
 
 mkdir "$out"
 for site in "${sites[@]}"; do
 	"$bracket" generate --case "${site%:*}" --seed "${site#*:}" --scale 0.1 --qps 300 ${FAULTS:+--faults} --out "$out/$site/workload" >/dev/null
+	[[ -z ${AGE_MS:-} ]] || thin "$site"
 done
 each_run | xargs -P "${JOBS:-$(nproc)}" -L 1 bash -ec 'replay "$@"' -
 each_run | while read -r site policy; do cat "$out/$site/$policy.txt.row"; done >"$out/runs.tsv"
