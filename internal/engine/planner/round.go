@@ -87,6 +87,8 @@ type round struct {
 	// besideFresh says that the freshest of its waiters is at that stage, which should last for freshFor.
 	besideFresh bool
 	freshFor    time.Duration
+	// slowed is for a round at a still.
+	slowed time.Duration
 	// short says that some waiter has a short deadline.
 	short bool
 	// samplesEnd is about when the samples that are current at sampledFor begin to end.

@@ -44,6 +44,25 @@ func (p *Planner) freshFor(now clock.Time, l *lane) (longest time.Duration) {
 	return longest
 }
 
+// slowedIn is as in stills.Attempt.
+func (p *Planner) slowedIn(l *lane) (slowed time.Duration) {
+	for _, set := range l.layouts {
+		for i := range set.parts {
+			p.spend(1)
+			part := &set.parts[i]
+			if p.store.SampleGroup(part.sampleGroup).SlowestLag <= l.slowest {
+				continue
+			}
+			for _, sensor := range set.members[part.first:part.end] {
+				if lag := p.store.Sensor(sensor).Lag; lag > l.slowest {
+					slowed = max(slowed, prospect.BatchTime(2*lag))
+				}
+			}
+		}
+	}
+	return slowed
+}
+
 // atStill is false for a coordinator's round, which is given its instant and makes no replies.
 func (r *round) atStill() bool { return r.lane.use == evidence.AtStill && r.dealt == nil }
 
@@ -51,6 +70,7 @@ func (r *round) atStill() bool { return r.lane.use == evidence.AtStill && r.deal
 func (p *Planner) beginAged(now clock.Time, r *round) {
 	freshest := slices.MinFunc(r.waiters, func(a, b *waiter) int { return cmp.Compare(a.stage, b.stage) }).stage
 	if r.atStill() {
+		r.slowed = p.slowedIn(r.lane)
 		r.instant.At = min(max(p.still, p.oldestFor(now, r.waiters)), p.confirmed.At)
 		if r.nextInstant, r.leisure = r.instant.At, 0; p.freshFor(now, r.lane) > 0 {
 			p.sendOn(now, r, func(w *waiter) bool { return w.Gathers })
@@ -115,7 +135,7 @@ func (r *round) mustLeaveStill(now clock.Time) bool {
 }
 
 func (r *round) attemptOf(w *waiter) *stills.Attempt {
-	return &stills.Attempt{Request: &w.Request, Goal: w.goal(), Gathers: w.Gathers, Recurs: w.Recurs, Instant: r.instant.At, ReplyBy: w.ReplyBy, Batch: prospect.BatchTime(r.lane.slowest)}
+	return &stills.Attempt{Request: &w.Request, Goal: w.goal(), Gathers: w.Gathers, Recurs: w.Recurs, Instant: r.instant.At, ReplyBy: w.ReplyBy, Batch: prospect.BatchTime(r.lane.slowest), Slowed: r.slowed}
 }
 
 // tellsDemand is false where a gathering has told the policy, or where it should not hear.

@@ -16,6 +16,8 @@ type Attempt struct {
 	Instant, ReplyBy clock.Time
 	// Batch is how long to allow for probing its slowest sensor.
 	Batch time.Duration
+	// Slowed is that time for a sensor that has become much slower than the inventory says, or zero.
+	Slowed time.Duration
 }
 
 func (at *Attempt) deadline() time.Duration {
@@ -42,11 +44,17 @@ func (at *Attempt) LeaveBy() clock.Time {
 func (at *Attempt) Judge(now clock.Time, a tally.Arithmetic, sets int, total func(set int) *tally.Total) (next Stage, ends bool) {
 	// Later reports go on widening a still. One that they have already spoilt is not worth a query's only chance to probe.
 	onlyChance := !at.Gathers && at.spare() == 0 && at.deadline() >= Deadline && now.Sub(at.Instant) > Deadline
+	// With a sensor in trouble, a fresh round may need all the time that there is. A short deadline has too little for one anyway.
+	wary := !at.Gathers && at.deadline() >= Deadline
+	if wary && at.Slowed > at.deadline()/3 {
+		return at.Blocked(now), true
+	}
 	for i := 0; i < sets && !a.Ranked; i++ {
 		goal, t := at.Goal.In(i), total(i)
 		if t.Blockers > t.Spent+t.Coming+t.Doubtful && !goal.MetBy(t.BoundsWithin(a, 0)) {
 			return at.Blocked(now), true
 		}
+		ends = ends || wary && t.Blockers > t.Spent && !goal.Expects(a, t)
 		ends = ends || onlyChance && t.Spent > 0 && !a.Extreme && !goal.MetBy(t.BoundsWithin(a, t.SpentWidth(a)))
 	}
 	return Quietly, ends
