@@ -82,8 +82,13 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 	back, oldest := &r.lane.back, p.oldestFor(now, r.waiters)
 	best, most := -clock.Never, 0
 	var tried []clock.Time
+	// Between stills there is evidence of no other instant, and a large question is dear to read in vain.
+	atStills, alike := r.lane.parts > manyParts && r.waiters[0].stage == stills.AtStill, time.Duration(0)
+	if atStills {
+		alike = sameStill
+	}
 	try := func(at clock.Time) (all bool) {
-		if at < oldest || at > p.confirmed.At || slices.Contains(tried, at) {
+		if at < oldest || at > p.confirmed.At || slices.ContainsFunc(tried, func(t clock.Time) bool { return t.Sub(at).Abs() <= alike }) {
 			return false
 		}
 		tried = append(tried, at)
@@ -93,8 +98,12 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 		return most == len(r.waiters)
 	}
 	if r.lane.rounds == 1 || now.Sub(back.foundAt) > keepInstant || !try(back.answering) {
-		vouched, answered := p.lastVouched(r.lane, oldest), r.lane.layouts[0].answeredAt
-		_ = try(max(vouched, answered)) || try(min(vouched, answered)) || r.lane.rounds > 1 && try(back.answering) || try(p.confirmed.At.Add(-oldestInstant))
+		if answered := r.lane.layouts[0].answeredAt; atStills {
+			_ = try(answered) || r.lane.rounds > 1 && try(back.answering) || try(p.lastVouched(r.lane, oldest))
+		} else {
+			vouched := p.lastVouched(r.lane, oldest)
+			_ = try(max(vouched, answered)) || try(min(vouched, answered)) || r.lane.rounds > 1 && try(back.answering) || try(p.confirmed.At.Add(-oldestInstant))
+		}
 		if most > 0 {
 			back.answering, back.foundAt = best, now
 		}
@@ -201,20 +210,35 @@ func (p *Planner) answerMet(now clock.Time, r *round) {
 	})
 }
 
+// unkept adds the parts whose last reads stand, and returns the others. The list is good until the next call.
+func (rd *reader) unkept(now clock.Time, r *round, g *group, indexes []int32) []int32 {
+	left := rd.unrecalledParts[:0]
+	for _, index := range indexes {
+		rd.spend(1)
+		part, read := &g.parts[index], &r.lane.back.parts[g.index][index]
+		if !read.holds(r) || now >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
+			left = append(left, index)
+			continue
+		}
+		if r.witness != nil {
+			rd.showShortCut(r, g, index, read.proven)
+		}
+		g.exact.AddSettled(r.lane.Arithmetic, read.proven, read.magnitude, read.sampledAt)
+	}
+	rd.unrecalledParts = left
+	return left
+}
+
 // readEarlier adds a part to a round that looks back. No probe will follow, so each term counts as settled.
 func (rd *reader) readEarlier(now clock.Time, r *round, g *group, index int32) {
-	part, read := &g.parts[index], new(earlierPart)
-	if kept := r.lane.back.parts; kept != nil {
-		read = &kept[g.index][index]
-	}
+	part := &g.parts[index]
+	rd.spend(part.work())
 	if rd.showWitness(r, g, index); r.lane.detailed {
 		rd.list(now, r, g, part)
 	}
-	if !read.holds(r) || now >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
-		rd.spend(part.work())
-		*read = rd.tallyEarlier(now, r, g, index)
-	} else if rd.spend(1); r.witness != nil {
-		rd.showShortCut(r, g, index, read.proven)
+	read := rd.tallyEarlier(now, r, g, index)
+	if kept := r.lane.back.parts; kept != nil {
+		kept[g.index][index] = read
 	}
 	g.exact.AddSettled(r.lane.Arithmetic, read.proven, read.magnitude, read.sampledAt)
 }

@@ -14,7 +14,9 @@ const prefetchAhead = 6
 
 // readParts reads some of a group's parts, while memory fetches the next.
 func (rd *reader) readParts(now clock.Time, r *round, g *group, indexes []int32) {
-	indexes = rd.unrecalled(now, r, g, indexes)
+	if indexes = rd.unrecalled(now, r, g, indexes); r.lane.back.parts != nil {
+		indexes = rd.unkept(now, r, g, indexes)
+	}
 	for i := -2 * prefetchAhead; i < len(indexes); i++ {
 		if next := i + 2*prefetchAhead; next < len(indexes) {
 			sampleGroup := g.parts[indexes[next]].sampleGroup
