@@ -31,7 +31,7 @@ Figures are field cost over that of the same queries when fresh, in three-server
 
 ## What is left
 
-The aims were 0.45 on `day`, 0.60 on other sites, and 1.02 for any mix. Only the last is met, and not under faults. [The manual](../../docs/older-instants.md#what-it-costs) has the figures.
+This is as it stood before [the field kept to the stills](the-field-keeps-to-stills.md). The aims were 0.45 on `day`, 0.60 on other sites, and 1.02 for any mix. Only the last is met, and not under faults.
 
 - On `day`, 50 of the 500 are requests for vouches. A standing order in step with the stills would save those. It needs a phase in the order, and would still leave about 0.55.
 - On sites with exact questions about restless sensors, a still reads most sensors whatever is done.
