@@ -21,6 +21,7 @@ type bench struct {
 	holder       string
 	sent         []*sensorwire.Message
 	samples      []station.Sampled
+	signals      []wire.Signal
 	reports      []*wire.Report
 	warnings     []error
 	stopped      int
@@ -60,9 +61,11 @@ func (b *bench) Send(datagram []byte) {
 func (b *bench) Sampled(_ clock.Time, _ int, _ uint16, news station.Sampled) {
 	b.samples = append(b.samples, news)
 }
-func (b *bench) SpeaksFor(device string) bool                             { return device == b.holder }
-func (b *bench) Stops() int                                               { return b.stopped }
-func (*bench) Signal(clock.Time, int, uint16, wire.Signal)                {}
+func (b *bench) SpeaksFor(device string) bool { return device == b.holder }
+func (b *bench) Stops() int                   { return b.stopped }
+func (b *bench) Signal(_ clock.Time, _ int, _ uint16, s wire.Signal) {
+	b.signals = append(b.signals, s)
+}
 func (b *bench) Report(_ clock.Time, _ int, r *wire.Report)               { b.reports = append(b.reports, r) }
 func (*bench) Outside(clock.Time, int, uint16, int64, float64) bool       { return true }
 func (*bench) Trip(clock.Time, int, uint16, time.Duration)                {}
@@ -90,6 +93,17 @@ func TestNewsCountsOnlyFromItsOwnDeviceAndWhileTheClocksAgree(t *testing.T) {
 		if counted, reset := len(b.samples) > 0, b.sent[len(b.sent)-1].Kind == sensorwire.Reset; counted != (name == "") || reset == counted {
 			t.Errorf("after %q, the samples are %v, and the last datagram is %+v", name, b.samples, b.sent[len(b.sent)-1])
 		}
+	}
+}
+
+// Otherwise the station would wait for ever for a band whose report was lost.
+func TestSignalOfABandThatNeverCameEndsThePromise(t *testing.T) {
+	b := newBench(1)
+	b.stations[0].points[0].band = sensorwire.Band{Number: 2, Promise: wire.Promise{Number: 1}}
+	news := b.news(ms)
+	news.Signals[0] = sensorwire.Signal{Band: 4, Holds: true}
+	if b.say(news); len(b.signals) != 1 || b.signals[0].Promise != 0 {
+		t.Errorf("the host was told %+v", b.signals)
 	}
 }
 

@@ -128,7 +128,7 @@ func TestSampleThatIsTakenAgainIsNewOverTheSensorLink(t *testing.T) {
 
 // Few seeds lose a report that a device's later signals could hide. These do, though a change of timing can move some.
 func TestLostReportIsMadeUpForOverTheSensorLink(t *testing.T) {
-	for _, seed := range []uint64{65, 106, 134, 171} {
+	for _, seed := range []uint64{65, 106, 132, 134, 150, 171, 271} {
 		if _, err := linkedTrial(t, seed); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

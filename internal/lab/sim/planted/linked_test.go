@@ -29,7 +29,7 @@ var linkBugs = []bug{
 	{
 		"a device's signals hide a report that was lost",
 		[]edit{{"field/hub/point.go", "case s.Band >= p.band.Number:", "case s.Band == p.band.Number:"}},
-		overTheLink("did not answer"),
+		catcher{"field/hub", "BandThatNeverCame", "the host was told"},
 	},
 	{
 		"a device forgets a reading outside its limits at a bad one",
