@@ -135,7 +135,7 @@ func (ch *chooser) chooseCover(now clock.Time, r *round, g *group, target float6
 		return plan{probes: slices.DeleteFunc(ch.candidates, func(c cover.Candidate) bool { return c.Gain < tally.Unbounded })}
 	}
 	if chosen.probes = ch.candidates; target > 0 && !chosen.partial {
-		chosen.probes = ch.cover(r, g, target, left)
+		chosen.probes = ch.thriftyCover(r, g, target, left)
 		// Beside blockers, the spares are also for sensors that have just failed.
 		if g.total.Blockers == 0 && r.sendsCopies(chosen.probes) {
 			chosen.tolerated = ch.tolerance(chosen.probes, need, left)
@@ -144,38 +144,11 @@ func (ch *chooser) chooseCover(now clock.Time, r *round, g *group, target float6
 	return chosen
 }
 
-// cover is the cheapest of the candidates that bring a count or a sum to the target, with spares for those that may be late.
-func (ch *chooser) cover(r *round, g *group, target float64, left time.Duration) []cover.Candidate {
-	need := g.total.Expected.Width() - target
-	probes, _ := cover.Pace(ch.spend).Cheapest(ch.candidates, need)
-	if spare := ch.mayBeLate(r, g, probes, left); spare > 0 {
-		probes, _ = cover.Pace(ch.spend).Cheapest(ch.candidates, need+min(target, spare))
-	}
-	return probes
-}
-
 // usableOffers is the reads on demand that could be made in time. need is the gain that is wanted of them.
 func (ch *chooser) usableOffers(now clock.Time, r *round, g *group, need float64) []ondemand.Offer {
 	return ch.offers.Usable(&ch.prober.Underway, now, ondemand.Plan{
 		Deadline: r.lane.deadline, Need: need, Extreme: r.lane.Extreme, Decides: r.decides, CanWait: g.total.Coming > 0 || r.instant.At > now,
 	})
-}
-
-// mayBeLate is the gain that a plan should be able to do without: what its risky probes may fall short by, and at least the largest.
-// Beside blockers any sensor may have failed since its last sample, so a probe is also risky if no other could follow it.
-func (ch *chooser) mayBeLate(r *round, g *group, probes []cover.Candidate, left time.Duration) float64 {
-	largest, total, copied := 0.0, 0.0, r.sendsCopies(probes)
-	var short prospect.Shortfall
-	for _, c := range probes {
-		ch.spend(1)
-		trip := ch.prober.roundTrip(c.Sensor)
-		risky := prospect.Overdue(trip) > left || g.total.Blockers > g.total.Spent && prospect.ProbePatience(trip, r.lane.deadline, left)+prospect.BatchTime(trip) > left
-		if trip <= left && risky && ch.store.Layout.RequestOf(c.Sensor) == nil {
-			largest, total = max(largest, c.Gain), total+c.Gain
-			short.Add(c.Gain, max(failureChance, prospect.ChanceAllLate(trip, left, ch.tries(c.Sensor, left, copied))))
-		}
-	}
-	return max(largest, min(lateShare*total, short.AtMost()))
 }
 
 // tolerance is the greatest chance of a late probe at which a plan's spares still make up for nearly any lateness.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"halden.example/bracket/api"
@@ -34,7 +35,7 @@ func (tg *tightener) askLongShots(now clock.Time, r *round, g *group) bool {
 }
 
 // hope is about the chance that a group's blockers will leave room for some waiter's answer, or 1 if that is not known.
-func (ch *chooser) hope(now clock.Time, r *round, g *group) (chance float64) {
+func (ch *chooser) hope(now clock.Time, r *round, g *group) float64 {
 	a, allowed := r.lane.Arithmetic, 0.0
 	if a.Ranked || r.dealt != nil || r.decides || g.onDemand {
 		return 1
@@ -50,10 +51,8 @@ func (ch *chooser) hope(now clock.Time, r *round, g *group) (chance float64) {
 	}
 	m := makeUp{chooser: ch, now: now, r: r, g: g}
 	m.findLate()
-	for _, o := range m.forecast(allowed * (1 + sameWidth)).Outcomes {
-		chance += o.Chance
-	}
-	return chance
+	forecast := m.forecast(allowed * (1 + sameWidth))
+	return forecast.ChanceWithin(math.Inf(1))
 }
 
 // hopeOfLowest is the chance of hearing every blocker that may be further below the others than a min allows.

@@ -83,11 +83,11 @@ func (ch *chooser) weigh(now clock.Time, r *round, g *group, batches int) errand
 	g.weighAgainAt = now.Add(r.replyBy.Sub(now) / weighShare)
 	sure, hedge := errand{target: math.Inf(1)}, errand{target: math.Inf(1), mayWait: !r.hurried(), mayBeLost: m.spreading}
 	for _, w := range r.waiters {
-		width := t.Unstraddled(a, w.target(a, g, batches))
+		width := g.unstraddled(r, w.target(a, g, batches))
 		if w.question.Decision != nil {
 			sure.lower(w, width)
 		} else if width < min(sure.target, t.Expected.Width()) {
-			allowed := t.Unstraddled(a, w.goal().Allowed(a, t, batches))
+			allowed := g.unstraddled(r, w.goal().Allowed(a, t, batches))
 			forecast := m.forecast(allowed * (1 + sameWidth))
 			if m.least <= allowed*(1+sameWidth) || !w.goal().Accuracy.Percent { // Otherwise no arrival would help, but a percentage may grow to fit.
 				width = m.bestWidth(&forecast, width, allowed)
@@ -137,15 +137,22 @@ func (m *makeUp) findLate() {
 	})
 }
 
+// worthOfAnswer is in field cost.
+func (ch *chooser) worthOfAnswer(g *group) float64 {
+	if g.answerWorth == 0 {
+		total := 0.0
+		for _, sensor := range g.members {
+			ch.spend(1)
+			total += ch.store.CostOf(sensor)
+		}
+		g.answerWorth = total * max(memberWorth, leastWorth/float64(len(g.members)))
+	}
+	return g.answerWorth
+}
+
 // findProbes lists the candidates for the greatest need, and reports false if they are too many to weigh.
 func (m *makeUp) findProbes(need float64) bool {
-	if g := m.g; g.answerWorth == 0 {
-		for _, sensor := range g.members {
-			m.spend(1)
-			g.answerWorth += m.store.CostOf(sensor)
-		}
-		g.answerWorth *= max(memberWorth, leastWorth/float64(len(g.members)))
-	}
+	m.worthOfAnswer(m.g)
 	m.reset()
 	return !m.findCandidates(m.now, m.r, m.g, need)
 }
@@ -198,7 +205,7 @@ func (m *makeUp) bestWidth(forecast *prospect.Forecast, narrowest, allowed float
 // appraise is what it would cost to bring the others to a width, and the chance that enough replies would be in time.
 func (m *makeUp) appraise(width float64) (cost, inTime float64) {
 	left := m.r.replyBy.Sub(m.now)
-	probes := m.cover(m.r, m.g, width, left)
+	probes, _, _ := m.cover(m.r, m.g, width, left)
 	spare, tolerated := (width-m.g.total.Expected.Width())*(1-sameWidth), 1.0
 	if m.r.sendsCopies(probes) {
 		tolerated = 0

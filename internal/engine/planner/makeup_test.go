@@ -103,3 +103,16 @@ func TestNoRoomIsBoughtForABlockerThatHasJustBeenGivenUp(t *testing.T) {
 		t.Errorf("the others are to be brought from %g to %g", g.total.Expected.Width(), e.target)
 	}
 }
+
+func TestOthersMakeUpForSensorsNearABoundaryOnlyIfThoseFit(t *testing.T) {
+	b := newBench(t, within(10).away(300*ms), within(10))
+	b.send(2500*ms, request("sum(load)", 10, 1000))
+	b.runUntil(2510 * ms)
+	r := b.rounds[0]
+	for straddled, want := range map[float64]float64{4: 6, 10: 0, 11: 10} {
+		r.groups[0].total.Straddled.Hi = straddled
+		if got := r.groups[0].unstraddled(r, 10); got != want {
+			t.Errorf("beside a width of %g, the others are left %g", straddled, got)
+		}
+	}
+}

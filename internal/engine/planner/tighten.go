@@ -193,7 +193,17 @@ func (r *round) strictest(g *group, batches int) (strictest *waiter, target floa
 // A coordinator has already allowed for the sensors that are spent.
 func (r *round) aim(g *group, batches int) (payer *waiter, target float64) {
 	if payer, target = r.strictest(g, batches); r.dealt == nil {
-		target = g.total.Unstraddled(r.lane.Arithmetic, target)
+		target = g.unstraddled(r, target)
 	}
 	return payer, target
+}
+
+// unstraddled is what the sensors near a boundary leave of a width. If they exceed it, no probe could give an answer
+// at this instant, and the others need only be as narrow as for any refusal.
+func (g *group) unstraddled(r *round, width float64) float64 {
+	hopeful := func(w *waiter) bool { return w.goal().Hopeful() }
+	if g.total.Straddled.Width() > width*(1+sameWidth) && !g.fed && !g.onDemand && !slices.ContainsFunc(r.waiters, hopeful) {
+		return width
+	}
+	return g.total.Unstraddled(r.lane.Arithmetic, width)
 }

@@ -45,6 +45,16 @@ func (f *Forecast) Add(width, chanceOfHearing float64) {
 	}
 }
 
+// ChanceWithin is the chance of an outcome that is no wider.
+func (f *Forecast) ChanceWithin(width float64) (chance float64) {
+	for _, o := range f.Outcomes {
+		if o.Width() <= width {
+			chance += o.Chance
+		}
+	}
+	return chance
+}
+
 // OrAllHeard allows for a chance that the blockers so far have one cause, which ends in time.
 func (f *Forecast) OrAllHeard(chance float64) {
 	for i := range f.Outcomes {
