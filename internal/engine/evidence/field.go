@@ -26,9 +26,8 @@ type Field struct {
 	countedAt clock.Time
 
 	inFlight   probeCount
+	recovery   recovery
 	backlogged backlogged
-	// These are the trends of sensors that slow down, and of those that come back.
-	slowings, returns trend
 	// Flow is told of every probe and frame.
 	Flow flow.Control
 

@@ -121,12 +121,12 @@ func (m *makeUp) findLate() {
 			return true
 		}
 		chance, awaited := s.ChanceOfHearing(sensor, o)
-		b := lateBlocker{term.Width() - r.lane.Term(sensor, o.Expect).Width(), chance, s.MayShareFate(sensor, o), s.SampleGroup.Station}
+		b := lateBlocker{term.Width() - r.lane.Term(sensor, o.Expect).Width(), chance, o.Why == api.WhySilent || o.Returning, s.SampleGroup.Station}
 		m.lasting = m.lasting || b.silent && o.Prospect == prospect.Hopeless && !o.Unreachable(m.now)
 		if b.width <= 0 || !awaited {
 			return true
 		}
-		m.spreading = m.spreading || o.Why == api.WhySilent && !o.Returning && m.store.Sensor(sensor).SilentSince == clock.Never && s.HasVouched()
+		m.spreading = m.spreading || b.silent && !o.Returning && m.store.Sensor(sensor).SilentSince == clock.Never && s.HasVouched()
 		m.least = max(0, m.least-b.width)
 		if n := len(m.late) - 1; n >= 0 && b.silent && m.late[n].silent && m.late[n].station == b.station && !s.HasVouched() {
 			m.late[n].width += b.width

@@ -29,35 +29,13 @@ func (s *Setting) ChanceOfHearing(sensor int32, o *Status) (chance float64, awai
 		// A round that is about to end calls a slow sensor silent before it is overdue.
 		troubled = troubled && s.Now.Sub(s.View.Began)+s.missedBefore(state) >= wire.SignalDue(state.Lag)
 		signal.Troubled = troubled
-		heard := signal.ChanceBy(s.FirstReplyBy)
-		if lag := s.slowedTo(state); troubled && lag > 0 {
-			slowed := Arrival{From: signal.From, Usual: lag, UnheardAt: max(s.Station.VouchedAt, s.Station.AskedAt)}
-			heard += sameCause * (slowed.ChanceBy(s.FirstReplyBy) - heard)
-		}
-		unheard *= 1 - heard
+		unheard *= 1 - signal.ChanceBy(s.FirstReplyBy)
 	}
 	if last.InFlight && last.Covers(&s.View, s.Instant.At) {
 		reply := Arrival{From: last.LeftAt(&s.View, s.Instant.At), Usual: s.RoundTrip(state), UnheardAt: s.Now, Troubled: troubled}
 		unheard *= 1 - reply.ChanceBy(s.FirstReplyBy)
 	}
 	return 1 - unheard, true
-}
-
-// sameCause is the chance that a signal which is missed while links are slowing down has only slowed like them.
-const sameCause = 0.95
-
-// slowedTo is the lag that a sensor has likely slowed to, if others have and that explains how long it has been missing. Otherwise it is zero.
-func (s *Setting) slowedTo(state *evidence.Sensor) time.Duration {
-	lag := s.Store.SlowingTo(s.Now)
-	if lag <= state.Lag || s.Now.Sub(s.View.Began)+s.missedBefore(state) > wire.SignalDue(lag) {
-		return 0
-	}
-	return lag
-}
-
-// MayShareFate reports whether a blocker is missing for an unknown cause, which may end for all such at once.
-func (s *Setting) MayShareFate(sensor int32, o *Status) bool {
-	return o.Returning || o.Why == api.WhySilent && (s.Now >= s.SilentAt || s.slowedTo(s.Store.Sensor(sensor)) == 0)
 }
 
 // signalOf is the arrival of a sensor's signal for the view's sample, if its station passed that on at once.
