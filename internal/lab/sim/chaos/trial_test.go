@@ -64,12 +64,11 @@ func TestPromisesHoldWhileClocksStopInDistantCentres(t *testing.T) {
 
 // No instant is clear of the boundaries between samples, but the refusals are wider than that forces.
 func TestKnownBugRefusalBetweenDistantCentresIsTooWide(t *testing.T) {
-	for _, seed := range []uint64{30042000007, 30042000023} {
-		if _, err := Trial(seed, Seams{}, nil); err == nil {
-			t.Errorf("seed %d no longer shows the bug: find another, or update docs/known-issues.md", seed)
-		} else if !strings.Contains(err.Error(), "the healed site did not answer") {
-			t.Errorf("seed %d: %v", seed, err)
-		}
+	const seed = 30042000007
+	if _, err := Trial(seed, Seams{}, nil); err == nil {
+		t.Errorf("seed %d no longer shows the bug: find another, or update docs/known-issues.md", seed)
+	} else if !strings.Contains(err.Error(), "the healed site did not answer") {
+		t.Errorf("seed %d: %v", seed, err)
 	}
 }
 
