@@ -228,17 +228,21 @@ func (w *waiter) ageClass() int {
 	return int(8 * time.Duration(w.Request.AgeMs) * time.Millisecond / w.deadline())
 }
 
-// lifeOf keeps a small lane or layout for a script that asks every few seconds.
-func lifeOf(parts int) time.Duration {
-	if parts <= fewParts {
+// lifeOf keeps a small lane or layout for a script that asks every few seconds. Large ones go soon if a flood of new sets has brought many.
+func (rd *reader) lifeOf(parts int) time.Duration {
+	const manyLayouts = 256
+	switch {
+	case parts <= fewParts:
 		return 2 * idleLife
+	case parts > manyParts && rd.largeLayouts > manyLayouts:
+		return memoryLife
 	}
 	return idleLife
 }
 
 func (p *Planner) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(p.lanes, func(key laneKey, l *lane) bool {
-		idle := now.Sub(l.used) > lifeOf(l.parts) && len(l.waiters) == 0
+		idle := now.Sub(l.used) > p.reader.lifeOf(l.parts) && len(l.waiters) == 0
 		if idle && p.longest[key.question] == l {
 			delete(p.longest, key.question)
 		}

@@ -13,6 +13,8 @@ import (
 type reader struct {
 	*shared
 	layouts map[string]*layout
+	// largeLayouts is how many of those had manyParts when the idle ones were last forgotten.
+	largeLayouts int
 	// needs is the last that was noted of each sample group.
 	needs []evidence.Need
 	// stillNeeded is the last still at which each was needed.
@@ -42,6 +44,12 @@ func (rd *reader) startAfresh(sampleGroups int) {
 func (rd *reader) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(rd.layouts, func(_ string, l *layout) bool {
 		maps.DeleteFunc(l.memories, func(_ string, m *memory) bool { return now.Sub(m.used) > memoryLife })
-		return now.Sub(l.used) > lifeOf(len(l.parts))
+		return now.Sub(l.used) > rd.lifeOf(len(l.parts))
 	})
+	rd.largeLayouts = 0
+	for _, l := range rd.layouts {
+		if len(l.parts) > manyParts {
+			rd.largeLayouts++
+		}
+	}
 }

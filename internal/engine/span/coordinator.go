@@ -128,7 +128,7 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 	if now >= c.cleanup {
 		c.cleanup, c.selections = now.Add(time.Second), newSelections()
 		maps.DeleteFunc(c.answered, func(_ string, at clock.Time) bool { return now.Sub(at) > keptFor })
-		maps.DeleteFunc(c.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
+		forgetIdle(now, c.lanes)
 	}
 }
 

@@ -1,6 +1,7 @@
 package span
 
 import (
+	"maps"
 	"time"
 
 	"halden.example/bracket/internal/engine/deal"
@@ -47,6 +48,21 @@ func keyOf(q *Query) laneKey {
 		key.caller = q.Caller
 	}
 	return key
+}
+
+// forgetIdle lets large lanes go soon if a flood of new questions has brought many, since each may hold its own list of sensors.
+func forgetIdle(now clock.Time, lanes map[laneKey]*lane) {
+	const manySensors, manyLanes, briefLife = 4096, 1024, idleLife / 10
+	large := 0
+	for _, l := range lanes {
+		if l.sensors > manySensors {
+			large++
+		}
+	}
+	maps.DeleteFunc(lanes, func(_ laneKey, l *lane) bool {
+		idle := now.Sub(l.used)
+		return len(l.waiters) == 0 && (idle > idleLife || idle > briefLife && large > manyLanes && l.sensors > manySensors)
+	})
 }
 
 // lane is the queries that ask one question with one deadline. Those that wait together share a round.
