@@ -72,3 +72,17 @@ What stops it, in order of size:
 
 Each failure so far had a machine that was losing a third of its time or more. Such machines mostly stay so from one run to the next, and about half are steady.
 So the next loan has 20 large machines and 20 small ones. A trial of 30 s chooses the steadiest three as senders, the next nine as servers, and 14 field hosts. That shows what Bracket itself lacks, if anything.
+
+**It was not valid, and the machines were not left alone** (1e3f92fb, seed 9023, 70 s). The sender that had been the steadiest of all in the trial then lost 28% of its time, and four field hosts lost 27 to 45%.
+
+| | first sender | second | third |
+| --- | --- | --- | --- |
+| time stolen | 28% | 10% | 1% |
+| late replies, of 700,000 | about 55,000 | 22 | 0 |
+
+So the servers were on time for a caller that was itself running. No reply of 2,100,777 was wrong. From 25 to 50 s, 0.4% of the first sender's queries were refused.
+From 50 to 60 s about 40% of all were, mostly as `too_slow`. The field was over 20 ms behind for 4% of the whole run, so its hosts are the likely cause, but we did not match them second by second.
+
+We gave the machines back after that one run, since repeating it would only have been a wait for luck.
+**Wrong guess,** for the second time: that a machine which is steady in a trial stays so. Five million needs about 26 machines to be steady together for 80 s, and these are not.
+A valid run needs machines with cores of their own, or a lab that tells the judge when a simulated sensor's host was frozen. The second changes the checker, so it needs a second reader, and we did not do it.
