@@ -42,7 +42,7 @@ func (h *Handler) Server() *shortcut.Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          handshakeLog(slog.Default()),
-	}, shortcut.Route{Path: queryPath, Take: h.takePost, Header: contentHeader(http.Header{}, jsonType)})
+	}, shortcut.Route{Path: queryPath, Take: h.takePost, EachTurn: h.Queries.lookIfOverdue, Header: contentHeader(http.Header{}, jsonType)})
 	h.turnstile = share.TurnstileForThisMachine(web.AwaitTurn)
 	return web
 }

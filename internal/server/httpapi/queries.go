@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/api"
@@ -19,6 +20,8 @@ type Queries struct {
 	// All queries share one timer. Thousands that fired together would each start a goroutine,
 	// and the one that writes the replies would queue behind them all.
 	timer *time.Timer
+	// lookAt is the clock.Time for which it is set, or zero.
+	lookAt atomic.Int64
 }
 
 func newQueries(c *Config, m *metrics) *Queries {
@@ -61,6 +64,7 @@ func (h deskHost) Lag() time.Duration { return h.queries.lag.estimate() }
 func (h deskHost) LongestLag(now clock.Time) time.Duration { return h.queries.lag.longest(now) }
 
 func (h deskHost) WakeAt(at clock.Time) {
+	h.queries.lookAt.Store(int64(at))
 	if qs, wait := h.queries, at.Sub(clock.Now()); qs.timer == nil {
 		qs.timer = time.AfterFunc(wait, qs.look)
 	} else {
@@ -68,7 +72,15 @@ func (h deskHost) WakeAt(at clock.Time) {
 	}
 }
 
+// lookIfOverdue stands in for a timer that is late. The replies then need not wait for a core a second time.
+func (qs *Queries) lookIfOverdue() {
+	if at := clock.Time(qs.lookAt.Load()); at != 0 && clock.Now().Sub(at) > time.Millisecond {
+		qs.look()
+	}
+}
+
 func (qs *Queries) look() {
+	qs.lookAt.Store(0)
 	for more := true; more; {
 		more = qs.desk.Look(clock.Now())
 	}

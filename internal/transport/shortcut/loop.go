@@ -86,6 +86,9 @@ func (l *loop) run() {
 		default:
 			events = l.poller.Poll(events[:0])
 		}
+		if each := l.server.route.EachTurn; each != nil {
+			each()
+		}
 		l.mu.Lock()
 		l.parked, l.tasks, tasks = false, tasks[:0], l.tasks
 		l.mu.Unlock()

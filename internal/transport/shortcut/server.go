@@ -30,6 +30,8 @@ type Route struct {
 	// Take runs on a loop, so it must not wait. If it reports false, the request goes to the server's Handler.
 	// Otherwise it sees to it that the call gets one Respond or Serve.
 	Take func(*Call) bool
+	// EachTurn, if set, runs before a loop takes up its tasks, and must not wait either.
+	EachTurn func()
 	// Header is that of each Respond.
 	Header http.Header
 }
