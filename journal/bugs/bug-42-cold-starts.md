@@ -2,6 +2,8 @@
 
 **Found by** the project's own runs on 1,000 machines, which had 131 to 477 late replies in their first seconds. **Not fixed** for plain callers.
 
+It was [traced later](../callers/a-crowded-core.md).
+
 We tried it on one shared machine: three servers, 50,000 sensors and 1,000 field processes, with 1,500 queries a second from the first instant and a blackout of 2 s after 15. That fills four cores. Each run has 45,277 queries.
 
 | caller | sender on the servers' cores | sender on a core of its own |

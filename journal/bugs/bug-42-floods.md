@@ -2,6 +2,8 @@
 
 **Found by** the project's own floods. **Not fixed**, and no server that keeps its connections open could be on time for every flood. `known/late-in-a-flood.case` shows it.
 
+[Loops](../callers/loops-for-plain-queries.md) have since moved the limit to about four times these figures.
+
 **Why.** With N connections that each ask again at once, and a server that writes R replies a second, the mean reply takes N/R in whatever order they are served.
 The case's 3,000 connections and 200 ms need 15,000 replies a second from one core, which manages about 7,400. A refusal costs nearly as much as an answer, since most of the work is HTTP's.
 A quicker refusal would only move the limit, as a token may hold 14,000 connections. Closing the excess would give it no reply at all.

@@ -1,5 +1,7 @@
 # A shortcut past net/http
 
+Its goroutines have since given way to [loops](loops-for-plain-queries.md).
+
 ## The problem
 
 A query over HTTP/1.1 took about 70 µs of a server's CPU, and a refusal nearly as much. A script sends the same head each time, and `net/http` parses it afresh, makes a context, starts a goroutine and sets six timers.

@@ -62,6 +62,32 @@ So the sender accounts for nearly all of d92c87f0's late replies, and the server
 A cold start leaves plain callers little room. Each server gets 15,000 requests in 200 ms, since every query is asked three times, and it collects its garbage twice meanwhile. Replies that are due at 175 ms leave as late as 190.
 Of five runs of 17 s on seed 7301, one had 192 late replies, all in the first second. Its servers took a third more CPU time than in the same run ten minutes before, so the host was probably slow.
 
-`market` with `--plain` was not valid on real processes: 198 refusals were too wide, and the worst class was 98.0% good. The same seed is valid in replay with either caller. It was not traced.
+`market` with `--plain` was not valid on real processes: 198 refusals were too wide, and the worst class was 98.0% good. The same seed is valid in replay with either caller. It is traced below.
 
 Forwarding a plain query to its question's home server was not built. In a warm crowd the servers took 25 ms over the queries that came back late, so it would have mended nothing.
+
+## Why `market` was not valid
+
+A throwaway sender went on reading each query's other tries after it had taken a refusal. At a third of the size, about 65 of 3,100 refusals had beaten an answer, and 220 a much tighter refusal.
+The script gives each later try only what is left of the deadline. A station that needs 759 ms is then too slow for the third try, which rightly says so, and the script took that for the whole query's reply.
+With no lag the first try usually ends first, so replay was valid. On real processes the most lagged of the servers ends first, since it keeps the widest margin.
+
+| seed 7303, `--plain`, 32 cores | bad refusals | seconds that the cores waited for their host |
+| --- | --- | --- |
+| As it was | 301 | 168 |
+| No wider margin after a stall | 11, and one late reply | 88 |
+| Later tries send `spent_ms` and `age_ms`, as the manual says | 0 | 17 |
+| **A refusal waits for the tries before it** | 3 | 0.3 |
+
+The host's noise differs so much that these rows prove little by themselves. The trace is the evidence.
+
+**The sender was changed, and not the servers.** The checker held the refusal of a 599 ms request to the yardstick of a 1,000 ms one, whose own reply had been thrown away.
+The script still sends the same requests at the same times, with no `spent_ms`, and the checker is the same. A server cannot tell such a try from a new query, and holding every early refusal back would slow all plain callers.
+The script now also stops waiting 20 ms before its deadline, and not 5, if it holds such a refusal or no server has been sent its query.
+
+A wrong guess: the real sender rounds a later try's deadline down, so that it might end first. A replay in which those ended 3 ms sooner had no bad refusal.
+
+On quiet cores, `trip` (seed 9103) and `evening` (9104) were then valid with `--plain`, once each. Two things remain.
+
+- **`market` on seed 9102 was not valid,** with 1,095 bad refusals. MARKET
+- **`hosts run --plain` under TLS, with a blackout,** had 939 late replies. Nearly all were the sender's own refusals, as the servers came back and every script shook hands at once on the one machine. Its worst class was 98.7% good, against about 97% before.
