@@ -21,8 +21,6 @@ Each row has four to six runs of the case, or as stated.
 | Two threads, and always the widest margin | 146 to 155 | It answered the most, too. A server with spare cores must not pay for it. |
 | **Two threads, and a margin that follows the kernel's count of waiting** | 143 to 198, in 16 runs | Chosen. |
 
-A reply could also be written by whichever goroutine notices its deadline. That was not built, since that goroutine is preempted just as often.
-
 Linux tells how long each thread has been ready to run with no core. If that comes to one waiting thread for each core, a server expects a stall of 50 ms, and less in proportion.
 An idle virtual machine also counts its slow wake-ups there, but they come to far less. A core that the host takes away is still seen only by the timer.
 
@@ -31,7 +29,8 @@ Last, a loop that wakes to find the desk's timer overdue does its work, which sa
 ## Result
 
 Before that last step, the case held in 15 runs of 16 on a quiet machine, eight at a time. The one that failed had a reply of 202 ms.
-RESULT
+With it, the case and a traced copy held in 15 runs of 16 on a busy machine, and the worst reply took 207 ms. **So ten in ten is likely, and not certain.**
+What is left is two waits in the kernel's own queue, of up to 50 ms each. Having the timer's goroutine write the replies itself gave 166 to 193 ms in eight runs, which was no better, so it was not kept.
 
 Four more runs, at a load of over 100 on 32 cores, failed by seconds or ended with reset connections. They were not traced.
 

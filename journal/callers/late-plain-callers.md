@@ -89,5 +89,6 @@ A wrong guess: the real sender rounds a later try's deadline down, so that it mi
 
 On quiet cores, `trip` (seed 9103) and `evening` (9104) were then valid with `--plain`, once each. Two things remain.
 
-- **`market` on seed 9102 was not valid,** with 1,095 bad refusals. MARKET
+- **`market` on seed 9102 was not valid,** with 1,095 bad refusals. Most were shed at once by all three servers, from 32 to 37 s, while a carrier's 1.3 s had every query asked three times.
+  A timed replay of it is valid, and fails if work takes twice as long. So we take it that the engines were full, and no one step stood out in a profile. That run came before admission lost its fixed prices.
 - **`hosts run --plain` under TLS, with a blackout,** had 939 late replies. Nearly all were the sender's own refusals, as the servers came back and every script shook hands at once on the one machine. Its worst class was 98.7% good, against about 97% before.

@@ -35,7 +35,27 @@ The flood here has a caller that is cheap enough to keep the server full. Each r
 
 The loops and the shedding were measured only together. The answers were then held at 30,000 by a fixed price, which has since gone.
 
-BENCH
+| µs of CPU for a query | d92c87f0 | goroutines | loops |
+| --- | --- | --- | --- |
+| `BenchmarkPost`, with the caller's system calls. The floor is 8. | | 48, 50, 50 | **21, 22, 21** |
+| A whole lone server, at 4,300 a second | 95, 106 | 77, 84 | 66, 58 |
+| The same under TLS | 98, 88 | 66, 72 | 51, 51 |
+
+So the target of 25 µs is met where queries come in crowds. At a low rate, each query also pays for waking its threads, and for its part of the engine's idle turns.
+
+## A mistake: replying outran reading
+
+A turn first read 128 connections, and wrote all the replies that were ready. A slow round of the turnstile also shed more, which made it slower. With 8,400 connections, requests then waited in their sockets, where a quiet caller stood behind them.
+A turn now reads up to 1,024, and a round sheds a fixed number.
+
+| beside 8,400 connections | the quiet caller: answered, late, median ms | the flood's answers a second; its late replies |
+| --- | --- | --- |
+| Goroutines | 59 of 65, 2, 12 | 2,500; 55% |
+| The first loops | 23 of 34, 5, 95 | 900; 51% |
+| Now, two runs | 131 of 131, 0, 12 | 5,400; 11 to 15% |
+
+Beside 3,000 connections the quiet caller is answered in time, but its median is about 45 ms, against 11 with goroutines. We take that to be the flood's queries waiting inside the gate, now that the turnstile need not hold them, but did not trace it.
+At a load of 70 to 80 on 32 cores, about half of the last floods had from 30 to 500 late replies in 110,000.
 
 ## The case still fails, and would for any server
 

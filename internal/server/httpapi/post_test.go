@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -66,6 +67,17 @@ func TestQueryOnTheShortcutGetsNoReplyOnceItsTokenIsRevoked(t *testing.T) {
 		t.Errorf("it got %s, and then %s", inHand, next)
 	}
 	awaitRest(t, h)
+}
+
+func TestALoopSettlesQueriesWhoseTimerIsLate(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	h.Queries.timer = time.AfterFunc(time.Hour, func() {})
+	defer h.Queries.timer.Stop()
+	engine.asked = func(uint64) {}
+	conn := listen(t, h)()
+	if post(conn, goodQuery); runtime.GOOS == "linux" && !strings.Contains(responseOn(t, conn), `"overloaded"`) {
+		t.Error("it was not refused")
+	}
 }
 
 func TestQueryThatTheTurnstileHasShedIsRefusedWithoutTheEngine(t *testing.T) {

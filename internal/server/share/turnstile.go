@@ -15,7 +15,7 @@ const (
 	// A round that lasts longer than usualRound passes more, in proportion, up to longestRound. Otherwise a
 	// server that is kept from its cores by something else would hold up callers who are no burden.
 	usualRound, longestRound = 8 * time.Millisecond, 128 * time.Millisecond
-	// A round sheds up to shedsEach for each request that a name may pass. So a part of the time is always left for answers.
+	// A round sheds up to shedsEach for each request that a name may pass in a usual one. So a part of the time is always left for answers.
 	shedsEach = 4
 )
 
@@ -115,9 +115,9 @@ func dropShed(queue *[]waiter) []waiter {
 	return *queue
 }
 
-// TurnstileForThisMachine lets a name pass about 1 ms of work for each core in a round.
+// TurnstileForThisMachine lets a name pass about half a millisecond of work for each core in a round.
 func TurnstileForThisMachine(awaitRound func()) *Turnstile {
-	return NewTurnstile(32*cores.Count(), awaitRound)
+	return NewTurnstile(16*cores.Count(), awaitRound)
 }
 
 // NewTurnstile lets each name pass that often in a round, and its owner twice as often.
@@ -204,7 +204,7 @@ func (t *Turnstile) endRounds() {
 }
 
 func (t *Turnstile) shed(now clock.Time) {
-	for left := shedsEach * t.most(now, false); left > 0 && len(t.expiring) > 0 && t.expiring[0].ShedAt <= now; {
+	for left := shedsEach * t.each; left > 0 && len(t.expiring) > 0 && t.expiring[0].ShedAt <= now; {
 		if v := heap.Pop(&t.expiring).(*Visit); now < v.Due {
 			v.in.queued--
 			t.leave(v, true)

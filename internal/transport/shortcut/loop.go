@@ -16,6 +16,8 @@ const (
 	lookEvery = 5 * time.Millisecond
 	// Each sweepEvery it finds those that are idle, slow or closed.
 	sweepEvery = time.Second
+	// A turn reads from about mostEvents connections at most.
+	mostEvents = 1024
 	// bufferBytes is that of net/http.
 	bufferBytes = 4 << 10
 )
@@ -86,6 +88,12 @@ func (l *loop) run() {
 		default:
 			events = l.poller.Poll(events[:0])
 		}
+		// Reading must outrun replying, or requests would wait in their sockets, in no order but that of their coming.
+		drained := len(events) < socket.MostEvents
+		for before := len(events); !drained && before < mostEvents; before = len(events) {
+			events = l.poller.Poll(events)
+			drained = len(events)-before < socket.MostEvents
+		}
 		if each := l.server.route.EachTurn; each != nil {
 			each()
 		}
@@ -102,7 +110,7 @@ func (l *loop) run() {
 		for _, t := range tasks {
 			l.perform(t)
 		}
-		if clear(tasks); len(events) < socket.MostEvents {
+		if clear(tasks); drained {
 			l.quietAt = began
 		}
 	}

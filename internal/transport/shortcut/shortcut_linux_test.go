@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -266,6 +267,26 @@ func TestACallerThatDoesNotReadHoldsUpNobodyElse(t *testing.T) {
 		if first, second := slow.response(), slow.response(); len(first) < enormous*9/10 || !strings.Contains(second, "hello") {
 			t.Errorf("it got %d bytes, and then %.100s", len(first), second)
 		}
+	}
+}
+
+func TestOneTurnReadsMoreThanOnePollGives(t *testing.T) {
+	g := newRig(t, "/q", false)
+	g.hasLoops()
+	l, callers := g.loops[0], make([]caller, 3*socket.MostEvents)
+	for i := range callers {
+		g.turn.Store(math.MaxUint32) // The next goes to the first loop.
+		callers[i] = g.onShortcut(t)
+	}
+	before, taken := g.quick.Load(), make(chan int32)
+	l.do(nil, func() {
+		for _, c := range callers {
+			fmt.Fprint(c, post("hello"))
+		}
+		l.do(nil, func() { l.do(nil, func() { taken <- g.quick.Load() - before }) })
+	})
+	if n := <-taken; n <= socket.MostEvents {
+		t.Errorf("a turn took %d of %d requests", n, len(callers))
 	}
 }
 
