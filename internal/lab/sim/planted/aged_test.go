@@ -65,7 +65,7 @@ var agedBugs = []bug{
 	{
 		"a report about a still makes the later vouches older than itself",
 		[]edit{{"engine/evidence/apply.go", "s.renumberLater(sensor, r)", ""}},
-		aged("stale:|backwards:"),
+		catcher{"engine/evidence", "VouchesAfterAReportAboutThePastAreNoOlderThanIt", "rests on report"},
 	},
 	{
 		"a sensor's promise at a still ignores its later samples",
@@ -84,7 +84,7 @@ var agedBugs = []bug{
 	},
 	{
 		"a part that was read for an earlier instant is kept whatever has come since",
-		[]edit{{earlierRounds, " || read.revision != rd.store.Revision(part.station) {", " {"}},
+		[]edit{{earlierRounds, " || read.revision != rd.store.Revision(part.station) {", " || part == nil {"}},
 		aged("short cut"),
 	},
 }
