@@ -59,7 +59,7 @@ Two of those seeds still fail (2524 is one). They are floods of one question on 
 
 The prices of a first plan and of wasted work are gone, and the stream's own judgement of its backlog moved into the desk, where the simulation runs it. Five copies of the rule of pacing became `clock.Pace`.
 
-These still have prices, or judge for themselves:
+These still had prices, or judged for themselves. [The first two have gone since](no-fixed-price-for-a-query.md).
 
 - `LineCost` and `RequestCost` keep two fifths of the cores from callers. They bind only above 20,000 requests a second on two cores.
 - A search for sensors is paced by its counted steps, since a pattern must not be blamed for a stall. That is what now holds new sums to 297 a second on two cores, with half a core idle.

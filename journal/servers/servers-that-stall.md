@@ -30,7 +30,9 @@ Now no deadline under 160 ms becomes a habit. These are field costs in a replay 
 
 With no stops, small replays of `day`, `tail` and `adhoc` cost exactly what they did.
 
-## What remains
+## What remained
+
+[A later change](stalls-and-stolen-cores.md) took up these.
 
 **At full size it is on the edge.** On 32 quiet cores of an AMD machine, one run of two was valid. No reply was late or wrong. The second had 40 minutes of other changes too.
 
