@@ -22,7 +22,7 @@
 // # Choosing probes
 //
 // A count or a sum takes the cheapest set of probes that removes enough width, which the code calls a cover. A probe that may be late
-// counts as dearer, and the plan gets a spare for it.
+// counts as dearer, and the plan gets a spare for it unless that costs more than the risk.
 //
 // A min or a max works in steps, because one low reading can rule out many sensors. Going by their last readings, it first probes the
 // sensors that it expects to save more than they cost. It skips that step if the query has hurry.
