@@ -50,6 +50,7 @@ type race struct {
 	outcomes chan outcome
 	best     *api.Reply // the tightest refusal so far
 	interim  atomic.Pointer[interim]
+	over     atomic.Bool
 	written  map[*api.Reply][]byte // nil unless the replies' JSON is wanted
 	tried    func(server int)      // nil unless WithTries gave one
 
@@ -69,6 +70,7 @@ func newRace(p *pool, request api.Request, deadline time.Time) *race {
 
 // run returns neither a reply nor an error if no server replied.
 func (r *race) run(ctx context.Context) (*api.Reply, error) {
+	defer r.over.Store(true)
 	r.tried, _ = ctx.Value(triesKey{}).(func(int))
 	changed := &listener{signal: newSignal()}
 	r.pool.races.join(changed)
@@ -269,10 +271,10 @@ func (r *race) advance() health {
 	return choiceHealth
 }
 
-// send reports false if a refusal is in hand, and it is too late for another server to do better.
+// send reports false if it is too late for a reply, or for one that is better than the refusal in hand.
 func (r *race) send(server int) bool {
 	left := time.Until(r.deadline)
-	if r.best != nil && left < r.margin(down) {
+	if left <= 0 || r.best != nil && left < r.margin(down) {
 		return false
 	}
 	r.standing[server], r.askedReady = running, r.askedReady || r.pool.servers[server].health() == ready
@@ -286,7 +288,7 @@ func (r *race) send(server int) bool {
 	request.SpentMs = min(max(0, int(spent.Milliseconds())), request.DeadlineMs)
 	request.AgeMs = min(request.AgeMs+int((r.allowed-left).Milliseconds()), request.SpentMs)
 	s, inTime := r.pool.servers[server], !r.askedAnother
-	s.ask(&request, r.deadline, r.keepInterim, func(reply *api.Reply, text []byte, err error) {
+	s.ask(&request, r.deadline, &r.over, r.keepInterim, func(reply *api.Reply, text []byte, err error) {
 		// Even an idle server refuses as overloaded at the last moment.
 		if inTime && err == nil && reply.Reason == api.Overloaded {
 			s.noteFull()

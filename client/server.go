@@ -75,7 +75,8 @@ type server struct {
 
 // ask never waits. The server's health has been brought up to date by the time that done is called.
 // interim gets a refusal that was sent ahead, as bytes that it must copy, as done must the reply's.
-func (s *server) ask(request *api.Request, deadline time.Time, interim func([]byte), done func(*api.Reply, []byte, error)) {
+// Once over is set, a reply is dropped unread, unless nothing else shows the server's health. Decoding it would keep a late process late.
+func (s *server) ask(request *api.Request, deadline time.Time, over *atomic.Bool, interim func([]byte), done func(*api.Reply, []byte, error)) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		done(nil, nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"})
@@ -89,10 +90,13 @@ func (s *server) ask(request *api.Request, deadline time.Time, interim func([]by
 	s.wake.raise()
 	s.carrier.ask(body, deadline, func(data []byte, err error) {
 		var reply *api.Reply
-		if errors.Is(err, errInterim) {
+		switch {
+		case errors.Is(err, errInterim):
 			interim(data)
 			return
-		} else if err == nil {
+		case err == nil && over.Load() && !s.unchecked.Load():
+			err = errOverdue
+		case err == nil:
 			reply, err = decodeReply(data)
 		}
 		if isUnready(err) || err == nil && reply.Reason == api.NoQuorum {

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// slowCarrier holds up the race that asks it, as a lack of CPU would.
+type slowCarrier struct {
+	carrier
+	takes time.Duration
+}
+
+func (c slowCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+	time.Sleep(c.takes)
+	c.carrier.ask(request, deadline, done)
+}
+
+func TestRaceThatWakesAfterItsDeadlineAsksNoOtherServer(t *testing.T) {
+	for name, first := range map[string]cannedCarrier{"stalls": "", "fails": "nonsense"} {
+		for takes, want := range map[time.Duration]int{100 * time.Millisecond: 1, 300 * time.Millisecond: 0} {
+			p := newPool([]string{"a", "b"}, func(*server) carrier { return nil })
+			home, other := p.homeOf(aQuestion.Query), &countingCarrier{carrier: muteCarrier{}}
+			p.interims, p.servers[home].carrier, p.servers[1-home].carrier = true, slowCarrier{first, takes}, other
+			synctest.Test(t, func(t *testing.T) {
+				if _, err := newRace(p, aQuestion, time.Now().Add(200*time.Millisecond)).run(t.Context()); err != nil || other.asked != want {
+					t.Errorf("when the first %s after %v, another was asked %d times: %v", name, takes, other.asked, err)
+				}
+			})
+		}
+	}
+}
+
+// A server counts as down if its reply is read and makes no sense.
+func TestReplyIsReadOnlyIfItsQueryStillWaits(t *testing.T) {
+	for early, want := range map[time.Duration]health{100 * time.Millisecond: down, -100 * time.Millisecond: ready} {
+		p := newPool([]string{"a"}, func(*server) carrier { return lateCarrier{"nonsense", early} })
+		synctest.Test(t, func(t *testing.T) {
+			_, err := newRace(p, aQuestion, time.Now().Add(200*time.Millisecond)).run(t.Context())
+			time.Sleep(time.Second)
+			if s := p.servers[0]; err != nil || s.health() != want || s.owed.Load() != 0 {
+				t.Errorf("after a reply %v before the deadline, its health is %d and it owes %d: %v", early, s.health(), s.owed.Load(), err)
+			}
+		})
+	}
+}
