@@ -23,6 +23,8 @@ Where a test was rewritten with other limits, the old one was also run unchanged
 | The known bug of a slow probe is shown on eight seeds, and not one. | Any of them may show it, but the control must hold on all. |
 | The engine of the test of a heavy client takes 15 µs over each of its queries. | Admission now goes by measured time, so a flood that costs nothing is rightly let in. The quiet caller still may not wait at all. |
 | Urgent probes may wait on a link with no queue. Stills count from the site's start. A lag gives a caller with an interim refusal more time, and it may get a second one. | Each follows a change of design, and has a test of the new rule. |
+| The known bug of a wide refusal between centres lost one of its two seeds. | That seed is now answered, and the other still shows the bug. |
+| A planted bug of older instants is caught by a unit test, and no longer by the search. | The search had stopped finding it. The bug is the same, but the search reaches less than it did. |
 | A silent sensor is told of within 1 s, and stills are played on eight seeds. | Both are stricter. |
 
 ## A planted bug that got away
