@@ -59,6 +59,9 @@ Three changes outdated many entries, which are marked:
 - [Admitting by measured time](servers/admitting-by-measured-time.md)
 - [One pulse for many nodes](servers/one-pulse-for-many-nodes.md)
 - [Servers that are stopped for 40 ms in every 100](servers/servers-that-stall.md)
+- [No fixed price for a query](servers/no-fixed-price-for-a-query.md)
+- [Stalls, and cores that are stolen one at a time](servers/stalls-and-stolen-cores.md)
+- [The cost of ten million sensors](servers/the-cost-of-ten-million.md)
 
 ## Field cost and planning
 
@@ -98,6 +101,11 @@ Three changes outdated many entries, which are marked:
 - [The second wave of a cold start](planning/the-second-wave-of-a-cold-start.md)
 - [Prices after a blackout](planning/prices-after-a-blackout.md)
 - [Thresholds that never recur](planning/thresholds-that-never-recur.md)
+- [Cheaper new counts and sums](planning/cheaper-new-counts-and-sums.md)
+- [Faults that begin and end](planning/faults-that-begin-and-end.md)
+- [The spread](planning/spread.md)
+- [The field keeps to the stills](planning/the-field-keeps-to-stills.md)
+- [The first second of a cold start](planning/the-first-second-of-a-cold-start.md)
 
 ## The field
 
@@ -125,6 +133,7 @@ Three changes outdated many entries, which are marked:
 - [A full field link](field/a-full-field-link.md)
 - [Reading DNP3](field/reading-dnp3.md)
 - [Reading when asked](field/reading-when-asked.md)
+- [The first wave on a narrow link](field/the-first-wave-on-a-narrow-link.md)
 
 ## Callers
 
@@ -150,6 +159,10 @@ Three changes outdated many entries, which are marked:
 - [A shortcut past net/http](callers/a-shortcut-past-net-http.md)
 - [Why plain callers were late in a crowd](callers/late-plain-callers.md)
 - [Summaries over time](callers/summaries-over-time.md)
+- [A caller that is short of CPU stops working on what is already late](callers/a-caller-that-is-short-of-cpu.md)
+- [Keeping deadlines on a crowded core](callers/a-crowded-core.md)
+- [Loops for plain queries](callers/loops-for-plain-queries.md)
+- [The client avoids a server that stutters](callers/servers-that-stutter.md)
 
 ## Operating a site
 
@@ -215,6 +228,10 @@ Three changes outdated many entries, which are marked:
 - [One command for a run on many machines](checking/one-command-on-many-machines.md)
 - [Testing healing, ages and the shortcut](checking/testing-healing-ages-and-the-shortcut.md)
 - [Tests that were changed](checking/tests-that-were-changed.md)
+- [A new user in production](checking/a-new-user-in-production.md)
+- [A second reading of the tests that changed after 18e0d2d6](checking/second-reading-after-the-thousand-machines.md)
+- [Testing summaries, DNP3 and the upgrade](checking/testing-summaries-dnp3-and-the-upgrade.md)
+- [Testing the loops, stills and spreads](checking/testing-the-loops-stills-and-spreads.md)
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # Where the round on pressure stands
 
-This is the state after the round's second part. The first closed the known wrong answers of d92c87f0, and the second built most of the work on pressure.
+This is the state after the round's third part. The first closed the known wrong answers of d92c87f0, the second built most of the work on pressure, and the third tried it on real machines.
 
 ## The wrong answers
 
@@ -49,15 +49,33 @@ An [earlier build](../servers/one-pulse-for-many-nodes.md) had been valid once i
 | cores of the four survivors | 11.4 to 11.8 | 10.9 to 11.5 |
 | seconds that the cores waited for their host | 31 to 181 | 33 to 252 |
 
+That rise of 8% was [traced and cured](../planning/the-second-wave-of-a-cold-start.md) in the third part, though only replay has shown the cure.
+
+## What the third part did to ordinary sites
+
+These were measured in the same way, at 6a29d1df. The host again took under half a core-second. This seed of `trip` is heavier than the last.
+
+| | `day`, seed 9402: d92c87f0 | now | `trip`, seed 9401: d92c87f0 | now |
+| --- | --- | --- | --- | --- |
+| valid | 3 of 3 | 3 of 3 | 0 of 3 | **2 of 3** |
+| field cost | 7,129 to 7,198 | 6,980 to 7,044 | 70,454 to 72,443 | 62,711 to 63,731 |
+| field kB/s | 86 to 88 | 84 | 1,574 to 1,612 | 1,404 to 1,429 |
+| bad refusals; worst class | 0 | 0 | 159 to 185; 93.7% | 1 to 21; 98.7% |
+| p99, ms | 114 | 112 to 114 | 306 to 328 | 230 to 267 |
+| cores in all servers | 1.86 to 1.90 | 1.75 to 1.85 | 2.97 to 3.14 | 2.28 to 2.51 |
+
+Two independent tests found two small wrong answers, both [fixed](testing-summaries-dnp3-and-the-upgrade.md), and [then none](testing-the-loops-stills-and-spreads.md). Neither had a narrow link.
+
 ## What to take up next
 
-- **A million sensors on five servers** saves no CPU, and costs 8% more than at d92c87f0. That rise is not traced: small `day` in four or ten partitions is 1 to 2% cheaper in replay.
-- **Five million** is [near, but not valid](nine-servers-under-pressure.md). Ten million has not been run.
-- **`bracket hosts run`** now agrees its own start and logs its faults, but has run on one machine only. Rehearse it on 20 before 1,000.
-- **Lateness.** `late-in-a-flood` still fails, and `late-in-a-cold-start` holds about half the time. `market` is not valid for [plain callers](../callers/late-plain-callers.md), and [stalls](../servers/servers-that-stall.md) of 40 ms were valid in one run of two.
-- **The divided curve of counts** needs a run on quiet cores since [its last change](../planning/thresholds-that-never-recur.md). Admission still has a few prices that are not measured.
-- **A full field link** is still jammed by exact questions with deadlines of 1 s. A divided site takes 20 to 25 s to recover from a restart of its field, where the rule allows 13.
-- **[Older instants](../planning/older-instants.md)** miss their targets of cost, and can cost more under faults. The scene that bounds their cost is pinned to one seed, since four of eight miss it. They also delay the sign of a sensor's silence, which promise 5 does not allow for.
-- **The cost of faults** in the field has not been worked on, beyond a blackout's and a cold start's.
-- **An unfinished check of an on-demand sensor's limit** gives a refusal with open bounds, which the checker calls bad. `bench` and `replay` cannot judge when-asked sensors.
-- `spread` is not built, and the console shows neither healing's moves nor its hold.
+- **[500 machines](a-thousand-machines.md)** missed by 1 and by 6 late replies, and one class each. An earlier interim refusal is the cure to measure first.
+- **[Five and ten million](nine-servers-under-pressure.md)** are not valid on machines whose hosts take their time. Ten million fits in memory, but takes 3.3 cores and not 2.5.
+- **`trip`** failed one run in three on a heavy seed, by 21 refusals. The other stories have had one run each at most.
+- **Lateness.** `late-in-a-flood` [fails even against a server that writes fixed bytes](../bugs/bug-42-floods.md), and `late-in-a-cold-start` holds 15 times in 16. A quiet caller beside a flood now waits 45 ms, where it waited 11.
+- **Plain callers** fail one seed of `market`, and a blackout under TLS.
+- **[The curves of counts](../servers/no-fixed-price-for-a-query.md)** are not level enough, and have had no quiet run since two later fixes. The turnstile for POSTs is still apart from the gate.
+- **A divided site** takes 12 to 15 s to [recover from a restart of its field](../field/the-first-wave-on-a-narrow-link.md), where the rule allows about 9.
+- **[Older instants](../planning/the-field-keeps-to-stills.md)** miss their targets narrowly in replay, and by more on real processes. Aged counts should use the fresh counts' index.
+- **[Faults](../planning/faults-that-begin-and-end.md)** meet their rows for the sites and `tail`. Site 7335 fails on seed 1, which it passed at 18e0d2d6, and `failover` costs 0.93 in replay.
+- **An unfinished check of an on-demand sensor's limit** gives a refusal with open bounds. We keep that: the limits are what is in doubt. `bench` and `replay` cannot judge when-asked sensors.
+- **The manual** has about 77,000 words, and most figures on its page of performance are from before this round. The audit does not know `spread`.

@@ -24,7 +24,7 @@ It replaced the store's two senses of a queue, and the 30 s hold on renewals. Th
 
 The real case, `known/mended/burst-jams-a-shared-field-link.case`, held three times in three on a busy machine. Each run answered 100% during the burst and after it, at the usual station cost.
 
-These are the unseen seeds 101 to 108 of `go test ./internal/lab/sim/replay -run SearchOfBursts -v -first-burst 101 -bursts 8`. Add `-trace-bursts` for each second.
+These are the unseen seeds 101 to 108 of `go test ./internal/lab/sim/replay -run SearchOfBursts -v -first-burst 101 -bursts 8`. That search has since become `SearchOfJams`, in internal/lab/sim/overload.
 
 | | answered during the burst | seconds to recover | longest queue |
 | --- | --- | --- | --- |
