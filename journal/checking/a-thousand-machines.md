@@ -64,7 +64,9 @@ That blackout also lasted longer: the servers waited 4 s after the last of them 
 
 ## What to try next
 
-- Send the interim refusal at 85 ms of 200, as a starved server already does. All six late queries would then have had it before the freeze. About a quarter of such queries would get one, so measure the cost on `day`, `trip` and a million first.
+- Send the interim refusal at 85 ms of 200, as a starved server already does. All six late queries would probably have had it before the freeze.
+  We measured its cost on 32 quiet cores, three times each, by making `wantsInterim` always take the starved time. `trip` was the same. A million sensors took about 5% more CPU, and their p99 rose from 153 to 158 ms. All twelve runs were valid.
+  It has not landed: its gain is not yet shown, and a caller that holds an interim refusal asks a second server less readily.
 - Find how a robbed leader causes `overloaded` refusals just after a blackout. The client's ranking may still hold the lags of the rush, and stations may stay on that server.
 
 Only a traced and cured cause earns another start.

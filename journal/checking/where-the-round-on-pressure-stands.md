@@ -49,7 +49,7 @@ An [earlier build](../servers/one-pulse-for-many-nodes.md) had been valid once i
 | cores of the four survivors | 11.4 to 11.8 | 10.9 to 11.5 |
 | seconds that the cores waited for their host | 31 to 181 | 33 to 252 |
 
-That rise of 8% was [traced and cured](../planning/the-second-wave-of-a-cold-start.md) in the third part, though only replay has shown the cure.
+That rise of 8% was [traced and cured](../planning/the-second-wave-of-a-cold-start.md) in the third part.
 
 ## What the third part did to ordinary sites
 
@@ -64,13 +64,16 @@ These were measured in the same way, at 6a29d1df. The host again took under half
 | p99, ms | 114 | 112 to 114 | 306 to 328 | 230 to 267 |
 | cores in all servers | 1.86 to 1.90 | 1.75 to 1.85 | 2.97 to 3.14 | 2.28 to 2.51 |
 
+At 20ef6187 that `trip` was valid three times in three, with 5 to 9 bad refusals. So was a million sensors with a server killed (seed 9403, 42 s), while the cores waited 8 to 38 s for their host.
+The million cost 48,692 to 48,806 a second, and its four survivors used 8.4 to 8.9 cores. d92c87f0 was not run beside those.
+
 Two independent tests found two small wrong answers, both [fixed](testing-summaries-dnp3-and-the-upgrade.md), and [then none](testing-the-loops-stills-and-spreads.md). Neither had a narrow link.
 
 ## What to take up next
 
-- **[500 machines](a-thousand-machines.md)** missed by 1 and by 6 late replies, and one class each. An earlier interim refusal is the cure to measure first.
+- **[500 machines](a-thousand-machines.md)** missed by 1 and by 6 late replies, and one class each. An earlier interim refusal is the cure to try first.
 - **[Five and ten million](nine-servers-under-pressure.md)** are not valid on machines whose hosts take their time. Ten million fits in memory, but takes 3.3 cores and not 2.5.
-- **`trip`** failed one run in three on a heavy seed, by 21 refusals. The other stories have had one run each at most.
+- **`trip`** failed one run in six on a heavy seed, by 21 refusals. The other stories have had one run each at most.
 - **Lateness.** `late-in-a-flood` [fails even against a server that writes fixed bytes](../bugs/bug-42-floods.md), and `late-in-a-cold-start` holds 15 times in 16. A quiet caller beside a flood now waits 45 ms, where it waited 11.
 - **Plain callers** fail one seed of `market`, and a blackout under TLS.
 - **[The curves of counts](../servers/no-fixed-price-for-a-query.md)** are not level enough, and have had no quiet run since two later fixes. The turnstile for POSTs is still apart from the gate.
