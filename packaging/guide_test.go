@@ -48,7 +48,7 @@ func follow(t *testing.T, script string) string {
 	return shell(t, guideBlocks(t)[0]+"cd \"$EMPTY\"\n"+script, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir())
 }
 
-// afterTheGuide changes the running site's credentials, as docs/tasks/change-credentials.md says to.
+// afterTheGuide changes the running site's credentials, as docs/security.md says to.
 const afterTheGuide = `
 export BRACKET_TOKEN=$(cat control-room.token)
 ask() { bracket query 'sum(load)' --accuracy 1 --json; }

@@ -48,7 +48,7 @@ bracket() {
 
 func TestPracticeSiteGainsAMeterAndReplacesAServer(t *testing.T) {
 	testtool.Program(t, "python3")
-	blocks := slices.Concat(guideBlocks(t)[1:], blocksOf(t, "tasks/add-a-meter.md"), blocksOf(t, "tasks/replace-a-server.md"),
+	blocks := slices.Concat(guideBlocks(t)[1:], blocksOf(t, "tasks/add-a-meter.md"), blocksOf(t, "operations.md"),
 		blocksOf(t, "tasks/back-up-and-restore.md"))
 	before, after, _ := strings.Cut(follow(t, untilItWorks+strings.Join(blocks, "")), "Server 2 is a member, at 127.0.0.4")
 	wantOutput(t, before, "231.5 kW", "answer: 75.25 kW", "answer: 406.75 kW")

@@ -15,6 +15,6 @@ sleep() { until [ "$(bracket question show heavy | grep -c holds)" = 2 ]; do com
 
 func TestPracticeSiteWorksAShift(t *testing.T) {
 	testtool.Program(t, "python3")
-	blocks := slices.Concat(guideBlocks(t)[1:], blocksOf(t, "tasks/add-a-meter.md"), []string{untilItHolds}, blocksOf(t, "tasks/work-alarms-on-a-shift.md"))
+	blocks := slices.Concat(guideBlocks(t)[1:], blocksOf(t, "tasks/add-a-meter.md"), []string{untilItHolds}, blocksOf(t, "standing-questions.md"))
 	wantInOrder(t, follow(t, untilItWorks+strings.Join(blocks, "")), "now asks overload", "\nm1 ", "\nm2 ", "(1 others)", "Acknowledged alarms of heavy: 1.", "m1     holds  by ")
 }

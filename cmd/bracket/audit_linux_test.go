@@ -174,10 +174,10 @@ func (s *auditedSite) checkDenials(server int, op9 string) {
 	}
 }
 
-// The filter is that of docs/tasks/find-who-changed-what.md. logger stands for the journal, which passes a service's lines to rsyslog.
+// The filter is that of docs/access.md. logger stands for the journal, which passes a service's lines to rsyslog.
 func TestRsyslogPicksOutTheDenials(t *testing.T) {
 	rsyslogd, logger, s := testtool.Program(t, "rsyslogd"), testtool.Program(t, "logger"), newMeterSite(t, 0, 0)
-	page := string(testtool.MustGet(os.ReadFile("../../docs/tasks/find-who-changed-what.md")))
+	page := string(testtool.MustGet(os.ReadFile("../../docs/access.md")))
 	_, filter, _ := strings.Cut(page, "```rsyslog\n")
 	filter, _, _ = strings.Cut(filter, "```")
 	t.Chdir(s.dir)

@@ -180,7 +180,7 @@ That last form divides its limit exactly by every share, so give it a deadline o
     bracket generate --case utility --seed 31 --duration 120s --qps 2 --out grid
     go test ./internal/lab/sim/replay -run RanksCost -v -rank-sites "$PWD/grid"
 
-This replays the full grid on one server, with only one [question](../../docs/ranks.md) about its 48,000 temperatures. That is asked each second, within 0.93 C and with a deadline of 1 s.
+This replays the full grid on one server, with only one [question](../../docs/queries.md#ranks) about its 48,000 temperatures. That is asked each second, within 0.93 C and with a deadline of 1 s.
 Each count may miss as many sensors as lie within that accuracy of its threshold. Costs are for each second after the warm-up, and reply times are simulated. No query was refused.
 
 | question | field cost | of that, contacts with sensors | median time to reply |

@@ -7,7 +7,7 @@ and the partitions must share its accuracy at about the cost of one planner.
 
 ## What is built
 
-[The manual](../../docs/queries-across-partitions.md) describes the protocol. The planner takes a coordinator's round as an ordinary one with a single waiter:
+[The manual](../../docs/large-sites.md#queries-across-partitions) describes the protocol. The planner takes a coordinator's round as an ordinary one with a single waiter:
 its instant is given, its target is dealt, and it takes reports in place of a reply. A min treats the other partitions' ceiling as one more sensor
 that is about to read it, so scouts work unchanged. Blockers, lists, targets and trimming moved to `internal/engine/tally`, where the planner and the coordinator share them.
 

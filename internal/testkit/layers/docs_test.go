@@ -104,10 +104,10 @@ func TestIndexLinksEveryPage(t *testing.T) {
 }
 
 func TestManualSaysWhatToDoAboutEachAlert(t *testing.T) {
-	sections := anchors(read("docs/alarms.md"))
+	sections := anchors(read("docs/monitoring.md"))
 	eachMention(t, []string{"packaging/alerts.yml"}, `- alert: (\w+)`, func(_, alert string) {
 		if !slices.Contains(sections, strings.ToLower(alert)) {
-			t.Errorf("docs/alarms.md has no section for %s", alert)
+			t.Errorf("docs/monitoring.md has no section for %s", alert)
 		}
 	})
 }
