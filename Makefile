@@ -68,7 +68,7 @@ race-simulated:
 build:
 	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -ldflags '-X main.release=$(VERSION)' -o $(OUT)/bracket ./cmd/bracket
 
-# Writes docs/commands.md from the commands' help texts.
+# Writes docs/commands.md, the index of the commands.
 .PHONY: docs
 docs:
 	go test -count=1 ./cmd/bracket -run TestCommandReferenceIsCurrent -update
