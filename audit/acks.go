@@ -28,7 +28,7 @@ func (a *audit) openAcks(inventory string, paths []string) error {
 	return err
 }
 
-// readAcks reads the 40-byte entries that docs/simulation.md describes.
+// readAcks reads the 40-byte entries that internal/lab/sim/record describes.
 func (a *audit) readAcks(r io.Reader, order *grid) error {
 	data, err := io.ReadAll(r)
 	if err != nil {

@@ -4,7 +4,7 @@
 // server votes. So a Raft identity, here called a seat, lives in memory and ends with its process.
 // A server that finds a leader takes a new seat as a learner, and is promoted once it has caught up.
 // Servers that find none found a new Raft group on the best of their disks. Its ballot is a number above every earlier group's.
-// docs/replication.md gives the argument and its limits.
+// docs/replication.md gives the limits.
 //
 // Member holds all the decisions, with no I/O, clock or goroutine. Server runs one on a real disk
 // and network.

@@ -39,7 +39,7 @@ These are from three valid runs each, of 40 to 70 s on 8 cores. [The journal](..
 Each is one run on virtual machines, with 5 servers of 8 cores and, unless it says otherwise, `day`: 100,000 sensors at 3,000 queries/s.
 Traffic went through tunnels that use the machines' own cores, with round trips of about 3 ms. Processors vary by up to a factor of 2.
 Clocks were allowed 5 ms of error and skew. [The journal](a-thousand-machines.md) lists every run and its build.
-Those builds lacked the [gap between messages](../../docs/field-link.md#messages), which is meant to cure the late replies of a cold start.
+Those builds lacked the [gap between messages](../../docs/architecture.md#the-parts), which is meant to cure the late replies of a cold start.
 
 The first run slowed 5% of stations, and then cut off 5%, both in the simulated field. Then one server lost power, another was paused, and a third isolated.
 The second, of 75 s, had only a server killed and another paused.

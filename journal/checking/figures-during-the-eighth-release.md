@@ -9,7 +9,7 @@ The manual gave these until [everything was measured again](the-eighth-release-m
 This generates nine [sites](../../docs/workloads.md) of 10,000 sensors, with 300 queries/s for 2 minutes. None was used to tune the default policy.
 Each is [replayed](../../docs/simulation.md#bracket-replay) in virtual time, so the hardware does not matter, and every reply is judged. Figures are per second, after the warm-up.
 
-The [baselines](../../docs/baselines.md) are tuned for each site: of five deadbands, and of seven settings of three published methods, the valid run with the least field cost counts.
+The [baselines](../../docs/field-cost.md#baselines) are tuned for each site: of five deadbands, and of seven settings of three published methods, the valid run with the least field cost counts.
 For these figures, only the settings that had been best or nearly so on each site were run again.
 Contacts are probes, pushes and retries. Field cost weighs them by each sensor's price, and adds vouches. Bytes leave out TCP and TLS, and streaming's are 4 a sample.
 
@@ -27,7 +27,7 @@ Each cell gives Bracket, the best published method, the best deadband, and strea
 | `heating` 1 | 250; 371; 1,280; 4,987 | 1,469; 2,084; 6,476; 27,590 | 10; 27; 26; 20 |
 | `sewer` 1 | 127; 196; 493; 3,503 | 2,971; 3,625; 6,661; 45,133 | 8.8; 8.9; 12; 14 |
 
-A contact takes tens of bytes, so on five seeds of `site` Bracket sends more bytes than a plain stream. A station of real devices avoids that by [sending rows](../../docs/field-link.md#bands-or-rows).
+A contact takes tens of bytes, so on five seeds of `site` Bracket sends more bytes than a plain stream. A station of real devices avoids that by [sending rows](../../docs/field-cost.md#bytes).
 
 ### With faults
 
@@ -63,7 +63,7 @@ One station reads simulated Modbus meters each second, over loopback, measured f
 | exact sums each second | 305 | 950 |
 | the same, of random floats | 581 | 3,642 |
 
-Each new connection takes about 4 kB for its handshake, and 16 bytes more for each station that its certificate names. Each [check of a lone server's clock](../../docs/field-link.md#a-lone-servers-clock) takes about 200 bytes, with TLS and TCP.
+Each new connection takes about 4 kB for its handshake, and 16 bytes more for each station that its certificate names. Each [check of a lone server's clock](../../docs/architecture.md#a-lone-servers-clock) takes about 200 bytes, with TLS and TCP.
 
 With 2 kB/s each way, a station of 200 sensors gives its first answer 7 to 11 s after it starts. If both ways share
 the 2 kB/s, it takes 13 to 24 s, which `TestThinLinkGivesAFirstAnswer` tries.
@@ -244,7 +244,7 @@ Each row is one run on 32 quiet cores.
 
     bracket replay --servers 5 --processes 1200 --plain
 
-That prints the messages that 1,200 [terse links](../../docs/field-link.md#terse-links) carry, and their bytes with TLS. The same site on real processes with TLS, on 32 quiet cores, carried 236 kB/s without TCP and IP,
+That prints the messages that 1,200 [terse links](../../docs/field-cost.md#bytes) carry, and their bytes with TLS. The same site on real processes with TLS, on 32 quiet cores, carried 236 kB/s without TCP and IP,
 where a plain stream would carry 400. That one run was valid, with a field cost of 7,939 a second.
 
 ## The running cluster

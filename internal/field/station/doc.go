@@ -3,7 +3,8 @@
 //
 // # Choosing a server
 //
-// docs/field-link.md gives the outline. A process leaves its server, or returns to it, by these rules.
+// A process ranks the servers by a hash, so that processes spread evenly over them, and pings an idle link every 3 s.
+// It leaves its server, or returns to it, by these rules.
 //
 //   - The link closes, its server stops serving, or another server calls it over: It moves at once. With many replies on their way, it
 //     first pings the caller, since they may only be in a queue.

@@ -1,4 +1,3 @@
-// Package wire is the messages between sensors, stations and servers, and their encoding.
 package wire
 
 import (

@@ -9,7 +9,7 @@ import (
 //msgp:ignore InForce
 
 // Levels is a range of levels. A level stands for all that one end of a link may say and the other cannot skip.
-// Fields and messages that can be skipped need none. docs/changing-links.md has the rules.
+// Fields and messages that can be skipped need none. The package comment has the rules.
 type Levels struct{ Lowest, Highest uint32 }
 
 // Level2 turns on what a program of level 1 can neither skip nor store. docs/upgrading.md lists it.

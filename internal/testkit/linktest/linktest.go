@@ -1,4 +1,4 @@
-// Package linktest checks that a MessagePack message can pass between releases. docs/changing-links.md has the rules.
+// Package linktest checks that a MessagePack message can pass between releases. Package wire has the rules.
 package linktest
 
 import (

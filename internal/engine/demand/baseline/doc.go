@@ -2,7 +2,10 @@
 //
 // # Settings
 //
-// docs/baselines.md says what each policy does. Each setting below is followed by its default.
+// docs/field-cost.md says what each policy does. Under filters and star, a sensor that is in no recurring sum follows adaptive.
+//
+// Settings follow the policy's name, as in adaptive:alpha=0.3,theta=0.5, and a bare number is taken for the first.
+// Each setting below is followed by its default.
 //
 // adaptive has these settings. filters and star take them too, after their own.
 //

@@ -1,6 +1,17 @@
 // Package shaped is the default policy. It turns the questions being asked into prices,
 // and lets each sensor take the promise that is cheapest for it at those prices.
 //
+// The prices are called terms, and say what a band's width and its ends are expected to cost in probes. A probe carries them to
+// the sensor, and a push carries the sensor's profile to the server, so that package shape can choose at every contact.
+//
+//   - A sum prices width, so that its members' bands just fill its accuracy. Dear or noisy sensors take the wide bands.
+//   - A count prices the straddling of each threshold, so bands end at busy thresholds or on round numbers.
+//   - A min needs a narrow band of one low sensor, its witness, and only a floor under each of the others.
+//   - A decision has the terms of its aggregate, with the distance to its limit as the accuracy.
+//
+// Leaving a band causes a push only while its lease lasts. After that the band lapses when it is left, so a sensor that nobody
+// asks about costs nothing.
+//
 // Asked and Terms touch one demand and one sensor. All that passes over the members of a set is in Work,
 // which charges each demand into its members' accounts. Stale accounts cost money, never answers.
 package shaped

@@ -1,5 +1,7 @@
 // Package record is the file in which a simulated field notes what its stations had acknowledged,
 // so that a checker in another process can tell a stale reply.
+//
+// Each entry is 40 bytes: the fields of Report in order and little-endian, with its times in nanoseconds.
 package record
 
 import (
