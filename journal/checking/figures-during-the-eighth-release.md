@@ -99,7 +99,7 @@ These are the bytes of one device with four points on [the sensor link](../../do
 | All four are in a 5% sum every second. | 750 | |
 
 With `signals=free`, the [field cost](../../docs/field-cost.md) of five generated sites was 1.04 to 1.29 times that of simulated sensors, and of a sixth 1.65 times. Slow links cost the most.
-With 5% of datagrams lost, a site of 10,000 sensors gave no wrong or late reply, but cost 3.4 times as much and refused 4% of its queries. [These were replays](../../docs/simulation.md#the-sensor-link).
+With 5% of datagrams lost, a site of 10,000 sensors gave no wrong or late reply, but cost 3.4 times as much and refused 4% of its queries. [These were replays](../../docs/simulation.md#bracket-replay).
 
 A station process on two cores held 10,000 devices over DTLS in under 1 GB, and answered a sum that probed nearly all of them within a second.
 

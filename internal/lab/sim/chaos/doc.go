@@ -24,6 +24,7 @@
 //   - OnTerseLinks: The field links are terse, however few they are.
 //   - InCrowds: A query or two count as a crowd, and a few frames as a flood. make race runs it too.
 //   - AgedQueries: Some or all queries have a max_age_ms. An earlier instant's evidence must allow for all that has been heard since.
+//   - ForSpreads: The questions ask for spreads.
 //   - WhileEveryColumn: The searches run while every column of the inventory is edited. Each reply must be true of the version that it
 //     names.
 //   - OwnNumbers: Sensors have numbers of their own, including zero, negative ones and ones of 17 digits, and most questions use them.
