@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
 )
@@ -64,8 +65,9 @@ func (p *Planner) refuseOverdue(now clock.Time, r *round) {
 	}
 	replier := replier{Planner: p, now: now, round: r}
 	p.dropOverdue(now, r, func(w *waiter) {
-		if w.detailed() {
-			p.leaveToFallback(w) // That has its lists, for which there is no time now.
+		// A fallback has its lists, for which there is no time now. An earlier instant may only give an answer.
+		if w.detailed() || r.lane.use != evidence.Fresh {
+			p.leaveToFallback(w)
 		} else {
 			p.send(w, replier.asItStands(w), r.instant.At)
 		}

@@ -180,6 +180,18 @@ func TestReplyWithoutALastLookIsNoAnswerThatLacksItsList(t *testing.T) {
 	}
 }
 
+func TestRoundAtAStillThatGetsNoLastLookRefusesNobody(t *testing.T) {
+	b, r := newBench(t, within(5).away(600*ms)), request("sum(load)", 0, 1000)
+	r.MaxAgeMs = 5000
+	b.SetStill(clock.Time(2100 * ms))
+	b.send(2500*ms, r)
+	b.runUntil(2510 * ms)
+	round := b.rounds[0]
+	if b.refuseOverdue(round.replyBy, round); !round.atStill() || len(b.replies)+len(b.fallbacks) > 0 || b.Pending() > 0 {
+		t.Errorf("a round for use %d gave %d replies and %d fallbacks", round.lane.use, len(b.replies), len(b.fallbacks))
+	}
+}
+
 func TestFallbackHasAnExplanationAndListsThatAddUp(t *testing.T) {
 	b, r := newBench(t, within(5).away(300*ms), within(5).away(700*ms), within(1).around(70)), request("count(load > 49)", 0, 1000)
 	r.Explain, r.List = true, true
