@@ -98,6 +98,8 @@ type Request struct {
 	Client string `json:"client,omitempty"`
 	// Hurry forbids waiting in order to save field cost.
 	Hurry bool `json:"hurry,omitempty"`
+	// Timed asks for Reply.Waits.
+	Timed bool `json:"timed,omitempty"`
 	// Show names the labels and numbers to give with each listed sensor.
 	Show []string `json:"show,omitempty"`
 }
@@ -155,6 +157,8 @@ type Reply struct {
 	Explain  []Explanation `json:"explain,omitempty"`
 	// Listed has up to MaxListed sensors with their intervals: the best first, or for a count those furthest past its threshold.
 	Listed []Listed `json:"listed,omitempty"`
+	// Waits is nil unless the request was Timed. A refusal that a client takes at its deadline has none either.
+	Waits *Waits `json:"waits_ms,omitempty"`
 }
 
 // MaxBlockers keeps a refusal small when a whole region is cut off.

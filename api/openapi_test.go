@@ -32,7 +32,7 @@ func TestServerMatchesItsDescription(t *testing.T) {
 		`"query": "max(load) by (feeder)", "accuracy": 5, "list": true, "show": ["station"]`,
 		`"query": "sum(load) by (feeder)", "accuracy": "2%", "max_age_ms": 5000`,
 		`"query": "sum(load) by (feeder) > 100", "sampled_after": "now"`,
-		`"query": "min(voltage{line=\"1\"})", "accuracy": 1, "explain": true`,
+		`"query": "min(voltage{line=\"1\"})", "accuracy": 1, "explain": true, "timed": true`,
 	} {
 		d.call(t, 200, "POST /v1/query", `{"deadline_ms": 2000, `+question+`}`)
 	}

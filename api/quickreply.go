@@ -12,7 +12,7 @@ import (
 // quickJSON returns the bytes that encoding/json would give, or nil unless the reply is such a one.
 func (r *Reply) quickJSON() []byte {
 	lists := len(r.Blockers) + len(r.BlockedStations) + len(r.OutOfRange) + len(r.Groups) + len(r.Certain) + len(r.Possible) + len(r.Skipped) + len(r.Explain) + len(r.Listed)
-	if lists+len(r.Query) > 0 || r.Reachable != nil || !isUsual(r.Low) || !isUsual(r.High) || !isUsual(r.Cost) ||
+	if lists+len(r.Query) > 0 || r.Reachable != nil || r.Waits != nil || !isUsual(r.Low) || !isUsual(r.High) || !isUsual(r.Cost) ||
 		slices.ContainsFunc([]string{string(r.Status), string(r.Reason), string(r.Verdict), r.Unit, r.ID}, needsEscape) {
 		return nil
 	}

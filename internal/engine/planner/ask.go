@@ -77,6 +77,8 @@ type waiter struct {
 	survey survey
 
 	stage stills.Stage
+	// timesheet is nil unless the query is timed.
+	timesheet *timesheet
 
 	probed int
 	cost   float64
@@ -101,6 +103,10 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 	w := p.newWaiter(now, ask)
 	w.asker, w.ticket, w.floor = client{w}, ticket, sampledAfter
 	w.stage = stills.FirstStage(&ask.Request, ask.Gathers)
+	if ask.Request.Timed {
+		w.timesheet = new(timesheet)
+		p.beginWait(w, forTurn)
+	}
 	p.pending++
 	p.admit(now, w)
 }

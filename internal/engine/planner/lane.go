@@ -104,6 +104,7 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 		return
 	}
 	p.followEdit(w)
+	p.beginWait(w, forBarrier)
 	q := w.question
 	w.earlier = waiting.Kept{} // It may be of another inventory or generation.
 	key := laneKey{question: q.Key, class: prospect.DeadlineClass(w.deadline()), floored: w.floor != clock.Never, use: w.use()}
@@ -162,6 +163,7 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 		case expired:
 			p.send(w, w.question.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
 		case w.notBefore <= p.confirmed.At:
+			p.beginWait(w, forTurn)
 			if s.first == nil || w.turn(now, 0) < s.first.turn(now, 0) {
 				s.first = w
 			}

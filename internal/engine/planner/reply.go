@@ -93,7 +93,7 @@ func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 	}
 	reply, instant = w.tightest(p.tickedAt, reply, instant)
 	tally.Defer(reply, p.cutOff && instant != clock.Never)
-	reply.Probed, reply.Cost = w.probed, w.cost
+	reply.Probed, reply.Cost, reply.Waits = w.probed, w.cost, p.waits(w)
 	w.done = true
 	p.pending--
 	w.replies.Reply(w.ticket, reply, instant)

@@ -91,6 +91,8 @@ type round struct {
 	slowed time.Duration
 	// short says that some waiter has a short deadline.
 	short bool
+	// timed says that some waiter has a timesheet.
+	timed bool
 	// samplesEnd is about when the samples that are current at sampledFor begin to end.
 	sampledFor, samplesEnd clock.Time
 	// step is nil unless one has begun and not ended.
@@ -127,7 +129,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter, at clock.Tim
 	r.nextReread, r.leisure = instant.At.Add(firstReread), leisureOf(waiters)
 	r.apart, r.lastWaitBy = p.apart, r.lastReplyBy
 	for _, w := range waiters {
-		r.probed = append(r.probed, w.readFirst...)
+		r.probed, r.timed = append(r.probed, w.readFirst...), r.timed || w.timesheet != nil
 		r.payers, r.lastWaitBy = append(r.payers, w.payer), max(r.lastWaitBy, w.waitBy())
 	}
 	if p.start(now, r, (*Planner).firstLook); len(r.waiters) > 0 || r.step != nil {

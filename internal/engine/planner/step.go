@@ -100,7 +100,9 @@ func (p *Planner) pauseIfDue() {
 // start does some work on a round, until that ends or pauses. One with few sensors may still have thousands of queries to reply to.
 func (p *Planner) start(now clock.Time, r *round, work func(*Planner, clock.Time, *round)) {
 	if !p.isLarge(r.lane) && !p.hasManyWaiters(r) {
-		if work(p, now, r); len(r.waiters) == 0 {
+		p.beginComputing(r)
+		work(p, now, r)
+		if p.endComputing(r); len(r.waiters) == 0 {
 			p.spares.keep(r)
 		}
 		return
@@ -115,6 +117,8 @@ func (p *Planner) start(now clock.Time, r *round, work func(*Planner, clock.Time
 }
 
 func (p *Planner) run(r *round) {
+	p.beginComputing(r)
+	defer p.endComputing(r)
 	s := r.step
 	swap := func() {
 		p.reader.readerRoom, s.room.reader = s.room.reader, p.reader.readerRoom

@@ -31,6 +31,8 @@ type activeQuery struct {
 	// shed says that it has waited at the turnstile for too long to be admitted.
 	shed  bool
 	reply *api.Reply
+	// stamps is nil unless the query is timed.
+	stamps *stamps
 }
 
 func newQuery(who *registry.Token, conn *connection, request api.Request, sent, received clock.Time) activeQuery {
@@ -124,6 +126,9 @@ func (qs *Queries) beginWith(now clock.Time, q *activeQuery, question *query.Que
 	if admitted {
 		q.conn.needed(q.Due())
 	}
+	if q.Request.Timed {
+		qs.time(q)
+	}
 	if qs.desk.Begin(now, &q.Query, question); admitted {
 		qs.lag.sampleWhile(qs.busy)
 	}
@@ -153,6 +158,9 @@ func (qs *Queries) encode(now clock.Time, q *activeQuery) ([]byte, error) {
 	reply := *q.reply
 	if q.watched {
 		reply.Query = q.Request.Query
+	}
+	if q.stamps != nil {
+		reply.Waits = q.waits(clock.Now(), reply.Waits)
 	}
 	return reply.MarshalJSON()
 }
