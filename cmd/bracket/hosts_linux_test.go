@@ -6,12 +6,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/lab/timing"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -56,6 +59,24 @@ func (r *hostsRun) awaitZero(host int) time.Time {
 	return time.Time{}
 }
 
+// requireTimes judges no time, only that each source was heard.
+func requireTimes(t *testing.T, table *timing.Table) {
+	t.Helper()
+	hosts := map[string]int{}
+	for _, p := range table.Phases {
+		hosts[p.Name] = p.Hosts - p.Unfinished
+	}
+	for name, want := range map[string]int{"server loaded": 3, "field loaded": 2, "sender loaded": 2, "linked to all": 2, "every sensor heard": 2} {
+		if hosts["start: "+name] != want {
+			t.Errorf("want %d hosts in the phase %q, got %v", want, name, hosts)
+		}
+	}
+	sampled := slices.ContainsFunc(table.Phases, func(p timing.Phase) bool { return p.Cores[launch.Server].Computing > 0 })
+	if _, restarted := hosts["loss: server loaded"]; !restarted || !sampled {
+		t.Errorf("the restart or the servers' cores were not measured:\n%s", table)
+	}
+}
+
 func TestHostsRunTheirRolesAndAreJudgedTogether(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -95,6 +116,7 @@ func TestHostsRunTheirRolesAndAreJudgedTogether(t *testing.T) {
 	if report.Queries <= len(all)/2+1 || len(report.Faults) != 1 || report.Acknowledged == 0 || report.SensorCost == 0 || len(report.Hosts) != 7 || report.Hosts[6].After == nil {
 		t.Errorf("a sender, the fault or a measurement is missing: %+v", report)
 	}
+	requireTimes(t, report.Time)
 	if flaws := strings.Join(report.Flaws, "\n"); strings.Contains(flaws, "127.0.0.") {
 		t.Errorf("the hosts' logs show flaws: %s", flaws)
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"halden.example/bracket/internal/lab/check"
@@ -28,6 +29,17 @@ func Explain(queries []workload.Query, v *inventory.Inventory, sensorsPerSecond 
 			q.Explain = true
 			next = q.At + time.Duration(sensors)*time.Second/time.Duration(sensorsPerSecond)
 		}
+	}
+}
+
+// timeOneIn is few enough to add no load that could be seen, and leaves a class of 6,000 queries with ten in its slowest 1%.
+const timeOneIn = 6
+
+// Time asks for the waits of some queries, chosen at random, since scripts take turns.
+func Time(queries []workload.Query) {
+	random := rand.New(rand.NewPCG(0, 0))
+	for i := range queries {
+		queries[i].Timed = random.IntN(timeOneIn) == 0
 	}
 }
 

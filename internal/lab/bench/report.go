@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/hostlog"
 	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/lab/timing"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -48,6 +49,8 @@ type Report struct {
 	Faults []FaultEffect `json:"server_faults"`
 	// Hosts are those of a run on separate machines.
 	Hosts []hostlog.Machine `json:"hosts,omitempty"`
+	// Time says where the time of such a run went.
+	Time *timing.Table `json:"time,omitempty"`
 }
 
 // Judgement is what, besides a recording, a report is made from.
@@ -60,7 +63,8 @@ type Judgement struct {
 	Records, Totals  []string
 	Elsewhere        []check.Record
 	ClockError, Skew time.Duration
-	// Hosts, Flaws and Notes come from the logs of a run on separate machines.
+	// The rest come from the logs of a run on separate machines.
+	Logs         *timing.Logs
 	Hosts        []hostlog.Machine
 	Flaws, Notes []string
 }
@@ -104,7 +108,9 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		}
 	}
 	report.addReplies(r.Records, from)
-	report.Hosts, report.Notes = j.Hosts, j.Notes
+	if report.Hosts, report.Notes = j.Hosts, j.Notes; j.Logs != nil {
+		report.Time = timing.Measure(j.Logs, &run, field.Parts, r.Length)
+	}
 	for _, flaw := range j.Flaws {
 		report.addFlaw("%s", flaw)
 	}

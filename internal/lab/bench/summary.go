@@ -18,6 +18,9 @@ func (r *Report) String() string {
 	line := func(topic, format string, args ...any) {
 		fmt.Fprintf(&text, "%-10s %s\n", topic, fmt.Sprintf(format, args...))
 	}
+	if r.Time != nil {
+		fmt.Fprintln(&text, r.Time)
+	}
 	text.WriteString(r.Result.String())
 	line("answered", "%.3f%% of the last %.0f s; refusals in the whole run: %s", 100*r.AnswerShare, r.MeasuredS, listed("%s %d", r.RefusalsByReason))
 	line("time", "%s; the least to spare was %.1f ms", r.text(), r.LeastSpareMs)

@@ -14,6 +14,9 @@ import (
 type Kind string
 
 const (
+	// Started begins any host's life. It is Loaded once it has its workload or, if it is a server, takes queries.
+	Started Kind = "started"
+	Loaded  Kind = "loaded"
 	// Joined is a host learning the schedule, and Finished its reaching the end. Both have a Reading.
 	Joined   Kind = "joined"
 	Finished Kind = "finished"

@@ -24,6 +24,7 @@ const (
 	EventsFile  = ".events"
 	LateFile    = ".late"
 	LogFile     = ".log"
+	CPUFile     = ".cpu"
 )
 
 // HostRun is the share of a run that falls to one server or field host.

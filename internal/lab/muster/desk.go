@@ -29,7 +29,7 @@ const portOffset = 60
 const pollEvery = 50 * time.Millisecond
 
 // resultFiles are all that a host can hand in. Its events come last, since they tell the judge that it took part.
-var resultFiles = []string{launch.LogFile, launch.RecordFile, launch.TotalsFile, launch.RepliesFile, launch.LateFile, launch.EventsFile}
+var resultFiles = []string{launch.LogFile, launch.RecordFile, launch.TotalsFile, launch.RepliesFile, launch.LateFile, launch.CPUFile, launch.EventsFile}
 
 // Desk is the first sender's end of the exchange.
 type Desk struct {

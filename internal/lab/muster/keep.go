@@ -45,6 +45,7 @@ func (m *Member) watch(ctx context.Context, child *launch.Child) error {
 	if m.Host.Role == launch.Server {
 		tasks.Go(func() error { return m.noteLife(ctx) })
 		tasks.Go(func() error { return m.echo(ctx) })
+		tasks.Go(func() error { return m.noteReady(ctx) })
 	}
 	tasks.Go(func() error {
 		select {

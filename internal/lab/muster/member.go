@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -45,6 +46,9 @@ type Member struct {
 	toDesk   *http.Client
 	desk     string
 	schedule hostlog.Schedule
+
+	sampling     sync.WaitGroup
+	stopSampling func()
 }
 
 // Open reads the host's credentials, and opens its log. The caller must call Close.
@@ -59,15 +63,31 @@ func (m *Member) Open(ctx context.Context) (err error) {
 	if err := os.Remove(filepath.Join(m.Results, zeroFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	m.log, err = hostlog.Open(m.Host.File(m.Results, launch.EventsFile))
-	return err
+	if m.log, err = hostlog.Open(m.Host.File(m.Results, launch.EventsFile)); err != nil {
+		return err
+	}
+	if err := m.log.Note(hostlog.Started); err != nil {
+		return errors.Join(err, m.log.Close())
+	}
+	ctx, m.stopSampling = context.WithCancel(ctx)
+	m.sampling.Go(func() { m.sampleCPU(ctx) })
+	return nil
 }
 
 // Close closes the log.
-func (m *Member) Close() { _ = m.log.Close() }
+func (m *Member) Close() {
+	m.stopSampling()
+	m.sampling.Wait()
+	_ = m.log.Close()
+}
 
 // Join says that this host is loaded, and waits for time zero to be announced.
 func (m *Member) Join(ctx context.Context) (zero time.Time, err error) {
+	if m.Host.Role != launch.Server {
+		if err := m.log.Note(hostlog.Loaded); err != nil {
+			return zero, err
+		}
+	}
 	var offset hostlog.Offset
 	err = m.retry(ctx, func() (err error) {
 		if offset, err = m.readClock(ctx); err != nil {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -194,7 +195,12 @@ func (f *Field) carry(station int, e event) {
 		f.wheel.Add(f.now, e)
 		return
 	}
-	f.wheel.Add(f.now+clock.Time(float64(d.latency)/2*math.Exp(delaySigma*f.random.NormFloat64())), e)
+	f.wheel.Add(f.now.Add(OneWay(d.latency, f.random)), e)
+}
+
+// OneWay draws the delay of one message, for a sensor with that typical round trip.
+func OneWay(trip time.Duration, random *rand.Rand) time.Duration {
+	return time.Duration(float64(trip) / 2 * math.Exp(delaySigma*random.NormFloat64()))
 }
 
 // prefetch asks for what a signal will touch. A large field is far larger than any cache.

@@ -72,6 +72,9 @@ type Field struct {
 	faults faults
 	// connected has the unit at the other end of each connection from a remote device.
 	connected map[hub.Path]*unit
+	// homes has the server in use for each partition.
+	homes      map[uint64]int
+	milestones Milestones
 }
 
 // site is a station's surroundings: its devices, its clocks and the state of its link.
@@ -85,6 +88,7 @@ type site struct {
 	// A station that is down is also cut.
 	cut, down bool
 	ackLog    ackLog
+	debt      debt
 	// hub is nil unless some sensor is on the sensor link.
 	hub   *hub.Hub
 	units map[source.DeviceName]*unit
@@ -95,7 +99,7 @@ func NewField(now clock.Time, c Config) *Field {
 	c.SensorLink = cmp.Or(c.SensorLink, new(SensorLink))
 	f := &Field{
 		config: c, now: now, byName: map[string]int{}, wheel: NewWheel[event](now),
-		random: rand.New(rand.NewPCG(c.Seed, 0)), connected: map[hub.Path]*unit{},
+		random: rand.New(rand.NewPCG(c.Seed, 0)), connected: map[hub.Path]*unit{}, homes: map[uint64]int{},
 	}
 	var names []string
 	for i, s := range c.Inventory.Stations {

@@ -31,6 +31,9 @@ func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 			continue
 		}
 		heard.Orders = append(heard.Orders, *order)
+		if order.Ack != 0 && s.debt.acknowledged(time.Duration(now)) {
+			f.milestones.Resumed = time.Duration(now)
+		}
 		if f.config.Acknowledged != nil && order.Ack != 0 {
 			s.ackLog.acknowledged(time.Duration(now), down.Generation, order.Ack, f.config.Acknowledged)
 		}
@@ -59,6 +62,7 @@ func (f uplink) Received(server int, ago time.Duration) (received bool, trip tim
 
 func (f uplink) Send(server int, up *wire.Up) {
 	f.meter.up(server, up)
+	f.noteHome(server, up)
 	sent := *up
 	sent.Frames = make([]wire.Frame, 0, len(up.Frames))
 	for i := range up.Frames {
@@ -69,6 +73,7 @@ func (f uplink) Send(server int, up *wire.Up) {
 			continue
 		}
 		f.meter.frame(index, frame)
+		s.debt.sent(time.Duration(f.now), frame)
 		if f.config.Acknowledged != nil {
 			s.ackLog.sent(time.Duration(f.now), up.Generation, frame, s.devices)
 		}

@@ -51,6 +51,7 @@ func (b *Behind) Add(lag time.Duration) {
 type Reading struct {
 	At     time.Duration `json:"at_ns"`
 	Totals *Totals       `json:"totals"`
+	Milestones
 }
 
 // Add adds the totals of another part of the field.

@@ -39,6 +39,8 @@ type Links struct {
 	writers   writers
 	inbox     chan Incoming
 	bytes     atomic.Uint64
+	// openedAt is the clock.Time of the latest connection.
+	openedAt atomic.Int64
 
 	// showing is held while kept changes or is sent. That is nil if the process keeps no witness.
 	showing sync.Mutex
@@ -98,6 +100,16 @@ func (l *Links) Received(server int, ago time.Duration) (received bool, trip tim
 // Inbox delivers what the servers send. It is never closed.
 func (l *Links) Inbox() <-chan Incoming { return l.inbox }
 
+// WholeSince is since when there has been a link to every server, or else Never.
+func (l *Links) WholeSince() clock.Time {
+	for server := range l.streams {
+		if l.streams[server].Load() == nil {
+			return clock.Never
+		}
+	}
+	return clock.Time(l.openedAt.Load())
+}
+
 // Bytes counts what the sockets have carried in both directions, TLS included.
 func (l *Links) Bytes() uint64 { return l.bytes.Load() }
 
@@ -148,6 +160,7 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 			}
 		}
 	}()
+	l.openedAt.Store(int64(clock.Now()))
 	l.open(server, s)
 	deliver := func(down *wire.Down) error {
 		select {

@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/hostlog"
 	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/lab/timing"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -66,6 +67,9 @@ func (f *hostsEvidence) judge(hosts launch.Hosts, w *workload.Workload) error {
 	j.Struck, j.Hosts, j.Notes = append(j.Struck, faults...), run.Machines(), notes
 	j.Flaws = slices.Concat(flaws, hostlog.ClockFlaws(j.Hosts, j.ClockError, j.Skew))
 	j.Records, j.Totals = run.Present().Files(f.Results, launch.Field, launch.RecordFile), run.Present().Files(f.Results, launch.Field, launch.TotalsFile)
+	if j.Logs, err = timing.ReadLogs(f.Results, run, faults); err != nil {
+		return err
+	}
 	return f.conclude(recording, j)
 }
 

@@ -101,6 +101,7 @@ func (c *hostsRun) loadSender(m *muster.Member) (s *hostsSender, err error) {
 		s.length = max(s.length, q.At+time.Duration(q.DeadlineMs)*time.Millisecond)
 	}
 	s.own, err = c.share(w, queries, s.share)
+	bench.Time(s.own)
 	return s, err
 }
 

@@ -77,6 +77,12 @@ func (p *process) interrupt(change func()) {
 	}
 }
 
+func (p *process) milestones() sim.Milestones {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.field.Milestones()
+}
+
 func (p *process) totals() sim.Totals {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -18,7 +18,19 @@ func (p *Part) read() sim.Reading {
 	for i := range totals.Behind {
 		totals.Behind[i] /= time.Duration(len(p.processes))
 	}
-	return sim.Reading{At: time.Duration(p.now()), Totals: &totals}
+	return sim.Reading{At: time.Duration(p.now()), Totals: &totals, Milestones: p.milestones()}
+}
+
+func (p *Part) milestones() (all sim.Milestones) {
+	linked := -clock.Never
+	for _, process := range p.processes {
+		all.Join(process.milestones())
+		linked = max(linked, process.links.WholeSince())
+	}
+	if linked != clock.Never {
+		all.Linked = linked.Sub(p.start)
+	}
+	return all
 }
 
 // LogTotals writes a reading as a line of JSON at each whole second of the workload, until ctx ends.

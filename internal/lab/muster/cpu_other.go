@@ -1,0 +1,11 @@
+//go:build !linux
+
+package muster
+
+import (
+	"errors"
+
+	"halden.example/bracket/internal/lab/hostlog"
+)
+
+func readCPU() (hostlog.CPU, error) { return hostlog.CPU{}, errors.ErrUnsupported }
