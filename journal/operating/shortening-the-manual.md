@@ -33,3 +33,19 @@ These were rewritten after [doing their jobs as a new user](../checking/a-new-us
 
 Most of the gain came from four things: output that only repeats what the user is about to see, tables of messages that already give their own remedy, the same opening on every page, and rules that were stated in two places.
 That is a third, and not a half. What remains is steps, limits and their reasons, and a sixth of it is commands, many of which tests run.
+
+## Merging each task with its topic
+
+The tasks had been written beside the topic pages, so a rule stood once in the steps and once in the reference. Alarms were spread over four pages, and refusals over four.
+We first moved the sections together, and then rewrote each merged page. The 55 pages for callers and operators became 34, and went from 37,900 words to 27,300, counted by `wc -w`.
+
+| what went | where a user finds it now |
+| --- | --- |
+| The tables of HTTP paths and fields | The OpenAPI file. It lacks the error codes, so the page keeps those on which a program would act. |
+| The tables of metrics | Each metric's line of help. The page says how to combine the servers' series, which the help cannot. |
+| What each alert means | The alert's own summary. The page says only what to do. |
+| The clients' methods, and eight of their fourteen rules for a failing server | `go doc`, Python's `help`, and the comments of the code that has each rule. A caller can act on none of those eight. |
+| The tests of the five promises | The audit's list, which had those of all the others. |
+
+The aim for these pages was 25,000. What remains beyond it is the promises and their assumptions, the tables of limits, and the guides whose commands tests run.
+Moving the assumptions to the protocols' pages would have met the number, but saved nobody a word, and an operator could no longer read them all in one place.
