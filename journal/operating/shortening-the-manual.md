@@ -44,7 +44,7 @@ We first moved the sections together, and then rewrote each merged page. The 55 
 | The tables of HTTP paths and fields | The OpenAPI file. It lacks the error codes, so the page keeps those on which a program would act. |
 | The tables of metrics | Each metric's line of help. The page says how to combine the servers' series, which the help cannot. |
 | What each alert means | The alert's own summary. The page says only what to do. |
-| The clients' methods, and eight of their fourteen rules for a failing server | `go doc`, Python's `help`, and the comments of the code that has each rule. A caller can act on none of those eight. |
+| The clients' methods, and seven of their thirteen rules for a failing server | `go doc`, Python's `help`, and the comments of the code that has each rule. A caller can act on none of those seven. |
 | The tests of the five promises | The audit's list, which had those of all the others. |
 
 The aim for these pages was 25,000. What remains beyond it is the promises and their assumptions, the tables of limits, and the guides whose commands tests run.
