@@ -24,7 +24,10 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-var twinSeeds = flag.Uint64("twins", testtool.Sample(8), "how many fields the reader is compared with its slow twin on")
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed")
+	twinSeeds = flag.Uint64("twins", testtool.Sample(8), "how many fields the reader is compared with its slow twin on")
+)
 
 // slowRead is the reader's twin. It asks the store about each sensor in turn, and keeps nothing.
 func slowRead(store *evidence.Store, now clock.Time, r *round, members []int32) (total partTally, unsettled []int32) {
@@ -177,7 +180,7 @@ func TestReaderAgreesWithItsSlowTwinAboutEachSensorsOwnNumbers(t *testing.T) {
 }
 
 func compareOnManyFields(t *testing.T, someQuestion func(*plant) string) {
-	for seed := range *twinSeeds {
+	for seed := *firstSeed; seed < *firstSeed+*twinSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			testtool.Must(t, compareOnField(seed, someQuestion))

@@ -24,7 +24,10 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many seeds to try")
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed")
+	seeds     = flag.Uint64("seeds", 12, "how many seeds to try")
+)
 
 const (
 	operators, rounds, wishesInRound = 3, 3, 8
@@ -33,7 +36,7 @@ const (
 
 func TestEveryConfirmedChangeHasExactlyOneEntry(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &site{world: &world{t: t, random: rand.New(rand.NewPCG(seed, 0))}, made: map[string]*rpc.Call{}}

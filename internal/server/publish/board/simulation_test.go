@@ -14,7 +14,10 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-var seeds = flag.Uint64("seeds", testtool.Sample(400), "how many sites to simulate")
+var (
+	firstSeed = flag.Uint64("seed", 0, "the first seed")
+	seeds     = flag.Uint64("seeds", testtool.Sample(400), "how many sites to simulate")
+)
 
 const step = 50 * time.Millisecond
 
@@ -209,7 +212,7 @@ func (s *site) judge(block Block, registers []uint16) (good bool, wrong string) 
 func TestSimulatedMasterNeverTakesABadReplyForGood(t *testing.T) {
 	const faultySteps, calmSteps = 2400, 800
 	goodReads := 0
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		s := &site{Rand: rand.New(rand.NewPCG(seed, 0)), board: Board{}}
 		s.change()
 		for i := range faultySteps + calmSteps {
