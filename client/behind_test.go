@@ -45,3 +45,29 @@ func TestReplyIsReadOnlyIfItsQueryStillWaits(t *testing.T) {
 		})
 	}
 }
+
+// The reply has waited in its socket, and is read a little after the race's timer.
+func TestRaceThatWasFrozenWaitsForItsReplyToBeRead(t *testing.T) {
+	const answer, ms = `{"status":"answer","low":1,"high":2}`, time.Millisecond
+	for name, c := range map[string]struct {
+		frozen, readAt, endsBy time.Duration
+		answered               bool
+	}{
+		"until just before the deadline": {196 * ms, 197 * ms, 197 * ms, true},
+		"past the deadline":              {240 * ms, 250 * ms, 250 * ms, true},
+		"and no reply has come":          {400 * ms, 900 * ms, 420 * ms, false},
+		"not at all":                     {0, 193 * ms, 192 * ms, false},
+	} {
+		p := newPool([]string{"a"}, func(*server) carrier {
+			return slowCarrier{lateCarrier{answer, 200*ms - c.readAt}, c.frozen}
+		})
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			reply, err := newRace(p, aQuestion, began.Add(200*time.Millisecond)).run(t.Context())
+			if took := time.Since(began); err != nil || (reply != nil) != c.answered || took > c.endsBy {
+				t.Errorf("frozen %s: got %+v, %v after %v", name, reply, err, took)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}

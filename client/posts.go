@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/stutter"
 )
 
 const (
@@ -35,8 +36,13 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 		p.route.replace()
 	}
 	go func() {
-		ctx, cancel := context.WithDeadlineCause(p.ctx, deadline, errOverdue)
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(p.ctx)
+		defer cancel(nil)
+		// The second wait begins only once this process runs, so a query that was frozen past its deadline can still read the reply.
+		defer time.AfterFunc(time.Until(deadline), func() {
+			clock.Sleep(ctx, stutter.LongestCatchUp)
+			cancel(errOverdue)
+		}).Stop()
 		// A tunnel takes a connection at once, so only TLS or a health check shows what lies beyond it.
 		if p.server.handshakes() == 1 && p.server.trips.roundTrip() == 0 {
 			go p.cover(ctx, request, deadline, done)

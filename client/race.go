@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/stutter"
 )
 
 // standing is where one server stands in one race.
@@ -57,6 +59,7 @@ type race struct {
 	askedAnother, askedReady, hastened bool
 	// lastTry is how long before the deadline a third server is asked, if neither of the two has sent anything.
 	lastTry time.Duration
+	freeze  stutter.Freeze
 }
 
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
@@ -82,7 +85,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	if r.pool.interims {
 		stalls = newStallWatch(r.allowed, r.overdue()+r.afterInterim()/2)
 	}
-	for ctx.Err() == nil {
+	for awake := clock.Now(); ctx.Err() == nil; {
 		changed.holder.Store(nil)
 		r.hasten()
 		holder := r.advance()
@@ -96,14 +99,19 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		if overdue == 0 {
 			stalls.nextLook = 0
 		}
-		closing.Reset(time.Until(r.deadline) - max(margin, overdue, stalls.nextLook, r.lastTry))
+		wait := time.Until(r.deadline) - max(margin, overdue, stalls.nextLook, r.lastTry)
+		due := max(awake, clock.Now().Add(wait))
+		closing.Reset(wait)
 		select {
 		case o := <-r.outcomes:
 			if r.settles(o) {
 				return o.reply, o.err
 			}
+			awake = r.woke(due)
 		case <-changed.signal:
+			awake = r.woke(due)
 		case <-closing.C:
+			awake = r.woke(due)
 			switch hasInterim := r.interim.Load() != nil; {
 			case r.lastTry > margin:
 				r.askThird()
@@ -112,7 +120,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 					r.askAnother()
 				}
 			case overdue <= margin || hasInterim && overdue <= r.overdue():
-				return r.lastLook()
+				return r.catchUp(ctx, closing)
 			case !hasInterim:
 				r.askAnother()
 			}
@@ -122,6 +130,13 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		return r.lastLook()
 	}
 	return nil, ctx.Err()
+}
+
+// woke notes any freeze since the race should have run again, and returns the time.
+func (r *race) woke(due clock.Time) clock.Time {
+	now := clock.Now()
+	r.freeze.Woke(due, now)
+	return now
 }
 
 func (r *race) readyHolder() *server {
@@ -223,6 +238,27 @@ func (s *server) betterSpare(than *server) bool {
 		return s.far
 	}
 	return s.steadier(than)
+}
+
+// catchUp ends the race. One that holds nothing first lets this process read what a ready server sent while it was frozen.
+func (r *race) catchUp(ctx context.Context, timer *time.Timer) (*api.Reply, error) {
+	for r.best == nil && r.interim.Load() == nil && r.readyHolder() != nil && ctx.Err() == nil {
+		now := clock.Now()
+		wait := r.freeze.CatchUp(now)
+		if wait == 0 {
+			break
+		}
+		timer.Reset(wait)
+		select {
+		case o := <-r.outcomes:
+			if r.settles(o) {
+				return o.reply, o.err
+			}
+		case <-timer.C:
+		}
+		r.woke(now.Add(wait))
+	}
+	return r.lastLook()
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.

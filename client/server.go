@@ -12,6 +12,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/stutter"
 )
 
 // health orders servers from best to worst.
@@ -66,8 +67,8 @@ type server struct {
 	// unchecked says that a proxy does not pass health checks on, so only a query can show that the server is well.
 	unchecked atomic.Bool
 	trips     trips
-	lag       lag
-	// One that stutters is the last to be asked as a spare. The worst of those are also avoided as homes.
+	// Its pool's ranking guards ranked. Queries read the verdict from stutters and avoided.
+	ranked            stutter.Server
 	stutters, avoided atomic.Bool
 
 	checkTime, timeout time.Duration // Only the monitor uses these. checkTime is smoothed.

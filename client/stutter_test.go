@@ -51,6 +51,13 @@ func TestServerThatStuttersIsAvoidedUntilItIsSteady(t *testing.T) {
 	graded := func(server, check int) time.Duration {
 		return time.Duration(check%2*[]int{12, 2, 2, 30 * min(1, check/10), 16}[server]) * time.Millisecond
 	}
+	// One host takes most of the time, in long freezes, and each of the others takes a little.
+	amongUneven := func(server, check int) time.Duration {
+		if server == 1 {
+			return time.Duration(check%2) * 60 * time.Millisecond
+		}
+		return time.Duration(check%2) * 8 * time.Millisecond
+	}
 	all := []int{0, 1, 2, 3, 4}
 	for name, c := range map[string]struct {
 		lag          func(int, int) time.Duration
@@ -61,6 +68,7 @@ func TestServerThatStuttersIsAvoidedUntilItIsSteady(t *testing.T) {
 		"one stutters":   {uneven(3), []int{0, 1, 2, 4}, []int{0, 1, 2, 4}},
 		"two stutter":    {uneven(0, 3), []int{1, 2, 4}, []int{1, 2, 4}},
 		"three stutter":  {graded, []int{0, 1, 2}, []int{1, 2}},
+		"none is steady": {amongUneven, []int{0, 2, 3, 4}, []int{0, 2, 3, 4}},
 		"all seem to":    {func(_, check int) time.Duration { return time.Duration(check%3) * 9 * time.Millisecond }, all, all},
 	} {
 		synctest.Test(t, func(t *testing.T) {

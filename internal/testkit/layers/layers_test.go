@@ -21,7 +21,7 @@ var (
 	harness = []string{"internal/lab", "internal/testkit/devicetest", "cmd/bracket/internal/lab"}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
-		"internal/model/breach", "internal/model/interval", "internal/model/query", "internal/model/rank", "internal/model/shape", "internal/base/chores", "internal/base/prefetch", "internal/base/sparse",
+		"internal/model/breach", "internal/model/interval", "internal/model/query", "internal/model/rank", "internal/model/shape", "internal/model/stutter", "internal/base/chores", "internal/base/prefetch", "internal/base/sparse",
 		"internal/engine/evidence", "internal/engine/flow", "internal/engine/cover", "internal/engine/tally", "internal/engine/deal", "internal/engine/span", "internal/engine/waiting", "internal/engine/stills", "internal/engine/prospect", "internal/engine/budget", "internal/engine/replica", "internal/engine/demand", "internal/engine/gateway", "internal/engine/planner",
 		"internal/engine/node", "internal/engine/host", "internal/engine/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/mqtt", "internal/field/hub", "internal/model/sensorwire", "internal/field/station", "internal/field/device/ledger", "internal/server/publish/board", "internal/server/summary",
 	}

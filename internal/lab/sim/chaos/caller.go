@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/stutter"
 	"halden.example/bracket/internal/server/desk"
 )
 
@@ -37,6 +38,7 @@ type race struct {
 	best *api.Reply
 	// interim is the last refusal that a server has sent while it went on trying.
 	interim *api.Reply
+	freeze  stutter.Freeze
 }
 
 // Ask sends a query as a client library does: to each server in turn, and to another if that one fails.
@@ -58,13 +60,23 @@ func (w *World) Ask(request api.Request) uint64 {
 	if w.CPUTime > 0 || w.CPU.Cores > 0 {
 		r.first = int(crc32.ChecksumIEEE([]byte(c.request.Query)) % uint32(len(w.servers)))
 	}
-	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, tightest(cmp.Or(r.interim, r.best), r.best)) })
+	w.wake(r, c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.end(r) })
 	if w.Centres.Near {
 		sooner := max(min(c.deadline()/6, 50*time.Millisecond), min(w.Centres.RoundTrip, c.deadline()/5))
 		w.after(c.deadline()-api.WayBack(c.deadline())*4/5-sooner, func() { w.askFarServer(r) })
 	}
 	w.advance(r)
 	return c.number
+}
+
+// end gives the caller the tightest refusal in hand, once it has caught up on any freeze.
+func (w *World) end(r *race) {
+	held := tightest(cmp.Or(r.interim, r.best), r.best)
+	if wait := r.freeze.CatchUp(w.now); wait > 0 && held.Reason == api.NoServer && !r.done {
+		w.wake(r, wait, func() { w.end(r) })
+	} else {
+		w.finish(r.call, held)
+	}
 }
 
 // askFarServer covers a centre that has sent no interim refusal, and was lost too lately to seem silent.
@@ -86,7 +98,7 @@ func (w *World) advance(r *race) {
 		case r.running[i] == s.life:
 			holder = min(holder, s.health[r.centre])
 		case s.health[r.centre] != ready && (r.refused[i] || r.best.Reason != api.NoServer): // One refusal is enough.
-		case choice == nil || s.health[r.centre] < choice.health[r.centre] || s.health[r.centre] == choice.health[r.centre] && w.Centres.prefers(r.client.Name, s.number, choice.number):
+		case choice == nil || s.health[r.centre] < choice.health[r.centre] || s.health[r.centre] == choice.health[r.centre] && w.betterHome(r.client.Name, s, choice):
 			choice = s
 		}
 	}
@@ -97,7 +109,7 @@ func (w *World) advance(r *race) {
 
 func (w *World) try(r *race, choice *server) {
 	r.running[choice.number-1] = choice.life
-	choice.life.ask(r.call, func(reply *api.Reply) { r.interim = reply }, func(reply *api.Reply) {
+	settle := func(reply *api.Reply) {
 		i, shed := choice.number-1, desk.WasShed(reply)
 		if !shed && reply.Reason != api.NoQuorum {
 			w.finish(r.call, reply)
@@ -108,11 +120,13 @@ func (w *World) try(r *race, choice *server) {
 			choice.health[r.centre] = unready
 		}
 		w.advance(r)
-	})
+	}
+	choice.life.ask(r.call, func(reply *api.Reply) { w.read(func() { r.interim = reply }) }, func(reply *api.Reply) { w.read(func() { settle(reply) }) })
 }
 
 // checkHealth moves the queries in hand if a server's health has changed.
 func (w *World) checkHealth() {
+	w.rankServers()
 	due, changed := w.Now()%checkEvery == 0, false
 	for _, s := range w.servers {
 		for centre, was := range s.health {

@@ -23,6 +23,8 @@ type call struct {
 	question *query.Question
 	sent     time.Duration
 	done     bool
+	// frozen says that its client was not running when it should have ended.
+	frozen bool
 	// firstLeft is when the first reply left any server.
 	firstLeft time.Duration
 	// floor is what its reply may not be older than.
@@ -81,7 +83,7 @@ func (c *call) deadline() time.Duration {
 
 // finish hands a reply to its client, who has stopped listening if the deadline has passed.
 func (w *World) finish(c *call, reply *api.Reply) {
-	if c.done || w.Now()-c.sent > c.deadline() {
+	if c.done || w.Now()-c.sent > c.deadline() && !c.frozen {
 		return
 	}
 	r := &w.Records[c.number]

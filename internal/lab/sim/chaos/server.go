@@ -26,6 +26,7 @@ type server struct {
 	member bool
 	// health is what the callers near each centre know of it.
 	health []health
+	checks checks
 	// life is nil while the process is dead.
 	life *life
 	// killed, paused, suspended and cutOff count the faults that hold it so. Callers could last hear it at heardAt.

@@ -117,6 +117,8 @@ type World struct {
 	races   []*race
 	turn    int
 	changes []change
+	// freezes is those of the callers' machine, in order.
+	freezes []check.Freeze
 
 	fieldFaults []workload.Fault
 	// age may give a query a max_age_ms.
@@ -143,7 +145,7 @@ func NewWorld(site Site) *World {
 		w.Weather, w.floor = Calm, floor{acknowledged: make([]report, len(site.Truth)), used: make([]report, len(site.Truth))}
 	}
 	for n := 1; n <= site.Servers+site.Spares; n++ {
-		w.servers = append(w.servers, &server{world: w, number: n, disk: disk.NewMemory(), killed: 1, member: n <= site.Servers, health: make([]health, site.Centres.count())})
+		w.servers = append(w.servers, &server{world: w, number: n, disk: disk.NewMemory(), killed: 1, member: n <= site.Servers, checks: checks{dueAt: site.Start}, health: make([]health, site.Centres.count())})
 	}
 	for _, s := range w.servers[:site.Servers] {
 		s.revive()
@@ -221,7 +223,7 @@ func (w *World) breachf(format string, args ...any) {
 // Judge checks every reply so far against the five promises. It returns the checker's counts,
 // and an error that describes what was broken.
 func (w *World) Judge() (*check.Result, error) {
-	run := check.Run{Inventory: w.Inventory, Truth: w.Truth, Faults: w.fieldFaults, Acks: w.Acks, WarmUp: w.Now()}
+	run := check.Run{Inventory: w.Inventory, Truth: w.Truth, Faults: w.fieldFaults, Acks: w.Acks, Freezes: w.freezes, WarmUp: w.Now()}
 	if w.Drifting {
 		run.Truth, run.Faults = w.truthAsSampled(w.Inventory), w.faultsAsFelt()
 	}
