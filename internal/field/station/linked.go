@@ -42,7 +42,8 @@ func (h *Host) Sampled(now clock.Time, station int, sensor uint16, news Sampled)
 	}
 	late := news.Late
 	if news.Sample > m.lastRead+1 {
-		late = max(late, news.Earlier)
+		// Earlier may speak of samples that were told long ago. The last that was told bounds those since, too.
+		late = max(late, min(news.Earlier, taken.Sub(clock.StartOf(m.lastRead+1, m.period))))
 	}
 	// The next sample will be about a round trip late, whatever has held this one up.
 	usual := m.withRoom(max(9*m.lag/4, min(news.Late, 2*m.lag+linkedNoise)))

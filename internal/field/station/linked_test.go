@@ -26,6 +26,19 @@ func TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt(t *testing.T) {
 	}
 }
 
+// A device tells of a late sample for up to 20 s. Its history would soon be too short for a query that had to allow for that.
+func TestUnheardSamplesAreNoLaterThanTheGapInWhichTheyLie(t *testing.T) {
+	at := func(ms int64) clock.Time { return clock.StartOf(ms, time.Millisecond) }
+	h := NewHost(Config{Stations: []string{"s"}, Driver: ownClock{}})
+	h.stations[0].enrol(&wire.SensorList{Sensors: []wire.Spec{{Period: time.Second, Source: "sensor://d/p"}}}, 0, false)
+	h.Trip(at(20_020), 0, 0, 20*time.Millisecond)
+	h.Sampled(at(20_020), 0, 0, Sampled{Sample: 20, Late: 20 * time.Millisecond, First: true})
+	h.Sampled(at(23_020), 0, 0, Sampled{Sample: 23, Late: 20 * time.Millisecond, Earlier: 15 * time.Second})
+	if oldest, known := h.stations[0].members[0].lateness.Oldest(at(23_019)); !known || oldest.Sample(time.Second) != 20 {
+		t.Errorf("just before sample 23 was taken, the oldest is of %v, and should be 20", oldest.Sub(0))
+	}
+}
+
 func TestRequestForTheTimeProvesAStop(t *testing.T) {
 	y := newYard()
 	down := status(y.inUse)

@@ -136,7 +136,7 @@ func TestLostReportIsMadeUpForOverTheSensorLink(t *testing.T) {
 }
 
 func TestHealedLinkedSiteIsAnswered(t *testing.T) {
-	for _, seed := range []uint64{8810012, 8830066} {
+	for _, seed := range []uint64{234, 8810012, 8830066} {
 		if _, err := linkedTrial(t, seed); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -23,7 +23,7 @@ var linkBugs = []bug{
 	},
 	{
 		"a station dates the samples that it did not hear of by the latest",
-		[]edit{{"field/station/linked.go", "max(late, news.Earlier)", "news.Late"}},
+		[]edit{{"field/station/linked.go", "max(late, min(news.Earlier, taken.Sub(clock.StartOf(m.lastRead+1, m.period))))", "news.Late"}},
 		test("field/station", "TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt"),
 	},
 	{
