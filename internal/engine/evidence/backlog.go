@@ -28,7 +28,7 @@ func (f *Field) QueueWait(now clock.Time, p *Process) time.Duration {
 	if p == nil {
 		return 0
 	}
-	return f.Flow.Wait(now, &p.Gauge)
+	return f.Flow.Wait(now, &p.Gauge, now >= p.AnswerDue)
 }
 
 // Lateness is how much longer to allow for a process's answers. Unlike QueueWait, it may rest on one frame, or on a queue that may return.

@@ -28,6 +28,34 @@ func congested(t *testing.T) *bench {
 	return b
 }
 
+func TestQueueEndsWithAPromptFrameOrWithNone(t *testing.T) {
+	b := congested(t)
+	process := b.process(1)
+	if wait := b.QueueWait(midway(5), process); wait < time.Second {
+		t.Errorf("a queue of 2 s counts as %v, while its next frame may still be in it", wait)
+	}
+	if wait := b.QueueWait(midway(7), process); wait != 0 {
+		t.Errorf("a queue of %v outlasts the frames", wait)
+	}
+	if b.Congested(midway(10), rated) || b.Lateness(midway(10), process) != 0 {
+		t.Error("a silent link stays full")
+	}
+	if b.hear(4, wire.Frame{}); b.QueueWait(midway(4), process) != 0 {
+		t.Error("it outlasts a prompt frame")
+	}
+}
+
+func TestQuietProcessDoesNotShareASlowNeighboursQueue(t *testing.T) {
+	b := congested(t)
+	quiet := b.process(2)
+	if wait := b.QueueWait(midway(4), quiet); wait != 0 {
+		t.Errorf("it is expected to wait %v", wait)
+	}
+	if quiet.AnswerDue = midway(4); b.QueueWait(midway(4), quiet) < time.Second {
+		t.Error("its answer is overdue, and it is still expected to be prompt")
+	}
+}
+
 func TestProbeIsRepeatedOnlyOnceTheQueueHasPassedIt(t *testing.T) {
 	b := congested(t)
 	probe := func(at clock.Time, k int64) bool {

@@ -204,9 +204,15 @@ func (c *Control) IsFull(now clock.Time, g *Gauge) bool {
 	return c.anyNarrow(now) && max(g.peak(now), c.all.peak(now)) > LongQueue
 }
 
-// Wait is the queue that stands between a process and the servers, or zero.
-func (c *Control) Wait(now clock.Time, g *Gauge) time.Duration {
-	return max(g.standing(now), c.all.standing(now))
+// Wait is the queue that stands between a process and the servers, or zero. overdue says that the process should have spoken by now.
+// One that is neither late nor overdue may just be quiet while a slow neighbour speaks, so only its own frames count.
+// Room gives it no such credit: the probes of many quiet processes would keep a link that they do share full.
+func (c *Control) Wait(now clock.Time, g *Gauge, overdue bool) time.Duration {
+	own, shared := g.standing(now), c.all.standing(now)
+	if !overdue && g.wait < shared/2 {
+		return own
+	}
+	return max(own, shared)
 }
 
 // LimitsPushes reports whether any PushShare may be under 1.

@@ -143,7 +143,7 @@ func TestGrowingQueueIsNoJitter(t *testing.T) {
 		l.now = l.now.Add(400 * ms)
 		l.Came(l.now, fresh, time.Duration(i)*380*ms, 25, 0)
 	}
-	if wait := l.Wait(l.now, fresh); wait < 3*time.Second {
+	if wait := l.Wait(l.now, fresh, true); wait < 3*time.Second {
 		t.Errorf("a queue of 3.4 s counts as %v", wait)
 	}
 }
@@ -164,7 +164,7 @@ func filled() *line {
 func TestNothingIsSentThatCannotComeBackInTime(t *testing.T) {
 	l := filled()
 	if sent := l.send(small); sent > 0 {
-		t.Errorf("%d probes joined a queue of %v", sent, l.Wait(l.now, &l.gauge))
+		t.Errorf("%d probes joined a queue of %v", sent, l.Wait(l.now, &l.gauge, true))
 	}
 	if l.pass(2*time.Second, Need{}); l.send(small) != small.Probes {
 		t.Error("a small plan still waits once the queue has cleared")
@@ -176,7 +176,7 @@ func TestModestCallerGoesBeforeAHeavyOne(t *testing.T) {
 	l.pass(4*time.Second, greedy)
 	for range 20 {
 		if l.pass(230*ms, greedy); l.send(small) != small.Probes {
-			t.Fatalf("it waits at a queue of %v", l.Wait(l.now, &l.gauge))
+			t.Fatalf("it waits at a queue of %v", l.Wait(l.now, &l.gauge, true))
 		}
 	}
 }
@@ -198,7 +198,7 @@ func TestLongerWayIsSoonToldFromAQueue(t *testing.T) {
 	if l.pass(200*ms, Need{}); !l.IsFull(l.now, &l.gauge) {
 		t.Fatal("it does not look like a queue at first")
 	}
-	if l.pass(4*steadyFor, Need{}); l.Wait(l.now, &l.gauge) > 0 || l.send(small) == 0 {
+	if l.pass(4*steadyFor, Need{}); l.Wait(l.now, &l.gauge, true) > 0 || l.send(small) == 0 {
 		t.Error("it still counts as one")
 	}
 }
