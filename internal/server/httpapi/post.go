@@ -46,7 +46,7 @@ func (h *Handler) takePost(call *shortcut.Call) bool {
 	p.visit = h.visitOf(&p.activeQuery, request.Client)
 	p.visit.Proceed = func(shed bool) {
 		p.shed = shed
-		call.Later(func() { p.enter(clock.Now()) })
+		p.later(func() { p.enter(clock.Now()) })
 	}
 	if h.turnstile.Enter(now, &p.visit) {
 		p.enter(now)
@@ -54,10 +54,14 @@ func (h *Handler) takePost(call *shortcut.Call) bool {
 	return true
 }
 
+func (p *quickPost) later(task func()) {
+	p.call.Later(shortcut.Lane{Owner: p.visit.Owner, Pace: int(p.visit.Pace)}, task)
+}
+
 func (p *quickPost) enter(now clock.Time) {
 	defer reportPanic()
-	p.Settled = func() { p.call.Later(p.settled) }
-	if p.h.Queries.enter(now, &p.activeQuery, func() { p.call.Later(func() { p.begin(clock.Now()) }) }) {
+	p.Settled = func() { p.later(p.settled) }
+	if p.h.Queries.enter(now, &p.activeQuery, func() { p.later(func() { p.begin(clock.Now()) }) }) {
 		p.begin(now)
 	}
 }
@@ -75,7 +79,7 @@ func (p *quickPost) begin(now clock.Time) {
 	p.gone = ctx.Done()
 	go func() {
 		if err := qs.begin(&p.activeQuery); err != nil {
-			p.call.Later(func() { p.fail(err) })
+			p.later(func() { p.fail(err) })
 		} else {
 			p.abandonIfGone(ctx)
 		}

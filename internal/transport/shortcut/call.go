@@ -66,7 +66,7 @@ func newCall(o *origin, secure *tls.ConnectionState) *Call {
 }
 
 // Later runs a task of the request in hand on its loop. Any goroutine may call it, and it never waits.
-func (c *Call) Later(task func()) { c.loop.do(c, task) }
+func (c *Call) Later(lane Lane, task func()) { c.loop.doIn(lane, c, task) }
 
 // Respond sends status 200 with the route's header. It is for Take, or a task.
 func (c *Call) Respond(body []byte) {
@@ -94,7 +94,7 @@ func (c *Call) aside(work func() (goesOn bool)) {
 		defer func() {
 			report(recover(), c)
 			_ = c.socket.SetWriteDeadline(time.Time{}) // The next read reports a closed connection.
-			c.Later(func() { c.finish(goesOn) })
+			c.loop.do(c, func() { c.finish(goesOn) })
 		}()
 		_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // As above.
 		goesOn = c.socket.Relax() == nil && work()
@@ -198,7 +198,7 @@ func (c *Call) take(rest []byte) bool {
 		return false
 	}
 	if c.Body = nil; c.state == idle && c.unwatched { // It has had its response, and other connections come before its next request.
-		c.Later(nil)
+		c.loop.do(c, nil)
 	}
 	return true
 }

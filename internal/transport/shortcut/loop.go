@@ -38,32 +38,36 @@ type loop struct {
 	out    responder
 
 	mu             sync.Mutex
-	tasks          []task
+	tasks          lanes
 	parked, closed bool
 	// ending says that it is to stop once it has no calls.
 	ending bool
 }
 
-// task belongs to a call, unless that is nil.
-type task struct {
-	call *Call
-	run  func()
-}
-
 func startLoop(s *Server, poller *socket.Poller) *loop {
-	l := &loop{server: s, poller: poller, buffer: make([]byte, bufferBytes), out: responder{header: s.route.Header}}
+	l := &loop{server: s, poller: poller, tasks: lanes{}, buffer: make([]byte, bufferBytes), out: responder{header: s.route.Header}}
 	go l.run()
 	return l
 }
 
 // do never waits. It reports false if the loop has stopped.
-func (l *loop) do(c *Call, run func()) bool {
+func (l *loop) do(c *Call, run func()) bool { return l.doIn(Lane{}, c, run) }
+
+func (l *loop) doIn(lane Lane, c *Call, run func()) bool {
+	return l.add(func() { l.tasks[lane] = append(l.tasks[lane], task{c, run}) })
+}
+
+func (l *loop) doLast(run func()) bool {
+	return l.add(func() { l.tasks.afterAll(run) })
+}
+
+func (l *loop) add(enqueue func()) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed {
 		return false
 	}
-	if l.tasks = append(l.tasks, task{c, run}); l.parked {
+	if enqueue(); l.parked {
 		l.parked = false
 		l.poller.Interrupt()
 	}
@@ -98,7 +102,7 @@ func (l *loop) run() {
 			each()
 		}
 		l.mu.Lock()
-		l.parked, l.tasks, tasks = false, tasks[:0], l.tasks
+		l.parked, tasks = false, l.tasks.take(tasks[:0])
 		l.mu.Unlock()
 		// Replies come before new requests. Each key's events come before any task can give it to another.
 		for _, e := range events {

@@ -163,7 +163,7 @@ func (s *Server) AwaitTurn() {
 	}
 	var turns sync.WaitGroup
 	for _, l := range s.loops {
-		if turns.Add(1); !l.do(nil, turns.Done) {
+		if turns.Add(1); !l.doLast(turns.Done) {
 			turns.Done()
 		}
 	}

@@ -56,7 +56,7 @@ func (g *rig) take(c *Call) bool {
 	case body == "wait" || body == "last" || body == "pieces" || len(body)%3 == 0:
 		c.Serve(func(w http.ResponseWriter) { g.ServeHTTP(w, r) })
 	case len(body)%3 == 1:
-		go c.Later(respond)
+		go c.Later(Lane{}, respond)
 	default:
 		respond()
 	}
