@@ -33,17 +33,29 @@ func (upper Sides) Outside(lower Sides) Sides {
 }
 
 // Samples is those of a sample group that may be current at an instant.
-type Samples struct{ first, last, trusted int64 }
+type Samples struct {
+	first, last, trusted int64
+	// If the instant is earlier than its query, offset is that of its row.
+	earlier bool
+	offset  int32
+}
 
 // Samples takes a view that is known.
-func (v *View) Samples() Samples { return Samples{v.First, v.Last, v.sampleGroup.trusted} }
+func (v *View) Samples() Samples {
+	return Samples{first: v.First, last: v.Last, trusted: v.sampleGroup.trusted}
+}
 
 // Samples is for an instant at which only the row's sample can be current.
-func (r Row) Samples() Samples { return Samples{r.Sample, r.Sample, int64(r.trusted)} }
+func (r Row) Samples() Samples {
+	return Samples{first: r.Sample, last: r.Sample, trusted: int64(r.trusted)}
+}
 
 // Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. Unless own is nil, it has a cut for each.
 // It avoids branches on which side a sensor is, since those would be mispredicted.
 func (s *Store) Sides(at Samples, sensors []int32, cut float64, own []float64) Sides {
+	if at.earlier {
+		return s.earlierSides(at, sensors, cut, own)
+	}
 	first, last, trusted := at.first, at.last, at.trusted
 	var above, below, longestStep uint32
 	margin, sketches, oldest, oldestUsed := uint64(math.MaxInt64), s.sketches, last-trusted, NoSample

@@ -236,7 +236,12 @@ func (rd *reader) readEarlier(now clock.Time, r *round, g *group, index int32) {
 	if rd.showWitness(r, g, index); r.lane.detailed {
 		rd.list(now, r, g, part)
 	}
-	read := rd.tallyEarlier(now, r, g, index)
+	read, counted := rd.countEarlier(now, r, g, part)
+	if !counted {
+		read = rd.tallyEarlier(now, r, g, index)
+	} else if r.witness != nil {
+		rd.showShortCut(r, g, index, read.proven)
+	}
 	if kept := r.lane.back.parts; kept != nil {
 		kept[g.index][index] = read
 	}

@@ -63,12 +63,15 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			plain, unread = a.None(), part.everyone() // A sketch may prove more than the intervals that the reply lists.
 		}
 	}
-	if counting {
-		rd.prefetchSensors(members, unread)
-	} else {
+	if !counting {
 		rd.prefetchSensors(members, unread&^s.View.HeldOf(members))
+	} else if r.lane.use == evidence.Fresh {
+		rd.prefetchSensors(members, unread)
 	}
-	s.Complete(rd.store, now, r.outlook(), part.sampleGroup)
+	if s.Complete(rd.store, now, r.outlook(), part.sampleGroup); counting && placesAtStill(r, &s) {
+		plain, unread, stride, oldest = rd.countAtStill(r, part, &s.View, members)
+		rd.prefetchSensors(members, unread)
+	}
 	*out = partTally{partRead: partRead{part: index, station: part.station, revision: rd.store.Revision(part.station), changes: clock.Never}, Tally: a.Empty()}
 	out.unsure = !s.View.Known || s.View.First != s.View.Last || now >= s.SilentAt
 	if a.Ranked {

@@ -17,10 +17,11 @@ func (rd *reader) readParts(now clock.Time, r *round, g *group, indexes []int32)
 	if indexes = rd.unrecalled(now, r, g, indexes); r.lane.back.parts != nil {
 		indexes = rd.unkept(now, r, g, indexes)
 	}
+	summaries := rd.summaries(r)
 	for i := -2 * prefetchAhead; i < len(indexes); i++ {
 		if next := i + 2*prefetchAhead; next < len(indexes) {
 			sampleGroup := g.parts[indexes[next]].sampleGroup
-			prefetch.Of(&rd.sampleGroups[sampleGroup])
+			prefetch.Of(&summaries[sampleGroup])
 			if prefetch.Of(&rd.needs[sampleGroup]); g.subtotals != nil {
 				prefetch.Of(&g.subtotals[sampleGroup])
 			}
@@ -40,19 +41,21 @@ func (rd *reader) readParts(now clock.Time, r *round, g *group, indexes []int32)
 }
 
 func (rd *reader) seemsQuick(r *round, part *part) bool {
-	summary := &rd.sampleGroups[part.sampleGroup]
+	summary := &rd.summaries(r)[part.sampleGroup]
 	return rd.isCurrent(summary, r, part) && !summary.awaited && summary.calm(r)
 }
 
 func (rd *reader) prefetchPart(r *round, g *group, part *part) {
-	summary, members := &rd.sampleGroups[part.sampleGroup], g.members[part.first:part.end]
+	summary, members := &rd.summaries(r)[part.sampleGroup], g.members[part.first:part.end]
 	if !rd.seemsQuick(r, part) {
 		rd.store.PrefetchView(part.sampleGroup, part.station)
 	} else if g.seemsShared(part, summary) {
 		return
 	}
 	if r.lane.Question.Aggregate == query.Count {
-		rd.store.PrefetchSides(members)
+		if rd.store.PrefetchSides(members); r.lane.looksBack() {
+			rd.store.PrefetchCells(summary.row, members)
+		}
 		return
 	}
 	if rd.store.PrefetchCells(summary.row, members); len(members) <= prefetchAhead && (summary.awaited && rd.isCurrent(summary, r, part) || !summary.calm(r)) {

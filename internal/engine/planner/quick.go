@@ -53,6 +53,8 @@ func (g *sampleGroupSummary) calm(r *round) bool {
 	return time.Duration(g.lagMs)*time.Millisecond <= g.longestLag(r)
 }
 
+func (g *sampleGroupSummary) troubled() bool { return g.lagMs == math.MaxUint16 }
+
 // leastDeadlineMs is the shortest that a probe of a sensor with this lag fits.
 func (g *sampleGroupSummary) leastDeadlineMs(lag time.Duration) uint16 {
 	return roundedUpMs(prospect.Lucky(2*lag + time.Duration(g.linkTripMs)*time.Millisecond))
@@ -62,9 +64,20 @@ func (rd *reader) isCurrent(summary *sampleGroupSummary, r *round, part *part) b
 	return summary.revision == rd.store.Revision(part.station) && summary.holds(r)
 }
 
+// summaries keeps apart those of rounds that look back, whose samples are seldom the fresh rounds'.
+func (rd *reader) summaries(r *round) []sampleGroupSummary {
+	if !r.lane.looksBack() {
+		return rd.sampleGroups
+	}
+	if rd.earlierGroups == nil {
+		rd.earlierGroups = make([]sampleGroupSummary, len(rd.sampleGroups))
+	}
+	return rd.earlierGroups
+}
+
 // summaryOf is nil if more than one of the sample group's samples may be current at the round's instant, or it is fed or read on demand.
 func (rd *reader) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSummary {
-	summary := &rd.sampleGroups[part.sampleGroup]
+	summary := &rd.summaries(r)[part.sampleGroup]
 	if rd.isCurrent(summary, r, part) {
 		return summary
 	}

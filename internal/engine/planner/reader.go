@@ -18,9 +18,9 @@ type reader struct {
 	// needs is the last that was noted of each sample group.
 	needs []evidence.Need
 	// stillNeeded is the last still at which each was needed.
-	stillNeeded  []clock.Time
-	sampleGroups []sampleGroupSummary
-	subtotals    subtotals
+	stillNeeded                 []clock.Time
+	sampleGroups, earlierGroups []sampleGroupSummary
+	subtotals                   subtotals
 	// indexes counts from zero, as far as any layout has parts.
 	indexes []int32
 	terms   [maxPart]interval.Interval
@@ -38,7 +38,7 @@ type readerRoom struct {
 // startAfresh is for a new store.
 func (rd *reader) startAfresh(sampleGroups int) {
 	rd.needs, rd.sampleGroups = make([]evidence.Need, sampleGroups), make([]sampleGroupSummary, sampleGroups)
-	rd.stillNeeded, rd.subtotals = make([]clock.Time, sampleGroups), subtotals{wanted: -clock.Never}
+	rd.stillNeeded, rd.subtotals, rd.earlierGroups = make([]clock.Time, sampleGroups), subtotals{wanted: -clock.Never}, nil
 }
 
 func (rd *reader) forgetIdle(now clock.Time) {

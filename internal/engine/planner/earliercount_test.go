@@ -1,0 +1,61 @@
+package planner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+func TestAgedCountsAgreeWithTheSlowTwin(t *testing.T) {
+	for seed := range *twinSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 8))
+			p, taken := newPlant(random, motley(random, 20), Config{}), new(shortCuts)
+			for range 1500 {
+				if p.run(time.Duration(random.IntN(64)) * ms); random.IntN(8) == 0 {
+					p.disturb()
+				}
+				if text := []func() string{p.someQuestion, p.someQuestionOfRatings}[random.IntN(2)](); strings.HasPrefix(text, "count") {
+					testtool.Must(t, compareAged(p, taken, text))
+				}
+			}
+			if taken.all == 0 {
+				t.Error("no short cut was taken")
+			}
+		})
+	}
+}
+
+// compareAged reads a count twice, a moment apart, so that a round which looks back may use what its lane has kept.
+func compareAged(p *plant, taken *shortCuts, text string) error {
+	r, g := p.unreadRound(text)
+	r.lane.use, r.patient, r.witness, g.memory = evidence.AtStill, true, taken, memory{}
+	if p.random.IntN(2) == 0 {
+		r.lane.use, r.lane.back.parts = evidence.Earlier, [][]earlierPart{make([]earlierPart, len(g.parts))}
+	}
+	r.instant.At = p.now.Add(-time.Duration(p.random.IntN(4000)) * ms)
+	for range 2 {
+		p.reader.readAll(p.tickedAt, r, g)
+		a := r.lane.Arithmetic
+		want, _ := slowRead(p.store, p.tickedAt, r, g.members)
+		got, wanted := g.total.Bounds(a), (&tally.Total{Tally: want.Tally, Sensors: len(g.members)}).Bounds(a)
+		// A part that is remembered keeps the bounds on its clock, so it may prove more near a boundary.
+		nearBoundary := slices.ContainsFunc(g.parts, func(part part) bool {
+			_, near := p.mover.nearBoundary(r, &part, r.instant.At)
+			return near
+		})
+		if got != wanted && (!nearBoundary || wanted.Hull(got) != wanted) || r.lane.use == evidence.AtStill && !sameTally(g.total.Tally, want.Tally, 0) {
+			return fmt.Errorf("%s for use %d at %+v, at %v:\n got %+v,\nwant %+v", text, r.lane.use, r.instant, time.Duration(p.now), g.total.Tally, want.Tally)
+		}
+		p.run(time.Duration(p.random.IntN(1<<p.random.IntN(11))) * ms)
+	}
+	return nil
+}
