@@ -72,7 +72,7 @@ func (v *View) withNewest(sensor int32, have interval.Interval, seq uint32) (int
 // and until when they stand unless the station's revision changes.
 func (v *View) AllEarlier(have []interval.Interval, sensors []int32) (oldest int64, until clock.Time) {
 	oldest, until = NoSample, v.silentAt()
-	calm := v.now < until && !v.sampleGroup.Troubled
+	calm, byRate := v.now < until && !v.sampleGroup.Troubled, false
 	for i, sensor := range sensors {
 		var basis Basis
 		var held bool
@@ -84,18 +84,32 @@ func (v *View) AllEarlier(have []interval.Interval, sensors []int32) (oldest int
 		if have[i], basis, sample = v.Dated(sensor); v.changesUnseen(sensor, basis, sample) {
 			until = v.now
 		}
-		oldest = min(oldest, sample)
+		oldest, byRate = min(oldest, sample), byRate || basis == Missing && sample != NoSample
+	}
+	if byRate {
+		until = min(until, v.ratesStand())
 	}
 	return oldest, until
+}
+
+// ratesStand is until when the declared rates surely stand in for the same samples as now.
+func (v *View) ratesStand() clock.Time {
+	present := v.store.View(v.store.sensors[v.sampleGroup.First].SampleGroup, Instant{At: v.now})
+	if !present.Known || present.First != present.Last {
+		return v.now
+	}
+	return present.Ends
 }
 
 // changesUnseen reports whether time, or another instant in the same sample, could give a sensor another interval.
 func (v *View) changesUnseen(sensor int32, basis Basis, sample int64) bool {
 	state := &v.store.sensors[sensor]
-	if sample == NoSample { // It stands at its limits. A device may yet be found to have had its turn later than the view allows for.
-		return state.narrowed || state.OutOfRange || v.sampleGroup.Timed() || v.sampleGroup.Kind != wire.Periodic
+	// A device may yet be found to have had its turn later than the view allows for.
+	restsOnLimits := sample == NoSample || basis == Missing
+	if restsOnLimits && (state.narrowed || state.OutOfRange || v.sampleGroup.Timed() || v.sampleGroup.Kind != wire.Periodic) {
+		return true
 	}
-	return basis == Missing || state.isUnhealthy()
+	return sample != NoSample && state.isUnhealthy()
 }
 
 // VouchedUntil is the last instant, up to a given one, that a sample group's station has surely vouched for. It is -Never if there is none.

@@ -31,8 +31,10 @@ type lookingBack struct {
 // earlierPart stands for any instant of its span, until a time or until its station's revision or any limits change.
 type earlierPart struct {
 	sampleSpan
-	stands      clock.Time
-	revision    uint32
+	stands   clock.Time
+	revision uint32
+	// A part near a boundary has no span. It stands for any instant that is near the same one.
+	boundary    boundary
 	stretchings uint64
 	proven      interval.Interval
 	magnitude   float64
@@ -216,7 +218,7 @@ func (rd *reader) unkept(now clock.Time, r *round, g *group, indexes []int32) []
 	for _, index := range indexes {
 		rd.spend(1)
 		part, read := &g.parts[index], &r.lane.back.parts[g.index][index]
-		if !read.holds(r) || now >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
+		if !read.holds(r) && !rd.nearSame(r, part, read.boundary) || now >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
 			left = append(left, index)
 			continue
 		}
@@ -267,8 +269,29 @@ func (rd *reader) tallyEarlier(now clock.Time, r *round, g *group, index int32) 
 		read.sampledAt = s.OldestMeasurement(members)
 	} else if view.Known && view.First == view.Last {
 		read.sampleSpan = spanOf(r, &view, rd.store.Station(part.station))
+	} else if !sampleGroup.Timed() {
+		read.boundary = boundaryOf(&view)
 	}
 	return read
+}
+
+// boundary names the one between two samples, either of which may be current. Zero is none.
+// Doubt grows with an instant's age, so a large set always has dozens of parts near one.
+type boundary uint32
+
+func boundaryOf(view *evidence.View) boundary {
+	if !view.Known || view.Last != view.First+1 {
+		return 0
+	}
+	return boundary(view.Last)<<1 | 1
+}
+
+func (rd *reader) nearSame(r *round, part *part, b boundary) bool {
+	if b == 0 {
+		return false
+	}
+	view := rd.store.View(part.sampleGroup, r.instant)
+	return boundaryOf(&view) == b
 }
 
 // viewOf is a part's evidence as a round may use it.
