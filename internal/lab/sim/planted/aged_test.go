@@ -4,7 +4,9 @@ func aged(says string) catcher { return catcher{"lab/sim/chaos", "PromisesHoldFo
 
 func agedScene(name, says string) catcher { return catcher{"lab/sim/chaos", name, says} }
 
-const earlierEvidence, earlierRounds = "engine/evidence/earlier.go", "engine/planner/earlier.go"
+var agedTwin = catcher{"engine/planner", "AgedReadsAgreeWithTheSlowTwin", "got"}
+
+const earlierEvidence, earlierSides, earlierRounds = "engine/evidence/earlier.go", "engine/evidence/earliersides.go", "engine/planner/earlier.go"
 
 var agedBugs = []bug{
 	{
@@ -86,5 +88,30 @@ var agedBugs = []bug{
 		"a part that was read for an earlier instant is kept whatever has come since",
 		[]edit{{earlierRounds, " || read.revision != rd.store.Revision(part.station) {", " || part == nil {"}},
 		aged("short cut"),
+	},
+	{
+		"an aged count places a sensor by its cell, whatever has come since",
+		[]edit{{earlierSides, "isAbove&bit(over > reach), isBelow&bit(under >= reach)", "isAbove&bit(over > reach || reach == 0), isBelow&bit(under >= reach || reach == 0)"}},
+		agedTwin,
+	},
+	{
+		"an aged count trusts a rate that the present sample has outlasted",
+		[]edit{{earlierSides, "int64(r.trusted)-(present.Last-r.Sample)", "int64(r.trusted)"}},
+		agedTwin,
+	},
+	{
+		"a part that rests on a rate is kept into the next sample",
+		[]edit{{earlierEvidence, "return present.Ends", "return clock.Never"}},
+		agedTwin,
+	},
+	{
+		"a part that was near a boundary is kept for any instant",
+		[]edit{{earlierRounds, "return boundaryOf(&view) == b", "return view.Known"}},
+		aged("short cut"),
+	},
+	{
+		"a round at a still that gets no last look refuses from that",
+		[]edit{{"engine/planner/fallback.go", "r.lane.use != evidence.Fresh {", "r.lane.use > evidence.AtStill {"}},
+		catcher{"engine/planner", "RoundAtAStillThatGetsNoLastLookRefusesNobody", "gave 1 replies"},
 	},
 }
