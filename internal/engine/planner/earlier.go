@@ -213,12 +213,13 @@ func (p *Planner) answerMet(now clock.Time, r *round) {
 }
 
 // unkept adds the parts whose last reads stand, and returns the others. The list is good until the next call.
-func (rd *reader) unkept(now clock.Time, r *round, g *group, indexes []int32) []int32 {
+func (rd *reader) unkept(r *round, g *group, indexes []int32) []int32 {
 	left := rd.unrecalledParts[:0]
 	for _, index := range indexes {
 		rd.spend(1)
+		// A view is made as of the tick, which is later than now once the step has paused.
 		part, read := &g.parts[index], &r.lane.back.parts[g.index][index]
-		if !read.holds(r) && !rd.nearSame(r, part, read.boundary) || now >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
+		if !read.holds(r) && !rd.nearSame(r, part, read.boundary) || rd.tickedAt >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
 			left = append(left, index)
 			continue
 		}

@@ -39,8 +39,12 @@ func compareAged(p *plant, taken *shortCuts, text string) error {
 		r.lane.use, r.lane.back.parts = evidence.Earlier, [][]earlierPart{make([]earlierPart, len(g.parts))}
 	}
 	r.instant.At = p.now.Add(-time.Duration(p.random.IntN(4000)) * ms)
+	now := p.tickedAt
 	for range 2 {
-		p.reader.readAll(p.tickedAt, r, g)
+		if !r.lane.looksBack() || p.random.IntN(2) == 0 { // Otherwise its step has paused.
+			now = p.tickedAt
+		}
+		p.reader.readAll(now, r, g)
 		a := r.lane.Arithmetic
 		want, _ := slowRead(p.store, p.tickedAt, r, g.members)
 		got, wanted := a.Join(g.total.Proven, a.Join(g.total.Blocked, g.total.Awaited)), a.Join(want.Proven, a.Join(want.Blocked, want.Awaited))
