@@ -12,7 +12,7 @@ type Waits struct {
 	// Turn is the wait for the engine's other work, for company in a round, or for an instant that is clear of a change of samples.
 	Turn      float64 `json:"turn,omitempty"`
 	Computing float64 `json:"computing,omitempty"`
-	// Probes is the wait for the field while a probe of one of its sensors was under way, and Vouches the rest of that wait.
+	// Probes is the wait for the field once only probes were still to come, and Vouches the rest of that wait.
 	// Both last until the engine looks again.
 	Vouches float64 `json:"vouches,omitempty"`
 	Probes  float64 `json:"probes,omitempty"`

@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"slices"
+	"math/bits"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
@@ -70,10 +70,17 @@ func (r *round) awaited() wait {
 	case r.unchecked:
 		return forBarrier
 	}
+	// Among many sensors some probe is nearly always under way. So probes are blamed only for what they add to the vouches.
+	awaited := forVouches
 	for i := range r.groups {
-		if slices.ContainsFunc(r.groups[i].open, func(t partTally) bool { return t.probing != 0 }) {
-			return forProbes
+		g := &r.groups[i]
+		for k := range g.open {
+			if t := &g.open[k]; int(t.Coming) > bits.OnesCount32(t.probing) && !g.onDemand {
+				return forVouches
+			} else if t.Coming > 0 {
+				awaited = forProbes
+			}
 		}
 	}
-	return forVouches
+	return awaited
 }

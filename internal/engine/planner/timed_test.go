@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,12 +15,14 @@ func TestTimedQueryTellsWhatItWaitedFor(t *testing.T) {
 		at       time.Duration
 		accuracy float64
 		awaited  func(*api.Waits) *float64
+		meters   []meter
 	}{
-		"a vouch": {2010 * ms, 20, forVouches},
-		"a probe": {2500 * ms, 0, forProbes},
+		"a vouch":                       {2010 * ms, 20, forVouches, []meter{within(5).away(100 * ms)}},
+		"a probe":                       {2500 * ms, 0, forProbes, []meter{within(5).away(100 * ms)}},
+		"a vouch that outlasts a probe": {2010 * ms, 5, forVouches, []meter{within(1).away(300 * ms), within(20).away(100 * ms)}},
 	} {
 		ask := func(timed bool) (*api.Reply, time.Duration) {
-			b := newBench(t, within(5).away(100*ms))
+			b := newBench(t, slices.Clone(c.meters)...)
 			b.Stopwatch = func() clock.Time { return b.now }
 			r := request("sum(load)", c.accuracy, 1000)
 			r.Timed = timed
