@@ -76,3 +76,19 @@ func TestStationIsAskedBeforeASensorThatHasJustFallenSilentIsGivenUp(t *testing.
 		}
 	}
 }
+
+// Its link has just slowed, so its lag seems shorter than it is, and its station soon calls it silent.
+func TestSlowSensorsLateSignalIsWaitedForUntilTheDeadline(t *testing.T) {
+	for _, sent := range []time.Duration{2030 * ms, 2400 * ms} {
+		b := newBench(t, within(1).away(520*ms))
+		b.stride, b.deaf = 1000, true
+		b.after(clock.Time(2800*ms).Sub(b.now), func() {
+			b.hear(0, wire.Frame{Health: []wire.Health{{Lag: 260 * ms, SilentFor: 800 * ms}}})
+		})
+		for at := 2820 * ms; at < 2960*ms; at += 20 * ms {
+			b.after(clock.Time(at).Sub(b.now), func() { b.hear(0, wire.Frame{}) })
+		}
+		b.returnsAt(2960 * ms)
+		b.expect(sent, request("min(load)", 10, 1000), api.Answer)
+	}
+}

@@ -14,6 +14,9 @@ import (
 // A sensor that has come back must be used within 3 s.
 const recoveryTime = 3*time.Second - 4*evidence.Slack
 
+// One signal in a million takes latestSignal times as long as usual.
+const latestSignal = 3.3
+
 // restarted is for a sensor whose station has begun anew since the instant, or has first spoken after a long pause, and so can never tell of it.
 // A later instant is worth taking only while there is time to gather the rest again.
 func (s *Setting) restarted() Status {
@@ -36,8 +39,11 @@ func (s *Setting) hoping(o Status, state *evidence.Sensor, last *evidence.Probe)
 // silentSensor does not wait for a sensor to come back that has just missed a signal or a probe. Among many silent
 // sensors some probe is always on its way, and every refusal would be kept, and read over and over, until its deadline.
 func (s *Setting) silentSensor(state *evidence.Sensor, last *evidence.Probe) Status {
-	o := s.missedSignal(state.SilentSince)
-	givenUp := state.SilentSince.Add(s.signalPatience())
+	o := s.missedSignal(state, state.SilentSince)
+	givenUp := state.SilentSince.Add(s.patienceWith(state))
+	if s.lateSignal(state) > s.signalPatience() {
+		o = s.toTheLast(o)
+	}
 	if s.SampleGroup.Kind == wire.Periodic && !s.SampleGroup.Timed() && s.Instant.At < givenUp && givenUp <= s.Now && !o.Unreachable(s.Now) {
 		o = s.askedAfter(givenUp, o) // Its station may be keeping the news of its return.
 	}
@@ -70,8 +76,21 @@ func (s *Setting) silentStation() Status {
 }
 
 // missedSignal is for a sensor whose signal is overdue. That goes only one way, so it shows sooner that the sensor is not prompt.
-func (s *Setting) missedSignal(since clock.Time) Status {
-	return s.silent(since, s.signalPatience())
+func (s *Setting) missedSignal(state *evidence.Sensor, since clock.Time) Status {
+	return s.silent(since, s.patienceWith(state))
+}
+
+func (s *Setting) patienceWith(state *evidence.Sensor) time.Duration {
+	return max(s.signalPatience(), s.lateSignal(state))
+}
+
+// lateSignal is the longest that a prompt sensor's signal takes on a sound link. A min needs every one of hundreds in each sample,
+// so the tail that counts is far beyond that of one probe. A lag that has just changed may be twice what it seems.
+func (s *Setting) lateSignal(state *evidence.Sensor) time.Duration {
+	if s.SampleGroup.Kind != wire.Periodic || s.SampleGroup.Timed() || !s.mayFit(state) {
+		return 0
+	}
+	return min(Scaled(min(2*state.Lag, longestPromptTrip(s.Deadline)/2), latestSignal), evidence.Overdue)
 }
 
 func (s *Setting) signalPatience() time.Duration {
@@ -112,8 +131,8 @@ func (s *Setting) askedAfter(due clock.Time, o Status) Status {
 	return o
 }
 
-// toTheLast is for a sensor that is overdue, but that its station has not found silent. It is most likely only late,
-// so a small round waits for it even in its last moment.
+// toTheLast is for a sensor that is overdue, but most likely only late: its station has not found it silent, or its link is slow.
+// So a small round waits for it even in its last moment.
 func (s *Setting) toTheLast(o Status) Status {
 	if o.Prospect == Doubtful && !s.Large {
 		o.Prospect = Delayed

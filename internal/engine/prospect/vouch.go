@@ -59,12 +59,12 @@ func (s *Setting) vouchProspect(state *evidence.Sensor) Status {
 		// So the station is asked when the signal is overdue, and once more before the sensor is given up.
 		since := s.View.Began.Add(state.Lag)
 		heardBy := max(s.View.Began, s.resumed).Add(wire.SignalDue(state.Lag))
-		lastCall := min(s.ReplyBy.Add(-2*LastMoment(s.Deadline)), since.Add(s.signalPatience()))
+		lastCall := min(s.ReplyBy.Add(-2*LastMoment(s.Deadline)), since.Add(s.patienceWith(state)))
 		if s.mayFit(state) || since < s.ReplyBy && !s.Large {
 			heardBy = min(heardBy, s.ReplyBy.Add(-2*LastMoment(s.Deadline)))
 		}
 		if o.Changes = heardBy; s.Now >= heardBy {
-			if o = s.missedSignal(since); s.Now >= lastCall {
+			if o = s.missedSignal(state, since); s.Now >= lastCall {
 				heardBy = max(heardBy, lastCall)
 			} else {
 				o.Changes = min(o.Changes, lastCall)
@@ -72,7 +72,7 @@ func (s *Setting) vouchProspect(state *evidence.Sensor) Status {
 			switch o = s.askedAfter(heardBy, o); {
 			case s.Now < lastCall && s.Station.VouchedAt >= heardBy:
 				o.AskVouch = false // Its vouch has waited as long.
-			case o.AskVouch && (!s.mayFit(state) || s.missedBefore(state) >= s.signalPatience()):
+			case o.AskVouch && (!s.mayFit(state) || s.missedBefore(state) >= s.patienceWith(state)):
 				o.AskVouch, o.LongShot = false, o.Prospect == Doubtful
 			}
 			if s.mayFit(state) {

@@ -112,8 +112,16 @@ func (s *station) heardFrom(m *member, sampling clock.Time) {
 		s.speakBy = min(s.speakBy, s.beat.Add(s.patience/2))
 	}
 	if m.recovered(sampling) {
-		s.speakBy = min(s.speakBy, sampling.Add(wire.NoticeDelay))
+		s.speakBy = min(s.speakBy, sampling.Add(s.noticeDelay(m, sampling)))
 	}
+}
+
+// noticeDelay is how long the news of a sensor's return waits for that of others. A round may be waiting for the last of those that were silent.
+func (s *station) noticeDelay(m *member, sampling clock.Time) time.Duration {
+	if !m.toldSilent || s.any(func(other *member) bool { return other.toldSilent && other.silentFor(sampling) > 0 }) {
+		return wire.NoticeDelay
+	}
+	return 0
 }
 
 // obey takes an order, and hands relay each command that should go on to its sensor.

@@ -81,3 +81,18 @@ func TestNewsOfASensorsReturnBringsItsLateSample(t *testing.T) {
 		}
 	}
 }
+
+func TestNewsOfAReturnWaitsOnlyForOthersThatAreSilent(t *testing.T) {
+	y := patientYard(300*time.Millisecond, 300*time.Millisecond)
+	y.answerPings(1950 * time.Millisecond)
+	y.patientOrder(wire.Order{VouchNow: true}) // So the server is told that both are silent.
+	y.pass(10 * time.Millisecond)
+	for sensor, want := range []int{0, 1} {
+		y.signalAt(time.Duration(y.now)+5*time.Millisecond, uint16(sensor))
+		y.frames()
+		y.pass(time.Millisecond)
+		if sent := y.frames(); len(sent) != want {
+			t.Errorf("once sensor %d was back, it sent %+v", sensor, sent)
+		}
+	}
+}
