@@ -108,8 +108,7 @@ func (h *Host) Restart(now clock.Time, station int) {
 // Signal takes a sensor's supervision signal.
 func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Signal) {
 	if s, m, sampling := h.member(now, station, sensor); m != nil {
-		m.signal(signal, sampling)
-		s.heardFrom(m, sampling)
+		s.signal(m, signal, sampling)
 	}
 }
 

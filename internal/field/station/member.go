@@ -44,6 +44,8 @@ type member struct {
 	late bool
 	// behind says that the last vouch went without it.
 	behind bool
+	// ending says that newest has yet to be followed.
+	ending bool
 
 	seq            uint32
 	offer          wire.Promise
@@ -125,6 +127,12 @@ func (m *member) noteLag(lag time.Duration) {
 }
 
 func (m *member) signal(s wire.Signal, sampling clock.Time) {
+	m.hear(s, sampling)
+	m.follow(s)
+}
+
+// hear takes all from a signal but what it says of the promise in force.
+func (m *member) hear(s wire.Signal, sampling clock.Time) {
 	m.learnLag(s.Sample, sampling)
 	m.heard = max(m.heard, s.Sample)
 	if s.Promise != 0 && s.Promise == m.offer.Number {
@@ -133,7 +141,11 @@ func (m *member) signal(s wire.Signal, sampling clock.Time) {
 	if s.Sample > m.newest.Sample {
 		m.newest = s
 	}
-	m.follow(s)
+}
+
+// ends reports whether a signal says that the promise has lapsed, or that a report which replaced it has not arrived.
+func (m *member) ends(s wire.Signal) bool {
+	return m.promise.Live() && s.Sample > m.through && (s.Promise == 0 || s.Promise > m.promise.Number)
 }
 
 // follow extends the promise by a signal, or ends it.
@@ -142,8 +154,7 @@ func (m *member) follow(s wire.Signal) {
 	case !m.promise.Live():
 	case s.Promise == m.promise.Number:
 		m.through = max(m.through, s.Sample)
-	case s.Sample > m.through && (s.Promise == 0 || s.Promise > m.promise.Number):
-		// The promise has lapsed, or a report that replaced it has not arrived.
+	case m.ends(s):
 		m.promise, m.promiseChanged = wire.Promise{}, true
 	}
 }

@@ -255,6 +255,7 @@ func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, w
 func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time) {
 	var vouch *wire.Vouch
 	var rows []wire.Row
+	s.endPromises(sampling)
 	s.watchSilence(sampling)
 	due, wake := s.vouchDue(sampling)
 	// A held push may stay behind other reports, but not behind any word of its promise.

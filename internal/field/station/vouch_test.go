@@ -96,3 +96,21 @@ func TestNewsOfAReturnWaitsOnlyForOthersThatAreSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestLateSampleIsVouchedForBeforeTheNextSignalEndsItsPromise(t *testing.T) {
+	for _, next := range []uint32{0, firstPromise + 2} {
+		y := patientYard(800*time.Millisecond, 800*time.Millisecond)
+		y.signalAt(2300*time.Millisecond, 0)
+		y.frames()
+		y.Signal(y.now, 0, 0, wire.Signal{Sample: 2, Promise: next})
+		var sent []wire.Frame
+		for range 400 {
+			y.pass(time.Millisecond)
+			sent = append(sent, y.frames()...)
+		}
+		ended := slices.IndexFunc(sent, func(f wire.Frame) bool { return len(f.Promises) > 0 })
+		if ended < 1 || sent[0].Vouch == nil || !slices.Contains(sent[0].Vouch.Behind, wire.Behind{Sensor: 0, Through: 1}) {
+			t.Errorf("after a signal of promise %d, it sent %+v", next, sent)
+		}
+	}
+}
