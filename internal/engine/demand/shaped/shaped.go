@@ -51,6 +51,7 @@ const (
 type Policy struct {
 	store    *evidence.Store
 	demands  map[key]*demand
+	runs     runs
 	accounts []account
 	tables   sparse.Column[table]
 	claims   claims
@@ -85,6 +86,8 @@ type key struct {
 	rank  query.Rank
 	// atStills says that all such demands are asked together, and nothing is heard of their members in between.
 	atStills bool
+	// pool says that it stands for many sums, and has the members of the first.
+	pool bool
 }
 
 func keyOf(q *query.Question, set *query.Set, width float64) key {
@@ -100,7 +103,7 @@ const tiny = 1e-30
 
 // New returns a policy that has seen no demand.
 func New(store *evidence.Store) *Policy {
-	return &Policy{store: store, demands: map[key]*demand{}, accounts: make([]account, store.NumSensors()), born: clock.Never, guesses: guesses{-clock.Never, -clock.Never}}
+	return &Policy{store: store, demands: map[key]*demand{}, runs: runs{}, accounts: make([]account, store.NumSensors()), born: clock.Never, guesses: guesses{-clock.Never, -clock.Never}}
 }
 
 // Asked notes a query.
@@ -118,7 +121,7 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 		if q.Aggregate == query.Spread {
 			p.askedSpread(now.Add(-age), *asked)
 		} else {
-			p.note(now.Add(-age), keyOf(q, set, width), asked)
+			p.note(now.Add(-age), p.pooled(now, keyOf(q, set, width), asked), asked)
 		}
 		return
 	}

@@ -228,11 +228,18 @@ func (p *Policy) solve() bool {
 		return true
 	}
 	budget, lean := v.budget(s.width/float64(s.stride)), c.lean
+	if s.pool {
+		budget *= poolFill
+	}
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
 		lean = lean.after(outcome{filled: v.held / budget, worth: c.worth, paid: c.lastDearest * v.waste(), samples: float64(s.lastGap) / float64(s.period)})
 	}
 	target := lean.aim(budget)
+	if s.pool {
+		// With no price on it, a band that is placed for counts can be five times as wide as its table says. So a pool always pays a little.
+		target = min(lean.aim(min(budget, v.shown[0])), poolNarrows*v.shown[0])
+	}
 	t := 0
 	for t < v.tried && v.shown[t] > target {
 		t++

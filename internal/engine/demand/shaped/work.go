@@ -77,6 +77,9 @@ func (p *Policy) behind() bool { return p.late > 200*time.Millisecond }
 func (p *Policy) admit(k key, members []int32) *demand {
 	d := p.demands[k]
 	if d != nil && d.members != nil {
+		if k.pool {
+			return d
+		}
 		if &d.members[0] == &members[0] || slices.Equal(d.members, members) {
 			d.members = members
 			return d
