@@ -36,7 +36,7 @@ That makes it a true floor, but a loose one for counts and maxima of temperature
 
 This is `day` at full size under TLS, for 300 s with seed 9505 (960e6a9a). Three servers shared three cores, two field hosts of ten processes shared one, and the sender had one. One server was killed at 140 s, and all at 210 s.
 
-**The run was not valid, so its figures are only a guide.** No reply was wrong, but 128 were late and six classes failed, all from 120 to 200 s. The machine's host took 13% of the servers' time in the steady state, and half of it around the loss.
+**The run was not valid, so its figures are only a guide.** No reply was wrong, but 128 were late, and six classes failed between 120 and 200 s. The machine's host took 13% of the servers' time in the steady state, and half of it around the loss.
 Hosts that share a core have the same shares, so this run says nothing about long tails.
 
 | phase, in ms | hosts | limit | half | 90% and last | servers | field |
@@ -73,7 +73,7 @@ The shares are percent computing, sending, on disk, stolen and idle. The sender'
 "Other" is writing, an earlier try at another server, and replies that the engine did not finish. A site of this size has one partition, so nothing waits for others.
 
 We made three more runs, and none was valid. Two had five servers on the same three cores. With 100 field processes the median was 75 ms, and with 1,000 it was 79 ms. Vouches or probes were 55 and 61 ms of that.
-The third was like the one above, but other programs filled its cores. Its median was 130 ms.
+The third was like the one above, and its median was 130 ms. Other programs shared the cores of the last two.
 
 ## The largest gap, and what stands in the way
 
