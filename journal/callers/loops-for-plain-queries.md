@@ -54,8 +54,31 @@ A turn now reads up to 1,024, and a round sheds a fixed number.
 | The first loops | 23 of 34, 5, 95 | 900; 51% |
 | Now, two runs | 131 of 131, 0, 12 | 5,400; 11 to 15% |
 
-Beside 3,000 connections the quiet caller is answered in time, but its median is about 45 ms, against 11 with goroutines. We take that to be the flood's queries waiting inside the gate, now that the turnstile need not hold them, but did not trace it.
 At a load of 70 to 80 on 32 cores, about half of the last floods had from 30 to 500 late replies in 110,000.
+
+## A quiet caller waited behind the flood's replies
+
+Beside a flood that could all be answered, a quiet caller's median was about 45 ms, against 11 with goroutines. We guessed that it waited inside the gate, and then that a fixed price held it. Both were wrong.
+
+Timed queries showed where. The engine answers hundreds of the flood's queries in one round, and the loop wrote all those replies before it read or wrote anything else.
+The quiet caller waited behind one such batch to be read, and 15 ms behind another for its reply.
+
+Here one core has 1,000 connections, on a busy machine. With no flood, a query takes 12 ms. Rows have one run, or the two that are given.
+
+| | its median, asking what the flood asks | asking something else | the flood's answers a second |
+| --- | --- | --- | --- |
+| Goroutines | 13 | | 7,700 |
+| Loops | 42, 43 | 34, 32 | 14,600, 15,900 |
+| The turnstile waits for the engine after four rounds | 37 | | 14,900 |
+| After two | 29 | | 11,000 |
+| Replies go first on connections that pause | 28, 27 | 21, 22 | 16,000, 16,700 |
+| A turn takes only 32 tasks | 42 | 24 | 16,600 |
+| **A turn takes 32 from each lane,** which is an owner and a pace | 19, 22 | 12, 12 | 15,800, 15,800 |
+
+The rest of the first column is its place in the round that it shares with the flood.
+
+Single runs of larger floods seemed to have more late replies with lanes. So the two builds ran at once on one core, six times, with 900 to 1,600 connections each.
+They had 12,406 late replies without lanes and 12,675 with them, and 5,400 and 6,600 answers a second.
 
 ## The case still fails, and would for any server
 

@@ -33,5 +33,5 @@ The bug in which a device's signals hide a lost report was caught only by four n
 About one seed in 50 shows it. Three new ones were added, but the bug is now caught by a test of the hub, which needs no seed.
 
 That search also found seed 234, which fails with no bug planted: a linked sensor is refused 10 s after the faults end. No reply is wrong.
-It is one seed of the first 500, and 18e0d2d6 has none among those. It looks like the known issue of a linked device that is refused with time left, but it was not traced.
+It is one seed of the first 500, and 18e0d2d6 has none among those. It proved to be [an old bug](../field/the-sensor-link.md#an-old-stop-that-kept-a-sensor-unknown), which is fixed.
 `go test ./internal/lab/sim/chaos -run OverTheSensorLink -seed 234 -seeds 1` showed it at 5d4b80e7.

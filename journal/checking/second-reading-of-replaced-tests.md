@@ -47,6 +47,20 @@ The seeds are not empty. With no former limits kept, 7 fail with logged edits an
 
 `TestChaos` got the same operator during this reading. That change has had no second reader.
 
+## Seven tests that the work on pressure removed
+
+These were read later, each against the design that had replaced its subject.
+
+| test | verdict |
+| --- | --- |
+| `TestKnownBugOverloadOutlastsARestartOfTheField` | Its successor is stricter: it demands the recovery. |
+| `TestKnownBugDividingMovesEveryStationAtOnce` | The same. |
+| `TestPartitionIsColdUntilItsSensorsHavePromises` | Fairly gone, with the pacer that asked whether a partition was cold. |
+| `TestRoundsThatStrainPartitionsAreSpacedOut` | Fairly gone, with that pacer. |
+| `TestQuietProcessDoesNotShareASlowNeighboursQueue` | **It had hidden a loss of behaviour.** A quiet process was expected to wait 1.99 s, like its neighbour. The rule and the test are back. Its probes still wait, which is [a true trade](../field/a-full-field-link.md#a-quiet-process-beside-a-slow-one). |
+| `TestCongestionEndsWithAPromptFrameOrWithNone` | Weaker. A queue that silence never ended passed the tests. `TestQueueEndsWithAPromptFrameOrWithNone` fails on that. A link now counts as full for 5 s after its queue, by design. |
+| `TestWideRoundsAreFewWhileCoresAreShort` | Fairly gone, but the allowance that replaced it was tested only by itself. `TestPlannerHoldsLargeRoundsBackWhileCoresAreShort` fails if the planner does not ask it, or does not charge it. |
+
 ## The rest
 
 - **Explanations in span.** One open bound made the tolerance 3e24 for the other bound too. Each bound is now judged apart, and only an open one is excused its rounding.

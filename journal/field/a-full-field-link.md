@@ -52,6 +52,25 @@ After a restart of a field that takes 8 s to read once, the shares in the window
 
 From the earlier attempt: letting all promises lapse mended the case, but then every sensor had to be probed. Sending no probe into a long queue, with no rate, gave too little. So did a 64th of the price, and one frame of a station at a time.
 
+## A quiet process beside a slow one
+
+The frames of all processes make one gauge, which soon senses a shared queue. But when only a slow process speaks, its wait passed for everyone's.
+The store's earlier rule had spared a process that was neither late nor overdue itself. That rule can apply to the wait that plans expect of it, and to whether its probes may leave.
+
+The first two columns are the seconds' worth of answers that a divided site loses when its field restarts, in the scenes of `chaos/backlog_test.go`. They are means of seeds 1 to 6, unless stated. The last is of the 12 bursts among the jams 9000 to 9023.
+
+| the rule applies to | simulated sensors | real devices | others' answers in a burst |
+| --- | --- | --- | --- |
+| neither | 6.0 | 7.2 | 85.5% |
+| **the wait** | 6.1 | 7.1 | 85.4% |
+| the probes (two seeds) | 6.3 | 8.2 | |
+| both (two seeds) | 12.9 | 12.2 | 85.3% |
+| both, but not for a process that is under 5 s old, or has had a queue | 7.0 | 7.1 | |
+| both, but not for one that began during a queue, or has had one | 13.3 | 12.1 | |
+
+So the probes of a quiet process still wait while the shared gauge shows a queue that is too long for them. Any prompt frame ends that for at least 80 ms.
+The jams did not show the harm, so judge such a rule by those scenes too.
+
 ## What is left
 
 - **Exact questions with deadlines of under 1.5 s** are not started slowly. With 1 s, their first wave blinded the real site for 13 s. Starting them slowly would delay such plans on every wide link.

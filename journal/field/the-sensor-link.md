@@ -98,6 +98,15 @@ It broke a sound rate in 3 of 150 seeds of `OnlyTheStationsClockStops`, whose se
 That limit found a hole in the first fix: a new point could take the last sample again, and its new value was shown without being compared.
 We did not excuse these jumps in the product, since a real one would then be forgotten.
 
+## An old stop that kept a sensor unknown
+
+Seed 234 of `OverTheSensorLink` refused a sound sensor 10 s after its faults had ended. It looked like a regression, but the code is that of d92c87f0, and only the timing had moved.
+
+The device's clock had stood still for 7 s in all. It tells the worst lateness of its last 10 to 20 s, and the station applied that to every sample that it had not heard of.
+So each instant could lie in any of 72 samples of 100 ms, and a device keeps 64. The servers asked again and again for samples that it no longer had.
+
+A sample that lies between two that were heard can be no later than that gap, so the station now takes the lesser bound. The first 500 seeds pass.
+
 ## Left
 
 - The first ten seconds of a site cost two to six times as much as with simulated sensors, and have some refusals. The cause has not been found.

@@ -42,8 +42,34 @@ The check also wants 90% at the two levels below, so it passed only one curve of
 Before any of these changes, one pass on a quiet machine gave divided counts 2,460, 2,435, 2,630 and 2,574 at 1, 2, 4 and 10 times their best.
 So I believe that the scatter is the machine's and the field's, and is no fall with load. That is not shown.
 
+## New sums that came to need probes
+
+After about 22 s, a divided site's loose new sums fell from 600 a second to 80. It was no regression, since d92c87f0 answers 40 at best. Nor was it the division: an undivided site fell from 870 to 240.
+
+The bands had widened until they filled the accuracy. From then on every sum made a plan, which takes three to eight times as long as a reading. Three things kept it so.
+
+1. Each sum had another set, and so was a demand that would not come again. None put a price on width.
+2. With no price, a band reaches from one threshold of the counts to the next. Those took 7 on average, where the tables say 1.5. A sum's lean can make up for a factor of 2.7 at most.
+3. A price aims to leave the last of the width to probes. One probe is enough to make every sum in hand plan.
+
+Large new sums that are alike now share a demand, once 16 have come with no gap of a second (`shaped/pool.go`). It always pays a little, and fills only four fifths of the usual width.
+
+These are single runs on a busy machine, of `internal/lab/offered` with a longer flood and a narrower accuracy. The server has two cores and four partitions, and is offered 1,000 sums a second, each to within 4 a sensor.
+Each row adds to the last.
+
+| | answers a second at first | from 21 s on | probes for each answer then |
+| --- | --- | --- | --- |
+| before | 380 to 540 | 54 to 73 | 39 to 44 |
+| one demand | 450 to 560 | 65 to 87 | 21 to 36 |
+| a price, whatever the tables say | 310 to 430 | 50 to 61 | 1 to 8 |
+| **room to spare**, on seed 9601 | 370 to 480 | 420 to 580 | 0 |
+
+Undivided, the answers stayed between 650 and 920 for the 21 s that were watched. With an accuracy of 0.5, they were 440 to 630 from the sixth second on, against 33 to 52. That run was before the last change to the least price.
+Replays of `selectors` and `site` at full size printed the same as before.
+
 ## Mistakes, and what is left
 
 - I first kept every round from taking the index back to an earlier sample. In a divided site a flood is always behind the other callers, so each of its counts read those parts in full. Now only a second reading is kept from it.
-- **After about 22 s, a divided site's loose new sums fall to 80 a second.** They begin to need probes, and each partition then takes milliseconds over its offers. I believe that the bands have widened to fill the accuracy.
-  It came at every offered rate, and the check's 13 s do not reach it. It is not mended.
+- A flood of sums whose sets are not alike, or that have weights, still makes a plan for each once it needs probes.
+- The tables mislead a recurring loose sum in the same way. In the second row above, which stands for one, it went on sending about 2,500 probes a second. Mending that moves every price, so it needs a study of its own.
+- The flood of `internal/lab/offered` lasts 13 s, which is too short to show any of this.
