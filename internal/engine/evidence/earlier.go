@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"math"
+
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/wire"
@@ -9,7 +11,7 @@ import (
 // A query with an age may be answered about an instant from before it was sent. What has been heard since must not be
 // contradicted, so it widens the instant's evidence and never replaces it:
 //
-//   - A sensor that has reported since also has its newest interval. One that has only been vouched for reaches that.
+//   - A sensor that has reported since also has its newest interval. One that has only been vouched for reaches each band since.
 //   - A sensor that is in trouble, or whose station is silent, also has the interval that a fresh query would give it.
 //   - A declared rate stands in for a sample only while it would for the present one.
 //
@@ -63,9 +65,22 @@ func (v *View) withNewest(sensor int32, have interval.Interval, seq uint32) (int
 	case seq < state.latestSeq || state.ReadAt > last || state.latestRead && state.LatestSample > last:
 		return have.Hull(state.Latest), max(seq, state.latestSeq)
 	case state.LatestSample > last:
-		return interval.Interval{Lo: min(have.Lo, state.Latest.Hi), Hi: max(have.Hi, state.Latest.Lo)}, seq
+		highestLo, lowestHi := v.store.between(v.sampleGroup, sensor, last, state.LatestSample)
+		return interval.Interval{Lo: min(have.Lo, lowestHi, state.Latest.Hi), Hi: max(have.Hi, highestLo, state.Latest.Lo)}, seq
 	}
 	return have, seq
+}
+
+// between is what an interval must reach to overlap a sensor's evidence of each sample between two.
+// A reply may have shown any of those, and a band that slopes or eases can leave them all outside the newest.
+func (s *Store) between(sampleGroup *SampleGroup, sensor int32, earlier, later int64) (highestLo, lowestHi float64) {
+	highestLo, lowestHi = math.Inf(-1), math.Inf(1)
+	for k := max(earlier+1, later-sampleGroup.rowMask); k < later; k++ {
+		if c := &s.row(sampleGroup, k)[sensor-sampleGroup.First]; c.holds(k) {
+			highestLo, lowestHi = max(highestLo, c.Lo), min(lowestHi, c.Hi)
+		}
+	}
+	return highestLo, lowestHi
 }
 
 // AllEarlier is At for some sensors of a view that is for Earlier. It also returns the oldest sample behind those intervals,

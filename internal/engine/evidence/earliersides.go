@@ -2,8 +2,8 @@ package evidence
 
 import "math"
 
-// A count about an earlier instant needs only the side that each sensor is on. What later evidence adds to an interval lies
-// between that and the sensor's sketch, so a sensor whose cell and sketch are on one side needs no visit to its state.
+// A count about an earlier instant needs only the side that each sensor is on. Later evidence stretches an interval only as far as
+// the sensor's sketch and its cells in between, so a sensor for which all those are on one side needs no visit to its state.
 //
 // This holds only while no sensor of the sample group is in trouble, and its station is not silent.
 
@@ -36,6 +36,9 @@ func (s *Store) earlierSides(at Samples, sensors []int32, cut float64, own []flo
 			continue
 		} else if age > 0 {
 			reach, isAbove, isBelow = float64(k.step)*float64(age), 1, 1
+		} else if age < -1 {
+			highestLo, lowestHi := s.between(&s.sampleGroups[s.briefs[sensor].SampleGroup], sensor, at.last, k.sample)
+			isAbove, isBelow = isAbove&bit(lowestHi > cut), isBelow&bit(highestLo <= cut)
 		}
 		isAbove, isBelow = isAbove&bit(over > reach), isBelow&bit(under >= reach)
 		if sides.Above, sides.Below = sides.Above|isAbove<<(i&31), sides.Below|isBelow<<(i&31); isAbove|isBelow != 0 {

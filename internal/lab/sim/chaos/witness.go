@@ -32,10 +32,12 @@ func (r report) olderThan(other report) bool {
 type floor struct {
 	acknowledged, used []report
 	inventory          uint64
+	// shown has each sensor's terms in recent replies. They are dated, so a clone needs none.
+	shown map[string][]shown
 }
 
 func (f floor) clone() floor {
-	return floor{slices.Clone(f.acknowledged), slices.Clone(f.used), f.inventory}
+	return floor{acknowledged: slices.Clone(f.acknowledged), used: slices.Clone(f.used), inventory: f.inventory}
 }
 
 func raise(newest *report, r report) {
@@ -55,6 +57,9 @@ type term struct {
 	earliest, latest clock.Time
 	// ignores is empty, or else what the store knew of a later time and the term does not allow for.
 	ignores string
+	have    interval.Interval
+	// unreported says that the sensor has only been vouched for since last.
+	unreported bool
 }
 
 // basis is what a round's bounds were computed from. A reply's own explanation will not do, since that is read afresh.
@@ -73,7 +78,11 @@ func (b *basis) Tallied(view evidence.View, sensors []int32) {
 		have, restsOn, seq := view.At(sensor)
 		t, station := term{}, b.store.Station(b.store.StationOf(sensor))
 		if limits := b.store.Inventory.List()[sensor].Limits; have.Lo > limits.Lo || have.Hi < limits.Hi {
-			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.Of(sensor).First, view.Of(sensor).Last, 0, 0, ignored(b.store.Sensor(sensor), view.Of(sensor).Last, have)}
+			own, state := view.Of(sensor), b.store.Sensor(sensor)
+			t = term{
+				report: report{station.Incarnation, station.Process.Key, seq}, sampled: restsOn != evidence.Missing, first: own.First, last: own.Last,
+				ignores: ignored(state, own.Last, have), have: have, unreported: state.ReadAt <= own.Last && !state.Carried(),
+			}
 			// A lower bound means nothing beyond the station's last word, since the clock may have stood still from then on.
 			t.earliest, t.latest = view.Clock()
 			t.earliest = min(t.earliest, station.Vouched)
@@ -200,7 +209,9 @@ func (w *World) checkTerms(c *call, b *basis, breachf func(format string, args .
 		if newest := c.floor.used[sensor]; ordered && t.olderThan(newest) {
 			breachf("backwards: report %v of %s was used after %v", t.report, id, newest)
 		}
-		raise(&w.floor.used[sensor], t.report)
+		if raise(&w.floor.used[sensor], t.report); ordered {
+			w.checkShown(c, id, t, breachf)
+		}
 		// Samples are long, so bounds on a clock are wrong far more often than they pick the wrong sample.
 		from, until = max(from, w.whenRead(&b.rows[index], t.earliest)), min(until, w.whenRead(&b.rows[index], t.latest+1))
 		if !t.sampled {

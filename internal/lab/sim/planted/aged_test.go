@@ -25,6 +25,16 @@ var agedBugs = []bug{
 		aged("contradicted:.*a vouch"),
 	},
 	{
+		"an earlier instant reaches only the newest band",
+		[]edit{{earlierEvidence, "k < later; k++", "k < earlier; k++"}},
+		aged("backwards: sample"),
+	},
+	{
+		"an aged count ignores the bands between its instant and the newest",
+		[]edit{{earlierSides, "age < -1 {", "age < -100 {"}},
+		catcher{"engine/evidence", "EarlierSideAllowsForEachBandSince", "gives"},
+	},
+	{
 		"a rate stands in for a silent sensor for as long again as the age",
 		[]edit{{earlierEvidence, "troubled || byRate {", "false && (troubled || byRate) {"}},
 		agedScene("NoAgeHidesALostSensor", "dropped:|got"),
