@@ -46,3 +46,13 @@ func TestTableOfFactsHasEachWordWithItsMeaning(t *testing.T) {
 		}
 	}
 }
+
+func TestDescriptionOfTheAPIListsEveryErrorCode(t *testing.T) {
+	description := read("api/openapi.json")
+	sources := []string{"internal/server/*.go", "internal/server/*/*.go", "internal/model/query/errors.go"}
+	eachMention(t, sources, `(?:\bFail\(http\.\w+, |\bMistake\(|\bCode\w* += )"(\w+)"`, func(file, code string) {
+		if !strings.HasSuffix(file, "_test.go") && !strings.Contains(description, "`"+code+"`") {
+			t.Errorf("api/openapi.json does not list %s, which %s gives", code, file)
+		}
+	})
+}
