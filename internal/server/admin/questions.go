@@ -73,8 +73,8 @@ func (a *Admin) checkStanding(wanted *api.Standing) error {
 		return err
 	case wanted.ForMs != 0 && question.Decision == nil:
 		return rpc.Mistake("bad_question", "for_ms needs a decision, such as max(temperature) > 110")
-	case wanted.Explain || wanted.SpentMs != 0 || wanted.SampledAfter != "" && wanted.SampledAfter != "now":
-		return rpc.Mistake("bad_question", "explain, spent_ms and a reply's id in sampled_after are for a single query")
+	case wanted.Explain || wanted.Timed || wanted.SpentMs != 0 || wanted.SampledAfter != "" && wanted.SampledAfter != "now":
+		return rpc.Mistake("bad_question", "explain, timed, spent_ms and a reply's id in sampled_after are for a single query")
 	case len(question.Sets) > standing.MaxGroups:
 		return rpc.Mistake("bad_question", "a standing question may have %d groups, and this has %d; divide it into several with a matcher, such as {region=\"north\"}", standing.MaxGroups, len(question.Sets))
 	case question.Size.Work > a.host.Catalog().StoredWork():
