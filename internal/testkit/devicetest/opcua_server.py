@@ -17,6 +17,7 @@ It prints its address and its certificate's SHA-256, then takes one order a line
 """
 
 import asyncio
+import gc
 import hashlib
 import json
 import logging
@@ -129,7 +130,11 @@ async def main():
     logging.disable(logging.ERROR)
     internal_server.InternalSession = Session
     server = Server(user_manager=Users())
+    # Collections would take a third of the start, and find nothing in the standard nodes.
+    gc.disable()
     await server.init()
+    gc.freeze()
+    gc.enable()
     server.set_endpoint("opc.tcp://127.0.0.1:0")
     server.set_security_policy([ua.SecurityPolicyType.NoSecurity])
     encrypted = sys.argv[1] == "true"

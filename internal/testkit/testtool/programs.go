@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 )
 
@@ -17,11 +18,18 @@ func Program(tb testing.TB, name string) string {
 	return path
 }
 
+// pythons has the interpreter that was found for each module, since one import can take half a second.
+var pythons sync.Map
+
 // Python returns an interpreter that can import that module: the one on PATH, or else the system's.
 func Python(tb testing.TB, module string) string {
 	tb.Helper()
+	if python, found := pythons.Load(module); found {
+		return python.(string)
+	}
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
 		if exec.CommandContext(tb.Context(), python, "-c", "import "+module).Run() == nil {
+			pythons.Store(module, python)
 			return python
 		}
 	}
