@@ -26,9 +26,9 @@ SEARCH ?= tenth
 test:
 	@BRACKET_SEARCH=$(SEARCH) $(MAKE) --no-print-directory --keep-going -j 2 test-timed test-simulated
 
-# The longest begin first.
+# The longest begin first. Only the compiler and the linker get this GOGC, so that servers collect as they do at a site.
 test-timed:
-	@$(GO_TEST) $(FEW_AT_ONCE) ./internal/server ./cmd/bracket ./internal/server/console ./packaging $(TIMED_PACKAGES)
+	@GOGC=400 $(GO_TEST) -exec 'env -u GOGC' $(FEW_AT_ONCE) ./internal/server ./cmd/bracket ./internal/server/console ./packaging $(TIMED_PACKAGES)
 
 test-simulated:
 	@$(SIMULATE) $(GO_TEST) -p 2 -exec '"$(CURDIR)/internal/testkit/spread.sh"' $(SIMULATED_PACKAGES)
@@ -39,9 +39,10 @@ planted:
 	$(SIMULATE) $(GO_TEST) ./internal/lab/sim/planted -plant
 
 # Runs a few seeds of every kind while the store works out its caches anew at each tick.
+# A tenth is 30 seeds, and one more gives the rarer kinds a second seed.
 .PHONY: invariants
 invariants:
-	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -tags invariants ./internal/lab/sim/chaos -run '^TestPromisesHold'
+	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -tags invariants ./internal/lab/sim/chaos -run '^TestPromisesHold' -seeds 31
 
 # These take too long under the race detector. The simulations among them have no threads to race, except in crowds.
 NOT_RACED = clients/python|cmd/bracket|packaging|server/(console|standing)|sim/(chaos|feeding|replay)|cluster|iec104|modbus|opcua|estimate

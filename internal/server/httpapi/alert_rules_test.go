@@ -25,7 +25,7 @@ import (
 
 var (
 	firstHistory = flag.Uint64("history", 1, "the first seed for the alert rules")
-	histories    = flag.Uint64("histories", 12, "how many seeds to run")
+	histories    = flag.Uint64("histories", testtool.Sample(12), "how many seeds to run")
 )
 
 // alarmForms is the queries that the alarm may have, with their groups. The last is no decision.

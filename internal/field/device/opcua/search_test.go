@@ -65,7 +65,7 @@ func (s *cachingServer) run(seconds int, act func(), check func(line.Reading)) {
 }
 
 func TestNoFaultThawsTheValueOfAGatewayThatStampsItsPolls(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+testtool.Sample(*seeds); seed++ {
 		s := newCachingServer(t.TempDir(), seed)
 		every, phase, dithers := tick*time.Duration(1+s.IntN(20)), tick*time.Duration(s.IntN(20)), false
 		s.skew = []time.Duration{0, 0, time.Hour, -time.Hour}[s.IntN(4)]
@@ -150,7 +150,7 @@ func TestHiccupsOfAnUnevenPollerDoNotHideItsDeath(t *testing.T) {
 		"a noisy value that is well known": {true, 1800, 6},
 	} {
 		var wrong []uint64
-		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		for seed := *firstSeed; seed < *firstSeed+testtool.Sample(*seeds); seed++ {
 			s, due := newCachingServer(t.TempDir(), seed), time.Duration(0)
 			poll := func() {
 				if s.now < due {

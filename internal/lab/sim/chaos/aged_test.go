@@ -13,7 +13,7 @@ func TestPromisesHoldForAgedQueries(t *testing.T) {
 		OnDemandSeeds, SecondTrySeeds, LateReadSeeds, EditSeeds, StandstillSeeds, LoneSeeds, AnyStopSeeds, TerseSeeds, CrowdSeeds,
 		PartitionSeeds, PartitionSeeds + LateReadSeeds + EditSeeds, PartitionSeeds + AnyStopSeeds,
 	} {
-		runTrials(t, AgedSeeds+kind+*firstSeed, max(2, *seeds/30))
+		runTrials(t, AgedSeeds+kind+*firstSeed, (*seeds+29)/30)
 	}
 }
 

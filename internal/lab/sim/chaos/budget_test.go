@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // budgetScene has six stations of 30 meters, and three servers that are so far apart. An exact sum of a station costs 30.
@@ -49,7 +50,7 @@ func (s scene) askEachServer(client Client, format string, servers ...int) (answ
 }
 
 func TestQueriesToSeveralServersAtOnceSpendTheSavingsOnce(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range max(4, testtool.Sample(16)) { // Any four in a row have each distance, divided and not.
 		random := rand.New(rand.NewPCG(seed, 0))
 		apart, partitions, covered := time.Duration(seed%2)*50*time.Millisecond, 1+int(seed/2%2)*2, 1+random.IntN(3)
 		s := budgetScene(t, seed, apart, partitions)

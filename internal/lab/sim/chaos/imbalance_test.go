@@ -12,7 +12,7 @@ func TestPromisesHoldForSpreads(t *testing.T) {
 	for _, kind := range []uint64{
 		0, OnDemandSeeds, LateReadSeeds + EditSeeds, NumberSeeds, AnyStopSeeds, CrowdSeeds, AgedSeeds, WhenAskedSeeds, PartitionSeeds, PartitionSeeds + OnDemandSeeds + AgedSeeds,
 	} {
-		runTrials(t, SpreadSeeds+kind+*firstSeed, max(2, *seeds/30))
+		runTrials(t, SpreadSeeds+kind+*firstSeed, (*seeds+29)/30)
 	}
 }
 

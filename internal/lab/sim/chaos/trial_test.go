@@ -87,7 +87,7 @@ func TestPromisesHoldInCrowds(t *testing.T) {
 
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
-	if count == 1 {
+	if *seeds == 1 && count == 1 {
 		trace = t.Output()
 	}
 	var trials errgroup.Group

@@ -16,7 +16,7 @@ func TestPromisesHoldWithSensorsReadWhenAsked(t *testing.T) {
 		runTrials(t, WhenAskedSeeds+kind+*firstSeed, *seeds/6)
 	}
 	for _, kind := range []uint64{SecondTrySeeds, LateReadSeeds, EditSeeds, StandstillSeeds, LoneSeeds, AnyStopSeeds, CrowdSeeds, AgedSeeds} {
-		runTrials(t, WhenAskedSeeds+kind+*firstSeed, max(2, *seeds/30))
+		runTrials(t, WhenAskedSeeds+kind+*firstSeed, (*seeds+29)/30)
 	}
 }
 
