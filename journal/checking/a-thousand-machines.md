@@ -59,15 +59,29 @@ They shared one start, and used 275 core-hours in all. The second had a changed 
 
 **The second had no such reply.** Its six late queries fell in two moments at which the sender's own machine was frozen for 70 to 90 ms of their last 110.
 An interim refusal leaves at 135 ms of 200, so it had not yet been read.
-Its class failed from 250 to 253 s, just after the blackout, with about 70 `overloaded` refusals. The leader was then losing two thirds of its time. We did not trace why that reached callers who should have been avoiding it.
-That blackout also lasted longer: the servers waited 4 s after the last of them had started before they chose a leader. We did not trace that either.
+Its class failed from 250 to 253 s, just after the blackout, with about 70 `overloaded` refusals. The leader was then losing two thirds of its time.
+That blackout also lasted longer: the servers waited 4 s after the last of them had started before they chose a leader.
 
-## What to try next
+## Tracing the second run
 
-- Send the interim refusal at 85 ms of 200, as a starved server already does. All six late queries would probably have had it before the freeze.
-  We measured its cost on 32 quiet cores, three times each, by making `wantsInterim` always take the starved time. `trip` was the same. A million sensors took about 5% more CPU, and their p99 rose from 153 to 158 ms. All twelve runs were valid.
-  It has not landed: its gain is not yet shown, and a caller that holds an interim refusal asks a second server less readily.
-- Find how a robbed leader causes `overloaded` refusals just after a blackout. The client's ranking may still hold the lags of the rush, and stations may stay on that server.
+We played the thefts on one machine, by stopping processes and threads. The real run's own records were gone, so these are causes that give its symptoms.
+
+- **The late replies** had come, but [the frozen sender had not read them](../callers/servers-that-stutter.md#a-caller-that-was-frozen-had-not-read-its-reply). That is cured.
+  We had meant to send the interim refusal at 85 ms of 200. That cured less, and on 32 quiet cores a million sensors took about 5% more CPU with it, and their p99 rose from 153 to 158 ms.
+- **The `overloaded` refusals** came because [the client could not tell the robbed leader from the others](../callers/servers-that-stutter.md#a-capped-lag-hid-the-worst-server). That is cured too.
+- **The slow return is not cured.** Among equal disks server 1 founded every time, robbed or not. With two thirds of its time gone, it took 2 s to start, and led 4 s after that. It listens for 0.9 s, replays the log, and then builds the inventory.
+  On 20 machines, a founding began only 3 to 4 s after its founder had started listening. That fits the 3 s to which new connections can extend [the listening](../bugs/bug-07-a-second-cluster.md), but we did not prove it.
+  Refusals are excused for 10 s, so such a return leaves the rush little room.
+
+We then gave random spells of 15 to 60 s to every role, for 110 s of `day` at 0.3 of its size. That is denser than the real thefts were, and no run was valid.
+
+| seed | before: late; bad refusals; worst class | after |
+| --- | --- | --- |
+| 9558, with a first form of the cures | 190; 703; 91.6% | 4; 396; 95.3% |
+| 9559 | 31; 136; 98.7% | 0; 78; 98.9% |
+| 9557, in which our whole machine stalled | 231; 162; 97.7% | 294; 208; 96.9% |
+
+**What remains is a robbed field host.** One with 5% of the sensors, frozen for half the time, failed a class by itself (98.3%). The evidence can take 105 ms of a query's 173, and no other machine can give it. We tried no cure.
 
 Only a traced and cured cause earns another start.
 
