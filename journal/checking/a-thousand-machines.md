@@ -83,6 +83,6 @@ We then gave random spells of 15 to 60 s to every role, for 110 s of `day` at 0.
 
 **What remains is a robbed field host.** One with 5% of the sensors, frozen for half the time, failed a class by itself (98.3%). The evidence can take 105 ms of a query's 173, and no other machine can give it. We tried no cure.
 
-Only a traced and cured cause earns another start.
+Those two cures earned [one more start](the-last-runs-on-real-machines.md).
 
 **Wrong guesses.** We expected the number of machines to be the difficulty, and it caused nothing. What failed every run was a host that took time from a server or the sender, which 20 machines show as well as 500.

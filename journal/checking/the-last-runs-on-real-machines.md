@@ -47,3 +47,25 @@ That is the likely reason why the cure for 100,000 sensors does not carry over, 
 
 The causes of the two failures on 500 machines are [traced and cured](a-thousand-machines.md), and the cure held on twenty. That earns the one further start. The table of where the time goes needs the full size too.
 We ask for 1,000 machines, and take the most that can be had. It is one run, on a new seed, with no choice among the machines.
+
+1,000 machines were refused again, so the run had 500. It used 138 core-hours. **It was not valid** (f2054367, seed 9902). No reply of 1,080,810 was wrong, stale, backwards or dropped.
+
+| | the two earlier runs on 500 | now |
+| --- | --- | --- |
+| late | 1 and 6 | 2 |
+| bad refusals; the one class that failed | 339 and 314; 98.9% | 379; 97.5% |
+| answered after the warm-up; p99 | 93.5 and 91.1%; 438 and 650 ms | 93.6%; 476 ms |
+| field cost a second; kB/s | 10,083 and 9,769; 355 | 9,774; 345 |
+| refusals at the blackout lasted | 5.7 and 14.2 s | 8.1 s |
+| time stolen from the five servers; the sender | | 8 to 55%; 7% |
+
+Neither cured failure came back: no class failed after the blackout, and no query ended with `no_server` outside it. Two others showed.
+
+- **Sums of 200 ms failed from 30 to 40 s,** which is when 5% of the sensors turn slow. Field cost goes up eightfold in that second. Three servers were then losing 20 to 57% of their time, so every majority had one of them.
+  On twenty machines, with two such servers, the worst class was 99.5%. The file of replies was too large to copy, so we cannot say how many of the 151 bad refusals came from which server.
+- **Two answers reached the caller 37 and 59 ms late,** in the same fifth of a second. The sender's machine was losing up to a third of its time, but its witness saw no freeze of over 10 ms then.
+  The first query neither made a second try nor gave up, so its timers cannot have run. The likely cause is a theft of the one core on which those queries waited. That is inferred.
+
+We did not run it again. The one further start is spent, and nothing was changed that would give another run a better chance.
+
+**Wrong guess.** After the valid run on twenty we expected 500 to pass, since the field hosts had never mattered. They did not matter here either. One valid run had only shown that the margin is thin, and not that it is enough.

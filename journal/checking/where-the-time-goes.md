@@ -32,6 +32,56 @@ That makes it a true floor, but a loose one for counts and maxima of temperature
 
 **Field cost** already has its floor. On `day` that is [6,700 a second](../planning/field-cost-against-its-targets.md) with today's bands and no probe, of which [4,000 are vouches](../planning/fewer-vouches.md#the-floor).
 
+## On 500 machines
+
+This is the main job: 100,000 sensors, 3,000 queries a second and six minutes of `day`, under TLS and with the brief's faults (f2054367, seed 9902). **The brief has 1,000 machines, but 500 was the most that could be had.**
+Five servers and one sender had eight cores each, and 494 field hosts had one. A round trip was 3.5 ms. The machines were virtual, and their traffic went through tunnels that used their own cores.
+**The run was [not valid](the-last-runs-on-real-machines.md#does-the-briefs-own-test-pass),** by two late replies and one class in ten seconds. Neither moves the times below, but its cost is no figure for the manual.
+
+The job lasts as long as its workload, so its time is that of its phases and its queries. Times are in milliseconds. The shares are percent computing, sending, on disk, stolen and idle, up to the 90% point.
+
+| phase | hosts | limit | half | 90% | last | servers | field | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| field loaded | 494 | 1,541 | 781 | 981 | 1,635 | 2/4/0/5/89 | 62/16/0/2/21 | A slower machine: it was busy throughout, with the same work. |
+| servers loaded | 5 | 676 | 7,249 | 8,140 | 8,140 | 3/6/0/13/78 | 5/2/0/1/93 | Waiting for others, to start and to found the cluster. It was 95% idle. |
+| linked to all | 494 | 10 | 1,171 | 1,731 | 1,769 | 12/19/0/26/44 | 3/4/0/4/89 | Waiting: 4,940 links open at once. No tail. |
+| every sensor heard | 494 | 136 | 3,047 | 4,561 | 5,092 | 7/16/0/23/54 | 2/3/0/4/91 | Waiting, most likely for their turn in the first wave of reads. The last was 94% idle, with as many sensors as the median. |
+| parting: stations heard | 25 | 14 | 271 | 679 | 866 | 8/15/0/29/47 | 2/2/0/4/92 | Waiting, 88% idle, most likely for the next try to connect. |
+| parting: linked to all | 25 | 10 | 1,367 | 1,673 | 1,721 | 8/15/0/28/49 | 2/2/0/5/92 | The same. |
+| loss: stations moved | 217 | 3.5 | 125 | 129 | 134 | 7/12/0/24/57 | 2/2/0/5/91 | No tail. Up to 100 ms of this is the measure's own. |
+| loss: server loaded | 1 | 624 | 2,423 | 2,423 | 2,423 | 8/14/0/24/53 | 2/2/0/5/92 | |
+| loss: linked to all | 494 | 10 | 1,384 | 8,864 | **17,809** | 7/14/0/24/54 | 2/2/0/5/92 | The fault: a spare link is silent, and learns of it only when it next sends. One host's log has the reset 16 s after the restart. |
+| blackout: servers loaded | 5 | 1,171 | 3,672 | 4,599 | 4,599 | 10/16/0/19/55 | 2/2/0/5/91 | A slower machine: its host took 46% of its time. |
+| blackout: linked to all | 494 | 10 | 2,513 | 2,575 | 2,620 | 8/14/0/18/60 | 2/2/0/5/91 | Waiting for the servers. No tail. |
+| blackout: stations heard | 494 | 14 | 3,807 | 5,095 | 5,190 | 10/16/0/18/56 | 2/2/0/5/91 | Waiting for the servers, 96% idle. |
+| steady, for 236 s | | | | | | 7/15/0/27/51 | 2/2/0/4/92 | The sender's shares were 5/8/0/8/79. |
+
+The limit of a phase is its slowest host's, which is why the median field host loaded sooner.
+
+| queries | | limit | took | network | admission | majority | turn | computing | vouches | probes | other |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| all 707,672 steady ones | typical | 6.9 | 76 | 4.5 | 1.4 | 11 | 4.9 | 0.1 | 53 | 0 | 0.4 |
+| | slowest 1% | 76 | 181 | 5.6 | 1.5 | 13 | 10 | 0.8 | 196 | 15 | 6.3 |
+| sum in 200 | typical | 6.9 | 73 | 4.4 | 1.4 | 11 | 3.5 | 0.1 | 52 | 0 | 0.3 |
+| | slowest 1% | 47 | 131 | 12 | 1.8 | 19 | 9.6 | 0.3 | 96 | 1.1 | 6.5 |
+| min in 200 | typical | 37 | 80 | 4.5 | 1.4 | 11 | 4.0 | 0.1 | 58 | 0 | 0.3 |
+| | slowest 1% | 84 | 136 | 12 | 1.8 | 17 | 7.3 | 0.3 | 105 | 0.2 | 6.6 |
+| count in 200 | typical | 6.9 | 52 | 4.8 | 1.5 | 12 | 1.2 | 0.5 | 32 | 0 | 0.3 |
+| | slowest 1% | 6.9 | 133 | 11 | 1.8 | 17 | 2.4 | 1.5 | 105 | 1.3 | 10 |
+| 282,739 in and after faults | typical | 6.9 | 91 | 5.2 | 1.4 | 13 | 7.5 | 0.2 | 62 | 0.1 | 0.8 |
+| | slowest 1% | 76 | 670 | 3.0 | 4.5 | 22 | 133 | 1.2 | 536 | 14 | 889 |
+
+Field cost was 7,452 a second in the calm from 300 to 355 s, which is 1.11 times its floor. With the faults it was 9,774. It was 59,000 in the second in which 5% of the sensors turned slow, and about 33,000 while they stayed so.
+
+**The machines mostly waited.** A server computed for 7% of its time, and lost four times that to its host. A typical query is at 11 times its limit, and the slowest 1% at 2.4 times. So the gains that are left are in how the machines coordinate:
+
+1. **Slow sensors** multiply field cost by 4.5, and their onset is what failed this run. That is the main job's own number, so it comes first.
+2. **A blackout** refuses queries for 8.1 s, of which the power was off for 2.4. The servers are 55% idle meanwhile. They [listen for up to 3 s](a-thousand-machines.md#tracing-the-second-run) before they found, which guards against a second cluster.
+3. **Hearing a majority** takes 11 ms against a round trip of 3.5, and 19 ms [at five million sensors](the-last-runs-on-real-machines.md#is-five-million-valid-with-that-client).
+4. **Vouches** are most of each query, and [are the price of a low field cost](#the-largest-gap-and-what-stands-in-the-way).
+
+The long tail of relinking cost no answer, since those links were spares. For those seconds, though, a host had four servers to move to, and not five.
+
 ## On one machine
 
 This is `day` at full size under TLS, for 300 s with seed 9505 (960e6a9a). Three servers shared three cores, two field hosts of ten processes shared one, and the sender had one. One server was killed at 140 s, and all at 210 s.
