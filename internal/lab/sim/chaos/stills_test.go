@@ -9,12 +9,13 @@ import (
 	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // atStills plays a scene in which every sample of every meter needs a contact, and all servers are at level 2.
 func atStills(t *testing.T, play func(s scene)) {
 	for name, most := range map[string]int{"whole": 0, "split": 5} {
-		for seed := *firstSeed; seed < *firstSeed+8; seed++ {
+		for seed := *firstSeed; seed < *firstSeed+testtool.Sample(8); seed++ {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				t.Parallel()
 				play(sceneWith(t, seed, 3, 2, loneMeters(20, time.Second, jumping(90)), func(site *Site) {

@@ -35,6 +35,10 @@ func (o overload) check(t *testing.T) outcome {
 
 func TestSearchOfOverloads(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
+		// Only floods are sampled. The other kinds are cheap, and have no scenario of their own.
+		if randomOverload(seed).isFlood() && seed-*first >= testtool.Sample(*seeds) {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			randomOverload(seed).check(t)
