@@ -61,6 +61,27 @@ These were read later, each against the design that had replaced its subject.
 | `TestCongestionEndsWithAPromptFrameOrWithNone` | Weaker. A queue that silence never ended passed the tests. `TestQueueEndsWithAPromptFrameOrWithNone` fails on that. A link now counts as full for 5 s after its queue, by design. |
 | `TestWideRoundsAreFewWhileCoresAreShort` | Fairly gone, but the allowance that replaced it was tested only by itself. `TestPlannerHoldsLargeRoundsBackWhileCoresAreShort` fails if the planner does not ask it, or does not charge it. |
 
+## The changes since 1c03d9d3
+
+No test was removed. These tests and judges were changed, and each was read by someone who had not written it.
+
+| change | verdict |
+| --- | --- |
+| The simulation's judge is given the callers' freezes, and a frozen caller may take a reply after its deadline. | As strict. Only `TestFrozenCallersGetTheRepliesThatCameMeanwhile` has any freeze, and its lateness is held to the freeze's length by the rule for real runs. |
+| The simulated caller avoids a server that stutters. | As strict. The random searches send each query to a server of their own choice, so they still ask one that has just woken. Replays and the searches of overloads use this caller, as they should. |
+| The judge compares an aged reply with what earlier replies showed of later samples. | Stricter. It had compared it only with the newest band. |
+| A run on separate machines logs `started` and `loaded`. | As strict. An outage is still measured from `up` and `alive` alone. |
+| The tests of `flow` call a process overdue. | As strict, since that gives the old rule. The new one has its own test. |
+| The planted bug in a linked sensor's lateness has a new text. | The same bug, with the same catcher. |
+| The tests of two guides, of rsyslog and of the alerts read other pages. | As strict. The commands of every guide are the same to the letter. |
+| `TestCommandReferenceIsCurrent` compares an index of the commands. | Fair. The page no longer has each command's flags, so they cannot be out of date. Every flag that the manual gives was checked once against `--help`. |
+| `TestServerMatchesItsDescription` times its query with `explain`. | Stricter. Its other four queries are not timed. |
+| Three searches can begin at any seed. | As strict. The default is the seed that they began at. |
+| `make test` runs a tenth of nine more searches. | Weaker in `make test` alone, which now has 2 alert histories of 12, and 1 seed of 8 for each scene at stills. CI runs the same seeds as before, and so does `make invariants`. |
+
+**One break of compatibility was found by reading.** A standing question holds a whole request, so the new field `timed` could be stored in one. Its digest is that of its JSON, and d92c87f0 cannot see the field.
+The two releases would not have shared that question's results. It is now refused, as `explain` is. Whoever adds a field to a request must decide what a standing question does with it.
+
 ## The rest
 
 - **Explanations in span.** One open bound made the tolerance 3e24 for the other bound too. Each bound is now judged apart, and only an open one is excused its rounding.

@@ -41,7 +41,7 @@ We first moved the sections together, and then rewrote each merged page. The 55 
 
 | what went | where a user finds it now |
 | --- | --- |
-| The tables of HTTP paths and fields | The OpenAPI file. It lacks the error codes, so the page keeps those on which a program would act. |
+| The tables of HTTP paths and fields | The OpenAPI file, which now lists every error code too. The page keeps those on which a program would act. |
 | The tables of metrics | Each metric's line of help. The page says how to combine the servers' series, which the help cannot. |
 | What each alert means | The alert's own summary. The page says only what to do. |
 | The clients' methods, and seven of their thirteen rules for a failing server | `go doc`, Python's `help`, and the comments of the code that has each rule. A caller can act on none of those seven. |
@@ -49,3 +49,6 @@ We first moved the sections together, and then rewrote each merged page. The 55 
 
 The aim for these pages was 25,000. What remains beyond it is the promises and their assumptions, the tables of limits, and the guides whose commands tests run.
 Moving the assumptions to the protocols' pages would have met the number, but saved nobody a word, and an operator could no longer read them all in one place.
+
+A second reader then compared the two manuals, and mended about forty places. The losses that mattered were conditions, since a condition looks like padding to whoever knows the rule.
+One page told an operator to remove a blind alarm and add it again, and had lost "if you know that it is off". Another had lost that a device's `max_rate` must cover one step of its whole numbers.
