@@ -55,6 +55,35 @@ Timed packages were repeated up to 25 times under that load.
 `server`, `node`, `span` and `replica` now run under the detector, and none had a race. `node` and `span` cost 430 processor seconds there.
 Simulated packages must now pass under it, and are no longer cut off after two minutes. One race appeared in `admin`: a change's watcher outlived it, and read a field that a test then replaced.
 
+## A second pass, after the work on pressure
+
+The tests had grown to about 1,980 processor seconds with everything compiled. Each package was timed again, the dearest tests one by one, and several were profiled.
+The load average was about 110 on 32 cores, and the same test varied by a quarter between runs. Each pair below is one run of the old test program and one of the new.
+
+| change | processor seconds |
+| --- | --- |
+| One seed of eight in the two scenes at stills | 43 to 6 |
+| A tenth of the alert histories | `httpapi` 36 to 14 |
+| One seed, not two, of 30 rarer kinds of chaos; four of the 16 for savings; no trace of a search that merely has one seed | 50 to 29. `make invariants` keeps its second seeds. |
+| Python's module is looked for once, asyncua collects no garbage while it starts, and two OPC UA searches are sampled | `opcua` 42 to 21 |
+| A tenth of the floods. Stalls, theft and restarts all stay, since they have no other scenario. | 33 to 14 |
+| `GOGC=400` for the timed packages' compiler and linker, but not for their tests | 1.25 to 0.9 for one large link, so perhaps 15 in all |
+
+`make test` then passed on two cores in 16.1 minutes, with 1,897 processor seconds, so it kept them 98% busy. That run had the outside programs but no npm packages, and lacked the first and fifth changes.
+With them it should need 1,840. **The target of 10 minutes, or 1,200 seconds, is still missed.** Two things each prevent it:
+
+- **Simulated servers that idle.** Chaos took about 720 seconds, and the other simulations 400. Most of that is scenarios and named seeds. In every profile over 92% was in `World.Step`, and next to none in the tests' own code.
+  In the scenes, beats took 16%, `replica.byMajority` 12% and `Node.Status` up to 13%. Only a cheaper idle tick would change that.
+- **The timed packages,** two at a time, ended after 12.5 minutes, mostly asleep. `internal/server` took 468 s, `cmd/bracket` 340 and `packaging` 189.
+
+These were tried or weighed, and left:
+
+- One thread for each simulated test, `GOGC=800`, and a fixed heap: 5.4 to 6.9 s on a sample, against 5.5.
+- A process for each simulated test costs about 15 s in all, and lets chaos fill both cores.
+- Three timed packages at once took 11.9 minutes on starved cores, with compiling. `TestLostFieldShowsAlthoughNobodyAsks` failed there, since its first query was shed.
+- `t.Parallel` in the server's tests of backups and exports would shorten the timed packages by about 20 s, which does not pay for the risk.
+- The program is compiled in three ways: for the tests, without cgo as the site guide says, and with `-trimpath` for a release. That costs about 200 s with an empty cache, and little with a full one.
+
 ## Not done
 
-Fixed seeds do not yet assert that they reached their cases. The alert histories and the OPC UA searches are not sampled, and four tests still link their own program, for about 2 s each.
+Fixed seeds do not yet assert that they reached their cases. Four tests still link their own program, for about 2 s each.
