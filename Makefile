@@ -62,7 +62,8 @@ race-timed:
 	@! grep -A 60 -E 'WARNING: DATA RACE|^# halden|\[(build|setup) failed\]' $(OUT)/race.log
 
 race-simulated:
-	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race $(call raced,$(SIMULATED_PACKAGES))
+	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race -skip '^TestSearchOfOverloads$$' $(call raced,$(SIMULATED_PACKAGES))
+	@BRACKET_SEARCH=full $(SIMULATE) $(GO_TEST) -race ./internal/lab/sim/overload -run '^TestSearchOfOverloads$$'
 	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race ./internal/lab/sim/chaos -run InCrowds
 
 .PHONY: build
