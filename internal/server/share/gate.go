@@ -3,7 +3,7 @@ package share
 import (
 	"container/list"
 	"maps"
-	"slices"
+	"math"
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
@@ -77,8 +77,7 @@ type entrance struct {
 	weight, aim    float64
 	inside, queued int
 	parties        map[string]*party
-	// turns is the parties that have a queue, in their order.
-	turns []*party
+	turns          rota
 	// took is the mean time inside. Those that are there now have taken at least since movedAt, when one was last let in.
 	movedAt           clock.Time
 	took              time.Duration
@@ -93,9 +92,13 @@ type party struct {
 	queue  list.List
 }
 
-func (e *entrance) hasRoom(ofName int) bool {
-	return float64((manyNames-1)*ofName+e.inside) < manyNames*e.window
+// limit is how many a name may have inside, with the others as they are.
+func (e *entrance) limit() int {
+	free := int(math.Ceil(manyNames*e.window)) - e.inside
+	return (free + manyNames - 2) / (manyNames - 1)
 }
+
+func (e *entrance) hasRoom(ofName int) bool { return ofName < e.limit() }
 
 func (e *entrance) flooded(now clock.Time) bool {
 	return lately(e.slowAt, now) && !lately(e.slowSince, e.slowAt)
@@ -123,7 +126,7 @@ func (g *Gate) Accepts(now clock.Time, p *Place, pressed bool) bool {
 	}
 	ahead := queued
 	if e.flooded(now) {
-		ahead = min((queued+1)*len(e.turns), e.queued)
+		ahead = min((queued+1)*len(e.turns.parties), e.queued)
 	}
 	fits := func(patience time.Duration) bool {
 		return time.Duration(ahead)*max(e.took, now.Sub(e.movedAt)) <= time.Duration(e.inside)*patience
@@ -152,7 +155,7 @@ func (g *Gate) Enter(now clock.Time, p *Place) {
 		return
 	}
 	if p.queued, e.queued = p.party.queue.PushBack(p), e.queued+1; p.party.queue.Len() == 1 {
-		e.turns = append(e.turns, p.party)
+		e.turns.join(p.party)
 	}
 }
 
@@ -259,7 +262,7 @@ func (g *Gate) Leave(now clock.Time, p *Place) {
 		own.inside--
 		e.inside--
 	} else if own.queue.Remove(p.queued); own.queue.Len() == 0 {
-		e.turns = slices.DeleteFunc(e.turns, func(other *party) bool { return other == own })
+		e.turns.drop(own)
 	}
 	if p.queued != nil {
 		e.queued, e.shedAt = e.queued-1, now
@@ -272,16 +275,16 @@ func (g *Gate) Leave(now clock.Time, p *Place) {
 
 // open serves the names in turn.
 func (e *entrance) open(now clock.Time) {
-	for passed := 0; passed < len(e.turns) && e.hasRoom(0); {
-		next := e.turns[0]
-		if e.turns, passed = e.turns[1:], passed+1; e.hasRoom(next.inside) {
-			p := next.queue.Remove(next.queue.Front()).(*Place)
-			e.queued, passed = e.queued-1, 0
-			e.letIn(now, p)
-			p.Called()
+	for e.hasRoom(0) {
+		next := e.turns.take(e.limit())
+		if next == nil {
+			return
 		}
-		if next.queue.Len() > 0 {
-			e.turns = append(e.turns, next)
+		p := next.queue.Remove(next.queue.Front()).(*Place)
+		if e.queued--; next.queue.Len() == 0 {
+			e.turns.drop(next)
 		}
+		e.letIn(now, p)
+		p.Called()
 	}
 }

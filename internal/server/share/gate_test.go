@@ -166,3 +166,46 @@ func TestQueueThatHasBecomeTooLongShrinksBeforeItsPatienceEnds(t *testing.T) {
 		t.Errorf("%d of %d were turned away", c.turnedAway, queued)
 	}
 }
+
+// throng fills a gate with known questions under many names, and returns those that are inside, in the order of their entry.
+// Each name has a queue, and all have their share, though the window as a whole has room.
+func throng(g *Gate, names, each int) *[]*Place {
+	inside := make([]*Place, 0, names*each)
+	for i := range names * each {
+		p := &Place{Caller: Caller{Name: fmt.Sprint(i % names)}}
+		p.Called = func() { inside = append(inside, p) }
+		if g.Enter(0, p); p.Inside() {
+			p.Called()
+		}
+	}
+	return &inside
+}
+
+// The engine's own goroutine lets the next query in, so whatever that costs is taken from the answers.
+func TestLettingInOneOfManyNamesMakesNoGarbage(t *testing.T) {
+	g, left := new(Gate), 0
+	inside := throng(g, 400, 20)
+	before := len(*inside)
+	allocations := testing.AllocsPerRun(10, func() {
+		for range 100 {
+			g.Leave(0, (*inside)[left])
+			left++
+		}
+	})
+	if came := len(*inside) - before; allocations > 0 || came < left*9/10 {
+		t.Errorf("a hundred made %v allocations, and %d came in for the %d that left", allocations, came, left)
+	}
+}
+
+func BenchmarkLeaveAmongManyNames(b *testing.B) {
+	g := new(Gate)
+	inside := throng(g, 400, 20)
+	for b.Loop() {
+		p := (*inside)[0]
+		*inside = (*inside)[1:]
+		g.Leave(0, p)
+		if g.Enter(0, p); p.Inside() {
+			p.Called()
+		}
+	}
+}
