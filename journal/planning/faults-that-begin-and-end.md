@@ -20,19 +20,45 @@ We tuned on outside sites 9101 to 9124, and on `tail`'s seeds 11 to 13 and 41.
 Each of those runs was valid. The ratios include all else that has changed since d92c87f0. **Bad refusals may have risen.** Three of the five on the sites were sums that missed by under 3%, which is what one late probe with no copy or spare would do. On the tuning sites they went from 4 to between 1 and 9, by build.
 The 9 included six for one sensor of site 9123, whose report took over 3 s where 1.1 s was usual. That run was not valid, and two other seeds were.
 
-## Site 7335 is still not valid on every seed
+The same rows were taken again at the end of the round, on seeds that were new once more. Every run was valid, and none of ours had a bad refusal.
+
+| unseen | d92c87f0 | now | cost | bytes | answered, in points | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| faulty sites 9711 to 9734, mean | | | 0.940 | 0.96 | +0.11, at worst -0.08 | 0.94 |
+| the dearest of those | | | 1.021 | | | 1.02 |
+| full `tail`, seed 9735 | 16,244 | 14,056 | 0.87 | 0.90 | +0.20 | 14,000, **missed** |
+| `failover`, seeds 9736 to 9739 | 983 | 881 | 0.90 | 0.93 | +0.01 | 0.9 |
+| `trip`, seeds 9736 and 9737 | 3,455 | 3,454 | 1.00 | 0.99 | 0.00 | 0.9, **missed** |
+| sites 9711 to 9716 with no faults | | | 0.98 to 1.00 | 1.00 | 0.00 | |
+| a cold start's excess, on full `day` 9736 | 421,000 | 339,000 | 0.80 | 0.95 | 0.00 | 360,000 |
+
+So the sites, `tail` and `failover` are all on their lines, and a seed decides which side.
+
+## Site 7335
+
+Its links slow to 758 ms, which is just prompt for a deadline of 1 s. One min over 193 of those sensors is asked ten times a second in a class of 175, so two bad refusals fail the run.
 
 | | seeds that are not valid | cost on seeds 1 to 6 |
 | --- | --- | --- |
 | d92c87f0 | 4 and 12, of 12 | 6,250 |
-| before this work | none, of 6 | |
-| now | **1** and 12, of 12 | 5,790 |
-| a silent sensor is waited for until five times its lag | 1, of 6, with 4 bad refusals for 6 | 5,810 |
-| that, and a min also probes each late sensor | 6, of 6 | 6,050 |
+| before the changes below | none, of 6 | |
+| with them | 1 and 12, of 12 | 5,790 |
+| a silent sensor is waited for until five times its lag; not kept | 1, of 6 | 5,810 |
+| that, and a min also probes each late sensor; not kept | 6, of 6 | 6,050 |
+| **a slow sensor is waited for to the deadline, and its return is told at once** | 1, of 6, in another class | |
+| **that, and a late sample is vouched for before its promise ends** | none of 1 to 7 and 12, and one of 18 new seeds | 5,790 |
 
-Neither trial was kept. Its links slow to 758 ms, which is just prompt for a deadline of 1 s. On seed 1, one signal took over 1.14 s, where 0.38 s is usual.
-One min is asked ten times a second in a class of 175, so that alone fails the run. No wait reaches a signal that comes after the deadline, and a probe that leaves once it is overdue is too late as well.
-The floor is a second message from the start, which is a probe of every slowed sensor in every sample. Without that, about one seed in six fails, and any change of timing picks another.
+We first concluded that seed 1's signal took over 1.14 s, and so could never be in time. **That was wrong.** Tracing the signal itself showed 959 ms, in time for five of the six queries. There were three causes.
+
+- **The round gave up early.** It allowed 2.2 times the longest prompt lag, which suits one signal. A min needs 193 in each sample. It now allows up to 3.3 times, for a sensor that is known to be slow. Quick ones are given up as before, so most refusals are no later.
+- **The station kept the news for 200 ms**, to gather other returns. That was the rest of the 1.14 s, and is why waiting alone had failed. It now waits only while others are still silent.
+- **The station threw evidence away.** A sensor's signal for one sample had come, and its follow-up vouch was not yet due. The next signal named a new promise, whose report was 2.6 s on its way. That ended the old promise, and nothing could vouch for it afterwards.
+  Such a signal now waits for the vouch, which leaves at once. Linked sensors are left as they were.
+
+Small `tail` cost 1.02 and 0.99 of what it had, on two seeds.
+
+**The floor.** We cut the site down to that min, and ran 100 new seeds with the first two changes. Bad refusals fell from 37 to 17, but the seeds with two or more only from six to five.
+In 15 of the 17, the signal reached its station after the reply had to leave. A probe that leaves once it is overdue is too late as well. Only a probe of every slowed sensor in every sample would help, so about one seed in twenty still fails.
 
 ## Where the cost went
 
@@ -97,7 +123,33 @@ So a dozen sound sensors became blockers, and thousands of probes made up for th
 
 - **`failover`.** Its calm seconds cost about 790, which is 0.81 of d92c87f0's mean. A blackout adds about 2,600 for the pushes that are told again and 2,500 for snapshots and clocks, which makes 0.87. Probes in its first 100 ms are most of the rest.
 - **`trip`** has no faults, and none of this touches it. At full size for 60 s it cost 47,605 for 47,356, and 1,076 kB a second for 1,082. Its earlier 0.90 was on real processes, where CPU is short, so that gain is not the policy's.
-  The two changes that could reach it are those to spares and to boundaries. The first gave 1.00, and both 0.99. Its cost is ordinary probes and pushes, whose floor we have not modelled.
+  Its floor is about 0.85, [below](#the-floor-of-trip).
 - **Faulty sites.** About 10% of their cost still buys answers that need it, and 7% is spent in vain, partly because a refusal must be tight. Follow-up vouches for slow sensors are up to 2%.
 
 The ends of stations' faults are not detected, which leaves under 1%. Rounds across partitions weigh neither copies nor hope, and their cost was not measured. None of this was run on real processes.
+
+## The floor of `trip`
+
+Its cost is ordinary probes and pushes. The changes to spares and boundaries gave 1.00 and 0.99. Four more trials, on seed 51, were not kept.
+
+| | cost | kB a second |
+| --- | --- | --- |
+| as it is | 3,354 | 76 |
+| no spares and no copies at all | 3,354 | 76 |
+| every sensor pushes | 3,501 | 85 |
+| a sum's price follows its probes five times as fast | 3,361 | 77 |
+| it does not follow them | 3,374 | 77 |
+
+A model took only the sums and averages, as they were really asked. Each sensor had the band that was best in hindsight for each 30 s, centred on its last reading.
+It was contacted only in a sample that was asked about, and only if it had left its band or its width was dearer than a probe. Prices for each question and sample were solved until the cost met its dual bound.
+
+| cost a second | flow | frequency | voltage | stations | all |
+| --- | --- | --- | --- | --- | --- |
+| seed 51: the product | 1,995 | 727 | 134 | 498 | 3,354 |
+| the model | 1,664 | 761 | 74 | 416 vouches | |
+| the lower of each | | | | | 0.86 |
+| seed 9736: the product | 2,388 | 443 | 238 | 426 | 3,495 |
+| the model | 2,031 | 608 | 150 | 343 vouches | |
+| the lower of each | | | | | 0.85 |
+
+The product beats the model on frequency, so this is an estimate and no proof. But it has no latency, knows the future, and pays nothing for mins and counts, which cost the product 3%. The target of 0.9 would need nearly all of that hindsight.

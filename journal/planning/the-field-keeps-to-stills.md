@@ -58,9 +58,55 @@ A beat of stills is packed into the two bytes of the old `Beat`, since three cod
 A station used to tell of a silent sensor after 4.5 s, since any question would have asked sooner. One with an age asks nothing. So it now tells after half a second, or three lags.
 The silence of a whole station can only be found by expecting something of it. A vouch for each sample is half of `day`'s cost, so the manual says when that is found.
 
+## The servers' time
+
+On real processes the full day cost 0.52 to 0.59, against 0.47 in replay. **The difference is the servers' time.** A planner that is behind misses stills, and its queries then have fresh rounds, whose probes spoil the still for the rest.
+At worst those rounds hold the stations for 30 s, and longer if that recurs. One run on six crowded cores never left that state, and cost 8,708 where fresh queries cost about 7,100. With `--cpu-time 1`, replay shows the same refusals and costs.
+
+Each count read its 48,000 sensors one by one, and looked back at each vouch. These are real runs of 60 s on seed 9650, on a machine that was busy with other work. The profile is of one server for 18 s.
+
+| | looking back, in CPU seconds | cost | bad refusals | p99, ms |
+| --- | --- | --- | --- | --- |
+| before, in that worst state | 6.0 | 8,708, not valid | 355 | 182 |
+| **a count places sensors by their sketches** | 2.1 and 2.7 | 3,668; and 3,918, not valid | 40 and 122 | 84 and 120 |
+| **parts near a boundary, or that rest on a rate, are kept** | about 1.0 | 3,667 | 40 | 70 |
+| large gatherings wait for the vouches before their first read; not kept | 1.0 | 3,684 | 26 | 68 |
+
+We had meant to use the fresh counts' index. Its keys are of one sample and know nothing of later evidence, so it would have needed a second copy. With the sketches, placing sensors was under a tenth of looking back.
+The surprise was the parts near a boundary. Doubt grows with a still's age, so dozens are always near one, and each round read them again.
+
+Seed 9737 judged the result, for 80 s. Three pairs of replays with `--cpu-time 1` ran side by side.
+
+| | before | now |
+| --- | --- | --- |
+| counts with 200 ms that were `overloaded` | 1.5 to 2.3% | 0.2 to 1.0% |
+| replies within 10 ms | 93.8 to 94.6% | 95.0 to 96.3% |
+| cost | 3,970 to 4,148 | 3,667 to 4,011 |
+| valid | none | two |
+
+**On real processes that seed showed no clear gain.** Two runs cost 3,861 and 3,868 before, and 3,630 and 4,548 now, with a p99 of 100 and 114 ms, and 112 and 186. None was valid, and nor was a fresh run, since the machine was too busy. It has had no quiet run.
+
+Nearly all the slow replies come in the 100 ms after a still. Each server then applies 4,000 vouches for five samples each, and the barrier waits behind them. That is 2.2% of the time, so **99% within 10 ms is out of reach while all stations vouch at once**.
+Spreading those vouches over the first 200 ms is the next thing to try.
+
 ## What is left
 
-- **Faults cost 0.98 to 1.14.** A refusal must be fresh, so a blocked question over the whole site takes all its stations. Each change there and back costs about 10 s of fresh queries.
-- **The servers' time.** On real processes the full day cost 0.52, 0.58 and 0.59, against 0.82 to 0.84 before, and the last of those runs was not valid. Each count reads its 48,000 sensors one by one at a still, where a fresh count has an index. `replay --cpu-time 1` shows the same refusals.
-  Skipping hopeless instants, and the prefetch of parts that are kept, then took a third off the time of looking back. Gatherings still need the index.
+These are from unseen seeds 9711 to 9716 and 9736, in replay. Every run was valid.
+
+| | cost | bytes | target | floor |
+| --- | --- | --- | --- | --- |
+| full `day`, all at 5 s | 0.47 | 0.65 | 0.45 | 0.44, by the model above |
+| six sites, all at 5 s | 0.62, from 0.44 to 0.74 | 0.68 | 0.60 | The model's loads keep 0.68 to 0.71 of their cost, so the rest must come from vouches. It was not run for each site. |
+| those with a mix of ages | 0.80 to 1.00 | 0.98 | 1.02 | |
+| that mix with faults | 0.97 to 1.03 | 1.00 | 1.02 | 1.00, by ignoring the age |
+| all at 5 s, with faults | 0.93 to 1.13 | 1.11 | 1.02 | the same |
+
+- **Faults.** A refusal must be fresh, so a blocked question over the whole site takes all its stations. Each change there and back costs about 10 s of fresh queries. An age did answer 0.5 points more. Two trials on the dearest two sites were not kept:
+
+  | | 9712 | 9713 |
+  | --- | --- | --- |
+  | as it is | 1.09 | 1.13 |
+  | the first hold lasts 120 s, which would also follow each cold start | 1.08 | 1.03 |
+  | a blocked question never takes its stations | 1.51 | 1.10 |
+
 - **Ages over 5 s** save no more. The table above gives about 0.35 at 15 s. That needs a still's cells and sample numbers to be kept apart from the last 5 s of evidence.

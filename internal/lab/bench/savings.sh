@@ -6,7 +6,7 @@
 set -euo pipefail
 export out=${1:?name a new folder} bracket=${BRACKET:-bracket}
 sites=("${@:2}")
-((${#sites[@]})) || sites=(site:{8801..8806} {railway,heating,sewer}:8801)
+((${#sites[@]})) || sites=(site:{9701..9706} {railway,heating,sewer}:9701)
 steps=alpha=0.5,theta=0.5,first=0.03
 policies=(
 	shaped stream deadband:{0.001,0.003,0.01,0.03,0.1}
