@@ -48,7 +48,7 @@ Its links slow to 758 ms, which is just prompt for a deadline of 1 s. One min ov
 | **a slow sensor is waited for to the deadline, and its return is told at once** | 1, of 6, in another class | |
 | **that, and a late sample is vouched for before its promise ends** | none of 1 to 7 and 12, and one of 18 new seeds | 5,790 |
 
-We first concluded that seed 1's signal took over 1.14 s, and so could never be in time. **That was wrong.** Tracing the signal itself showed 959 ms, in time for five of the six queries. There were three causes.
+We first concluded that seed 1's signal took over 1.14 s, and so could never be in time. **That was wrong.** Tracing the signal itself showed 959 ms, in time for all six queries. There were three causes.
 
 - **The round gave up early.** It allowed 2.2 times the longest prompt lag, which suits one signal. A min needs 193 in each sample. It now allows up to 3.3 times, for a sensor that is known to be slow. Quick ones are given up as before, so most refusals are no later.
 - **The station kept the news for 200 ms**, to gather other returns. That was the rest of the 1.14 s, and is why waiting alone had failed. It now waits only while others are still silent.

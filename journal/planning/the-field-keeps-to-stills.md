@@ -61,7 +61,7 @@ The silence of a whole station can only be found by expecting something of it. A
 ## The servers' time
 
 On real processes the full day cost 0.52 to 0.59, against 0.47 in replay. **The difference is the servers' time.** A planner that is behind misses stills, and its queries then have fresh rounds, whose probes spoil the still for the rest.
-At worst those rounds hold the stations for 30 s, and longer if that recurs. One run on six crowded cores never left that state, and cost 8,708 where fresh queries cost about 7,100. With `--cpu-time 1`, replay shows the same refusals and costs.
+At worst those rounds hold the stations for 30 s, and longer if that recurs. One run on six crowded cores went on with three times the vouches, and cost 8,708 where fresh queries cost about 7,100. With `--cpu-time 1`, replay shows the same refusals and costs.
 
 Each count read its 48,000 sensors one by one, and looked back at each vouch. These are real runs of 60 s on seed 9650, on a machine that was busy with other work. The profile is of one server for 18 s.
 
@@ -69,7 +69,7 @@ Each count read its 48,000 sensors one by one, and looked back at each vouch. Th
 | --- | --- | --- | --- | --- |
 | before, in that worst state | 6.0 | 8,708, not valid | 355 | 182 |
 | **a count places sensors by their sketches** | 2.1 and 2.7 | 3,668; and 3,918, not valid | 40 and 122 | 84 and 120 |
-| **parts near a boundary, or that rest on a rate, are kept** | about 1.0 | 3,667 | 40 | 70 |
+| **parts near a boundary, or that rest on a rate, are kept** | 1.2 | 3,667 | 40 | 70 |
 | large gatherings wait for the vouches before their first read; not kept | 1.0 | 3,684 | 26 | 68 |
 
 We had meant to use the fresh counts' index. Its keys are of one sample and know nothing of later evidence, so it would have needed a second copy. With the sketches, placing sensors was under a tenth of looking back.
