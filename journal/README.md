@@ -230,6 +230,8 @@ Three changes outdated many entries, which are marked:
 - [Tests that were changed](checking/tests-that-were-changed.md)
 - [A new user in production](checking/a-new-user-in-production.md)
 - [A second reading of the tests that changed after 18e0d2d6](checking/second-reading-after-the-thousand-machines.md)
+- [The last runs of the round on real machines](checking/the-last-runs-on-real-machines.md)
+- [Where the time goes](checking/where-the-time-goes.md)
 - [Testing summaries, DNP3 and the upgrade](checking/testing-summaries-dnp3-and-the-upgrade.md)
 - [Testing the loops, stills and spreads](checking/testing-the-loops-stills-and-spreads.md)
 
@@ -623,3 +625,5 @@ These were found at d92c87f0, or since.
 - [A sensor's report numbers fell when it moved](bugs/report-numbers-fell-after-a-move.md)
 - [Replies counted too few unreachable sensors](bugs/unreachable-counted-too-few.md)
 - [A call doubled the queue](bugs/a-call-doubled-the-queue.md)
+- [An aged answer went back on a fresh one](bugs/an-aged-answer-went-back.md)
+- [A busy planner refused from a still](bugs/a-refusal-about-a-still.md)
