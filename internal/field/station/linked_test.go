@@ -12,15 +12,22 @@ type ownClock struct{ Driver }
 
 func (ownClock) Sampling(_ int, now clock.Time) clock.Time { return now }
 
-func TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt(t *testing.T) {
-	at := func(ms int64) clock.Time { return clock.StartOf(ms, time.Millisecond) }
+func atMs(ms int64) clock.Time { return clock.StartOf(ms, time.Millisecond) }
+
+// linkedFrom has one linked sensor, with a period of 1 s, whose first sample was 20 ms late.
+func linkedFrom(sample int64) *Host {
 	h := NewHost(Config{Stations: []string{"s"}, Driver: ownClock{}})
 	h.stations[0].enrol(&wire.SensorList{Sensors: []wire.Spec{{Period: time.Second, Source: "sensor://d/p"}}}, 0, false)
-	h.Trip(at(1020), 0, 0, 20*time.Millisecond)
-	h.Sampled(at(1020), 0, 0, Sampled{Sample: 1, Late: 20 * time.Millisecond, First: true})
-	h.Sampled(at(9020), 0, 0, Sampled{Sample: 9, Late: 20 * time.Millisecond, Earlier: 900 * time.Millisecond})
+	h.Trip(atMs(1000*sample+20), 0, 0, 20*time.Millisecond)
+	h.Sampled(atMs(1000*sample+20), 0, 0, Sampled{Sample: sample, Late: 20 * time.Millisecond, First: true})
+	return h
+}
+
+func TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt(t *testing.T) {
+	h := linkedFrom(1)
+	h.Sampled(atMs(9020), 0, 0, Sampled{Sample: 9, Late: 20 * time.Millisecond, Earlier: 900 * time.Millisecond})
 	for ms, want := range map[int64]int64{8850: 7, 9100: 9, 10100: 10} {
-		if oldest, known := h.stations[0].members[0].lateness.Oldest(at(ms)); !known || oldest.Sample(time.Second) != want {
+		if oldest, known := h.stations[0].members[0].lateness.Oldest(atMs(ms)); !known || oldest.Sample(time.Second) != want {
 			t.Errorf("at %d ms, the oldest sample is of %v, and should be %d", ms, oldest.Sub(0), want)
 		}
 	}
@@ -28,13 +35,9 @@ func TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt(t *testing.T) {
 
 // A device tells of a late sample for up to 20 s. Its history would soon be too short for a query that had to allow for that.
 func TestUnheardSamplesAreNoLaterThanTheGapInWhichTheyLie(t *testing.T) {
-	at := func(ms int64) clock.Time { return clock.StartOf(ms, time.Millisecond) }
-	h := NewHost(Config{Stations: []string{"s"}, Driver: ownClock{}})
-	h.stations[0].enrol(&wire.SensorList{Sensors: []wire.Spec{{Period: time.Second, Source: "sensor://d/p"}}}, 0, false)
-	h.Trip(at(20_020), 0, 0, 20*time.Millisecond)
-	h.Sampled(at(20_020), 0, 0, Sampled{Sample: 20, Late: 20 * time.Millisecond, First: true})
-	h.Sampled(at(23_020), 0, 0, Sampled{Sample: 23, Late: 20 * time.Millisecond, Earlier: 15 * time.Second})
-	if oldest, known := h.stations[0].members[0].lateness.Oldest(at(23_019)); !known || oldest.Sample(time.Second) != 20 {
+	h := linkedFrom(20)
+	h.Sampled(atMs(23_020), 0, 0, Sampled{Sample: 23, Late: 20 * time.Millisecond, Earlier: 15 * time.Second})
+	if oldest, known := h.stations[0].members[0].lateness.Oldest(atMs(23_019)); !known || oldest.Sample(time.Second) != 20 {
 		t.Errorf("just before sample 23 was taken, the oldest is of %v, and should be 20", oldest.Sub(0))
 	}
 }
