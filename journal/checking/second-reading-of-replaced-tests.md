@@ -79,6 +79,9 @@ No test was removed. These tests and judges were changed, and each was read by s
 | Three searches can begin at any seed. | As strict. The default is the seed that they began at. |
 | `make test` runs a tenth of nine more searches. | Weaker in `make test` alone, which now has 2 alert histories of 12, and 1 seed of 8 for each scene at stills. CI runs the same seeds as before, and so does `make invariants`. |
 
+All 193 planted bugs are still caught. Of the four that a search first catches after its twentieth seed, two have the same seed as before, and one has moved from 24 to 27.
+The fourth, which ignores lost time, has moved from seed 11 to 67. But 14 of the 300 seeds catch it, against 16 before.
+
 **One break of compatibility was found by reading.** A standing question holds a whole request, so the new field `timed` could be stored in one. Its digest is that of its JSON, and d92c87f0 cannot see the field.
 The two releases would not have shared that question's results. It is now refused, as `explain` is. Whoever adds a field to a request must decide what a standing question does with it.
 
