@@ -6,6 +6,26 @@ Most figures on [the manual's page](../../docs/performance.md) were from before 
 The machines were virtual, with 32 AMD EPYC cores, and ran nothing else. Several runs shared one, each on its own cores.
 **Waited** is the seconds that all 32 cores waited for their host during such a group of runs. **No reply was wrong, stale or backwards, or dropped a sensor.**
 
+## The final code against d92c87f0
+
+The builds took turns, and each was judged by its own checker. `day` (seed 9816, 60 s) ran beside `tail` (seed 9817, 120 s), each on 16 cores, and `trip --plain` followed `day` on the same 16.
+`trip` (45 s) then had all 32. Its seed, 9820, was the first that we looked at, and its generator trips at 31 s. The final code is 94aed56b.
+Each cell lists three runs in order. Those of d92c87f0 waited 1.0, 3.4 and 1.0 s, and the final code's 4.7, 0.9 and 1.4. Cores are the sum of three servers.
+
+| workload | build | valid | bad refusals | late | answered, % | field cost | kB/s | p99, ms | p99 at 200 ms | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `day` | d92c87f0 | all | 0 | 0 | 100 | 7,171; 7,189; 7,199 | 86 | 118; 127; 118 | 106 | 1.80; 2.04; 1.80 |
+| | final | all | 0 | 0 | 100 | 7,049; 7,054; 7,030 | 83; 83; 82 | 124; 118; 116 | 106 | 1.96; 1.77; 1.64 |
+| `tail` | d92c87f0 | all | 0; 0; 1 | 0 | 70.1; 70.0; 70.0 | 16,468; 16,453; 16,378 | 167; 167; 168 | over 900 | 175 | 2.53; 2.74; 2.47 |
+| | final | all | 9; 2; 1 | 0 | 70.2; 70.3; 70.2 | 14,313; 14,273; 14,374 | 152; 153; 153 | over 900 | 175 | 2.60; 2.49; 2.44 |
+| `trip` | d92c87f0 | the second | 127; 55; 198 | 0 | 99.7; 99.9; 99.6 | 59,229; 59,241; 58,250 | 1,193; 1,187; 1,170 | 282; 275; 266 | 159; 147; 160 | 2.60; 2.61; 2.35 |
+| | final | all | 0 | 0 | 100 | 53,313; 53,250; 53,705 | 1,065; 1,056; 1,076 | 190; 185; 178 | 105; 104; 100 | 2.17; 1.98; 1.93 |
+| `trip --plain` | d92c87f0 | none | 218; 1,148; 580 | 818; 1,587; 960 | 99.6; 97.7; 98.8 | 63,117; 65,502; 64,719 | 1,248; 1,261; 1,252 | 395; 415; 409 | 165; 194; 169 | 3.66; 3.98; 3.81 |
+| | final | all | 0 | 0 | 100 | 56,520; 55,768; 56,824 | 1,126; 1,104; 1,137 | 282; 267; 292 | 101; about 99; 106 | 2.54; 2.52; 2.62 |
+
+`day` costs 2% less, and its times and cores are within the scatter. `tail` costs 13% less, but **misses its target of 14,000 by 2%**. Its worst class fell to between 99.15 and 99.72% good, where 99 is needed and d92c87f0 had 99.98 or more.
+In d92c87f0's plain runs, its own sender could not keep up. Our filter of the output lost each p99 whose first digit was 9, which is why some are inexact.
+
 ## Recurring questions have got worse
 
 The manual said that one server of four cores answers 60,000 a second. It no longer does. We first blamed the host, until the quietest run was the worst. Then we ran d92c87f0 in turn with the new code, on seed 9813.
