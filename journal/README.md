@@ -62,6 +62,7 @@ Three changes outdated many entries, which are marked:
 - [No fixed price for a query](servers/no-fixed-price-for-a-query.md)
 - [Stalls, and cores that are stolen one at a time](servers/stalls-and-stolen-cores.md)
 - [The cost of ten million sensors](servers/the-cost-of-ten-million.md)
+- [A gate that stays shut](servers/a-gate-that-stays-shut.md)
 
 ## Field cost and planning
 
@@ -232,6 +233,8 @@ Three changes outdated many entries, which are marked:
 - [A second reading of the tests that changed after 18e0d2d6](checking/second-reading-after-the-thousand-machines.md)
 - [The last runs of the round on real machines](checking/the-last-runs-on-real-machines.md)
 - [Where the time goes](checking/where-the-time-goes.md)
+- [The round on pressure, measured](checking/the-round-on-pressure-measured.md)
+- [The targets of the round on pressure](checking/the-targets-of-the-round-on-pressure.md)
 - [Testing summaries, DNP3 and the upgrade](checking/testing-summaries-dnp3-and-the-upgrade.md)
 - [Testing the loops, stills and spreads](checking/testing-the-loops-stills-and-spreads.md)
 

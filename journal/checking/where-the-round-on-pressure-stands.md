@@ -69,16 +69,4 @@ The million cost 48,692 to 48,806 a second, and its four survivors used 8.4 to 8
 
 Two independent tests found two small wrong answers, both [fixed](testing-summaries-dnp3-and-the-upgrade.md), and [then none](testing-the-loops-stills-and-spreads.md). Neither had a narrow link.
 
-## What to take up next
-
-- **[500 machines](a-thousand-machines.md)** missed by 1 and by 6 late replies, and one class each. An earlier interim refusal is the cure to try first.
-- **[Five and ten million](nine-servers-under-pressure.md)** are not valid on machines whose hosts take their time. Ten million fits in memory, but takes 3.3 cores and not 2.5.
-- **`trip`** failed one run in six on a heavy seed, by 21 refusals. The other stories have had one run each at most.
-- **Lateness.** `late-in-a-flood` [fails even against a server that writes fixed bytes](../bugs/bug-42-floods.md), and `late-in-a-cold-start` holds 15 times in 16. A quiet caller beside a flood now waits 45 ms, where it waited 11.
-- **Plain callers** fail one seed of `market`, and a blackout under TLS.
-- **[The curves of counts](../servers/no-fixed-price-for-a-query.md)** are not level enough, and have had no quiet run since two later fixes. The turnstile for POSTs is still apart from the gate.
-- **A divided site** takes 12 to 15 s to [recover from a restart of its field](../field/the-first-wave-on-a-narrow-link.md), where the rule allows about 9.
-- **[Older instants](../planning/the-field-keeps-to-stills.md)** miss their targets narrowly in replay, and by more on real processes. Aged counts should use the fresh counts' index.
-- **[Faults](../planning/faults-that-begin-and-end.md)** meet their rows for the sites and `tail`. Site 7335 fails on seed 1, which it passed at 18e0d2d6, and `failover` costs 0.93 in replay.
-- **An unfinished check of an on-demand sensor's limit** gives a refusal with open bounds. We keep that: the limits are what is in doubt. `bench` and `replay` cannot judge when-asked sensors.
-- **The manual** has about 77,000 words, and most figures on its page of performance are from before this round. The audit does not know `spread`.
+[The round's targets](the-targets-of-the-round-on-pressure.md) has the state at its end, and what to take up next.
