@@ -46,7 +46,7 @@ Each ran in a network of its own. Where needed, it was given the column `assume`
 Some needed a second or third try on quieter cores. Most had failed only their controls, but in the first pass four had failed outright:
 `small-birth-stalls-the-station`, `long-ranking-is-lost-in-python`, `silent-partition-uncounts-out-of-service` and `clients-keep-the-wider-groups`. All four depend on deadlines.
 
-**A wrong step.** We added the upgrade steps with a wrapper that then became the real program. That escapes the emulator by which 19 cases fake a clock, so 17 of them held without being tried. The two that failed showed it. All 19 were run again on the final code without the wrapper.
+**A wrong step.** We added the upgrade steps with a wrapper that then became the real program. That escapes the emulator by which 19 cases fake a clock, so most of them held without being tried. The two that failed showed it. All 19 were run again on the final code without the wrapper.
 
 ## The upgrade
 
