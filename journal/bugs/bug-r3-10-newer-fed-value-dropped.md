@@ -92,3 +92,16 @@ One that repeats an older value then is believed, as it was before this rule. On
 Those programs follow the released manual, and would lose their exact answers for good. So we did not go on to give the link a form for it.
 
 **A doubt at a key's first fall in age.** That made the case hold three times in three. But it cures only the first such line since the station started, and a sound batch of two has the same bytes, so it is doubted too. It was left out.
+
+## An idle station learns of a stop too late
+
+`PaddedAges` 92000382 shows a real wrong answer, which is still open. The test is right. One value was measured at 482 ms, the clock stood still for 194 ms, and a second was measured at 734 ms with a padded age.
+By the station's clock they were 60 ms apart, so the second was dropped. That becomes a doubt once the stop is proven, but only a server's message proves it, and none came until a query at 2.17 s.
+
+No reply in that seed used the older value. A scripted run does: the first query proves the stop, but is answered from the sample that was already taken. Its age is true, but a new value must show within a period and 100 ms.
+Padding is not needed. An exact age that spans a stop of 3 s does the same. The station pings after 3 s of quiet, so while its link is up the window is about 3 s and a period. Queries 0.5 s and 1.5 s after the stop got the older value, and those after 5 s or 20 s were refused.
+
+`TestKnownBugIdleStationAnswersAnOlderValueAfterAStop` has both forms and the seed. With `in_order`, both give the newer value. With `sampled_after`, the query is refused.
+
+Two small changes were considered, and not built. Doubting a padded value that ends within 100 ms of the last would pass the seed, but leave the exact age. A ping at each dropped value would shorten the window to a round trip, but not while the link is down.
+A cure must withhold the samples after a dropped value until a server has vouched for the clock, or void them once a stop is proven.

@@ -52,6 +52,7 @@ type quantity struct {
 	overTop, extraCost int
 	spareRate          float64
 	label, unit        string
+	assume             string
 	// lowest is its lower limit. It leaps by half of top at jumpedAt, unless that is zero.
 	lowest      int
 	jumpedAt    clock.Time
@@ -198,7 +199,7 @@ func (w *world) reconnect() {
 
 func (w *world) nextGrid() *node.Grid {
 	var csv strings.Builder
-	csv.WriteString("station,min,cost,feeder,unit,id,quantity,max,period_ms,max_rate,read,source\n")
+	csv.WriteString("station,min,cost,feeder,unit,assume,id,quantity,max,period_ms,max_rate,read,source\n")
 	for _, q := range w.quantities {
 		rate, read, heartbeat := "", "on_demand", ""
 		if q.rated {
@@ -211,7 +212,7 @@ func (w *world) nextGrid() *node.Grid {
 			heartbeat = "" // That is the default, with which an edit of the read column can leave the source as it is.
 		}
 		if q.listed {
-			fmt.Fprintf(&csv, "%s,%d,%d,%s,%s,", stations[q.station], q.lowest, 1+q.extraCost, q.label, w.quantities[0].unit)
+			fmt.Fprintf(&csv, "%s,%d,%d,%s,%s,%s,", stations[q.station], q.lowest, 1+q.extraCost, q.label, w.quantities[0].unit, q.assume)
 		}
 		switch {
 		case !q.listed:
