@@ -53,3 +53,20 @@ Ordinary faults cost nothing that was seen. With one server or link at fault at 
 These two and the three earlier searches of margins passed 400 seeds from 91000. All the searches of standing decisions passed 200 from 93000, and the alert rules 200 histories from 94000. Full disks have been tried only in the simulation.
 
 `TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults` wanted `no` at its end for a value inside the margin with no hold, which 4 of 50 seeds can no longer know. It now allows `unknown` there, and then wants `no` once the margin has cleared and the value has come back.
+
+## An older result ended a newer hold
+
+Seed 92001970 of the first search above, one in 4,000, was a real wrong answer. The judge was right, and its dating of the hold was not the cause.
+
+| time | what happened |
+| --- | --- |
+| 18.275 s | A round finds the sensor cool, and clears its margin. Both servers show that. |
+| 18.775 s | The next round finds it hot. Server 2 stops, with its clock, before it hears that. |
+| 19.8 s | Server 2 wakes, takes the waiting result and counts the hold. A later post proves its stop, so it starts afresh and forgets its results. |
+| 20.01 s | Server 1 sends both results again. Server 2 shows the older one first, which ends the hold. |
+
+The book relies on results being shown in order. A real restart breaks that order too, but `Load` dates each count, and no round from before that date changes it. Starting afresh forgot the results and left the counts undated.
+Now it dates them all, with `Book.Relearn`. That also keeps an older yes from raising an alarm that has since ended. As after a restart, that server counts no change of a known alarm from a round asked before then. It hears of that from the others, or counts it at the next round.
+
+The seed is pinned in that test. The search then passed 2,000 seeds from 92001000, and 1,000 new ones from 93109000. It was not tried on real servers.
+An edit also begins with no results. An older round could follow a newer one there only if two servers asked different editions at once. No seed has shown that, and it was not pursued.

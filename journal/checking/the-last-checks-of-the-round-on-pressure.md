@@ -25,13 +25,13 @@ Overloads had 12 seeds in each pass, jams 10, and the alert rules 150 and 50. Th
 | A cut station of on-demand sensors is at its limits 3 s late (1091000333) | 1 | 0 | Its bounds are true, and it looks like the known issue of idle stations. It fails at d92c87f0. |
 | The reader differs from its slow twin | 17 | 13 | By their symptoms, the three forms that the test expects on named seeds. In four where the reader proved more, its sample was the true one. |
 | A healed site refuses (92000847 in two feeding searches, and 109092008403 across partitions) | 0 | 3 | Needless refusals, not traced. |
-| An alarm ends with no cool value since it held | 0 | 1 | **Not settled.** |
+| An alarm ends with no cool value since it held | 0 | 1 | A wrong answer, now fixed. |
 | A fed sensor keeps an older value | 0 | 1 | **Not settled.** |
 
 The last two came in the last minutes. Both fail at 1c03d9d3 too.
 
 - `./internal/server/standing -run HoldThatNoDiskHas -seed 92001970 -seeds 1` has two servers, no leader and no disk. One is stopped until 19.8 s, then tells of a hold from 18.7 s, and ends it at 20.025 s. The sensor was last cool at 18.275 s.
-  The judge takes the hold's time from its number. If the stop made an earlier hold seem later, the end is right. Otherwise an old result ended a newer hold.
+  [An older result had ended a newer hold](../bugs/no-inside-a-margin-after-a-crash.md#an-older-result-ended-a-newer-hold). The seed now passes.
 - In `./internal/lab/sim/feeding -run PaddedAges -seed 92000382 -seeds 1`, a program pads its ages and gives `margin_ms`. After a stop of 194 ms, a value is still sampled 1.3 s on, although a newer one has come. It is within its heartbeat. It fails at d92c87f0 too.
 
 ## The earlier rounds' cases

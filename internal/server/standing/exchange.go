@@ -177,7 +177,7 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if post.YourStart == b.start && clock.Time(post.YourClock).Sub(now) > ignoredStop {
-		b.startAfresh()
+		b.startAfresh(now)
 	}
 	p, sent := b.hear(now, from, post)
 	if !p.dated {

@@ -16,7 +16,11 @@ func (w *world) edit() {
 
 func TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas(t *testing.T) {
 	t.Parallel()
+	tried := []uint64{92001970} // A server shows a hold as it wakes, starts afresh, and is sent the result before it.
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		tried = append(tried, seed)
+	}
+	for _, seed := range tried {
 		w := newWorld(seed, troubles{harsh: true, members: seed%3 == 0, clocks: seed%2 == 0})
 		w.shift = newShift(w)
 		for w.shift.leaderless, w.shift.diskless = true, true; w.now < faultsEnd+13*time.Second && w.mistake == nil; w.step() {

@@ -133,7 +133,7 @@ func (b *Scheduler) forgetPeers() {
 }
 
 // startAfresh is for a stop that a peer has proven. That peer still knows the true ages, so this server does as after a restart.
-func (b *Scheduler) startAfresh() {
+func (b *Scheduler) startAfresh(now clock.Time) {
 	b.start, b.briefing, b.groups = b.start+1, newBriefing(), 0
 	b.readySince, b.readyAt, b.sharedAt = clock.Never, -clock.Never, -clock.Never
 	b.forgetPeers()
@@ -141,5 +141,6 @@ func (b *Scheduler) startAfresh() {
 		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
 		e.inherited, e.prior = nil, noPrior
 	}
+	b.book.Relearn(now)
 	b.endGap(b.tickedAt)
 }

@@ -105,6 +105,15 @@ func (b *Book) learn(now clock.Time, told Alarm) *page {
 	return p
 }
 
+// Relearn is for a server that has forgotten which rounds it has shown, and so may show an older one. As after Load, no round from before now changes a count.
+func (b *Book) Relearn(now clock.Time) {
+	for _, pages := range b.byQuestion {
+		for _, p := range pages {
+			p.learnedAt = now
+		}
+	}
+}
+
 // Hold turns an alarm on, unless it is. The time is on the wall clock.
 func (b *Book) Hold(r Round, group string, beganMs int64) {
 	p := b.open(r.Question, group)
