@@ -65,7 +65,8 @@ On 86634e4c, a server came back on an old disk after 75 s, and got its partition
 They were both floods, a crowd at stills, both undivided runs of random faults, a stutter, the exact counts and the alternating ages. Nothing was broken in 967,673 replies. Healing and the narrow links' own runs were not repeated.
 
 That change may cost other callers some answers on a divided site that is short of cores. In three stretches of 5 s of the flood on streams, they had 40%, 30% and 8% beside another run, and 51%, 51% and 24% alone.
-On 94aed56b, alone and with the same seed and names, they had 77%, 85% and 65%. That is one pair of runs on a busy machine, so it is a lead and no proof.
+On 94aed56b, alone and with the same seed and names, they had 77%, 85% and 65%. That is one pair of runs on a busy machine, so it was only a lead.
+We then ran the two builds side by side on quieter cores, twice, and swapped the cores. Before the change they had 55, 78, 36% and 69, 78, 52%. With it they had 59, 76, 41% and 66, 73, 52%. So it costs nothing that shows.
 
 ## The finds
 
