@@ -58,7 +58,7 @@ The lead over the best published method is 1.3 times on new sites, and none with
 
 | target | measured | |
 | --- | --- | --- |
-| The known wrong answers closed | [Closed](where-the-round-on-pressure-stands.md#the-wrong-answers). The last checks found two more in older instants, [both](../bugs/an-aged-answer-went-back.md) [fixed](../bugs/a-refusal-about-a-still.md). **[One in the feed](../bugs/bug-r3-10-newer-fed-value-dropped.md#an-idle-station-learns-of-a-stop-too-late) is open,** and `instant_ms` can be late on a divided site. | one new one open |
+| The known wrong answers closed | [Closed](where-the-round-on-pressure-stands.md#the-wrong-answers). The last checks found two more in older instants, [both](../bugs/an-aged-answer-went-back.md) [fixed](../bugs/a-refusal-about-a-still.md), and [one in an alarm](../bugs/no-inside-a-margin-after-a-crash.md), also fixed. **[One in the feed](../bugs/bug-r3-10-newer-fed-value-dropped.md#an-idle-station-learns-of-a-stop-too-late) is open,** and `instant_ms` can be late on a divided site. | one new one open |
 | 2,000 new seeds of every search | [75 of the 118 searches](the-last-checks-of-the-round-on-pressure.md) | missed |
 | An upgrade under load; five releases' stored data | Two of two on quiet cores; all 469 checks | met |
 | The jobs of a site in service | Nine were done from the manual by a new user, and DNP3 and summaries were built (earlier). DNP3 has met only mocks. | met |
