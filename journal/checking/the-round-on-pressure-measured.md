@@ -26,9 +26,24 @@ Each cell lists three runs in order. Those of d92c87f0 waited 1.0, 3.4 and 1.0 s
 `day` costs 2% less, and its times and cores are within the scatter. `tail` costs 13% less, but **misses its target of 14,000 by 2%**. Its worst class fell to between 99.15 and 99.72% good, where 99 is needed and d92c87f0 had 99.98 or more.
 In d92c87f0's plain runs, its own sender could not keep up. Our filter of the output lost each p99 whose first digit was 9, which is why some are inexact.
 
+## The final code against the first whole version
+
+The workloads and the method are the same, but the final code is e0255bf1, which adds one fix of the gate. The runs of b6f4e94 waited 37, 4.6 and 5.7 s, and the final code's 1.1, 59 and 1.9. No run of the final code had a late reply.
+
+| workload | build | valid | bad refusals | answered, % | field cost | kB/s | p99, ms | p99 at 200 ms | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `day` | b6f4e94 | all | 17; 8; 3 | 99.98; 99.99; 100 | 10,423; 10,382; 10,389 | 1,350; 1,364; 1,362 | 115; 109; 109 | 111; 108; 107 | 4.38; 4.20; 4.42 |
+| | final | all | 0; 1; 0 | 100 | 7,073; 7,059; 7,025 | 83; 82; 83 | 116; 132; 117 | 105; 107; 105 | 1.72; 2.07; 1.73 |
+| `tail` | b6f4e94 | none | 1,923; 179; 727 | 69.5; 69.3; 69.4 | 46,108; 36,146; 38,841 | 2,855; 2,535; 2,659 | 968; 963; 966 | 176; 169; 173 | 4.62; 4.53; 4.60 |
+| | final | all | 5; 2; 2 | 70.2; 70.1; 70.3 | 14,179; 14,199; 14,204 | 153; 152; 152 | 970; 971; 970 | 175; 176; 175 | 2.44; 2.66; 2.38 |
+| `trip` | b6f4e94 | none | 4,143; 2,214; 3,692 | 91.8; 95.6; 92.7 | 90,283; 88,150; 90,469 | 13,688; 13,519; 13,760 | 394; 458; 495 | 229; 197; 222 | 3.32; 3.43; 3.55 |
+| | final | all | 0 | 100 | 53,222; 53,638; 53,417 | 1,057; 1,065; 1,070 | 183; 192; 177 | 102; 105; 104 | 2.03; 2.10; 1.92 |
+
+On `trip`, b6f4e94 had 7,914, 7,377 and 8,954 late replies, and its sender could not keep up. On `day`, the final code costs a third less and sends a sixteenth of the bytes, but its median is 5 ms higher, and its p99 about 8.
+
 ## Recurring questions have got worse
 
-The manual said that one server of four cores answers 60,000 a second. It no longer does. We first blamed the host, until the quietest run was the worst. Then we ran d92c87f0 in turn with the new code, on seed 9813.
+The manual said that one server of four cores answers 60,000 a second. It no longer does so reliably. We first blamed the host, until the quietest run was the worst. Then we ran d92c87f0 in turn with the new code, on seed 9813.
 
 | build | offered | waited | result | answered, % | late | p99 at 200 ms | cores |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -43,8 +58,11 @@ The manual said that one server of four cores answers 60,000 a second. It no lon
 | dd59ceee | 30,000 | 0.3 | valid | 100 | 0 | 108 | 1.97 |
 
 The last six rows give the share and the p99 of the first of four senders. In their pair at 60,000, the senders had too little time to load and began 2 s late. All of that sender's late replies from d92c87f0 came in the first 5 s.
-The new code's refusals were `overloaded`. The one that we printed took 3 ms and had open bounds, while over a core was idle. So we suspect that admission closes too early, but did not trace it.
+The new code's refusals were `overloaded`. The one that we printed took 3 ms and had open bounds, while over a core was idle.
 Cold starts show the same: in its first 15 s, that sender had 43,796 refusals at 45,000 a second, where d92c87f0 gave it 4,281. At 30,000, it had 3,659 against 217.
+
+One cause was the gate, which turned over all 400 callers' names for each query that it let in. That was fixed in 33be95e7, and 60,000 ran again after each of the final code's three rounds above.
+**One run of three was valid.** They answered 99.999, 98.5 and 92.2%, with none late, on 2.2 to 2.4 cores. The worst had a quiet host, so part of the loss remains untraced.
 
 ## Answers against offered load
 
