@@ -64,6 +64,24 @@ Cold starts show the same: in its first 15 s, that sender had 43,796 refusals at
 One cause was the gate, which turned over all 400 callers' names for each query that it let in. That was fixed in 33be95e7, and 60,000 ran again after each of the final code's three rounds above.
 **One run of three was valid.** They answered 99.999, 98.5 and 92.2%, with none late, on 2.2 to 2.4 cores. The worst had a quiet host, so part of the loss remains untraced.
 
+We then alternated ef417b63 with d92c87f0 on seed 9961, with time for the senders to load. d92c87f0 was valid three times in three, and ef417b63 once. The host was unfair to it, but the quiet run shows the slower start.
+
+| build | waited | valid | answered, % | one sender's refusals in the first 30 s | cores |
+| --- | --- | --- | --- | --- | --- |
+| d92c87f0 | 0.4; 9; 0.3 | all | 99.99 | 6,483; 9,710; 8,426 | 2.70; 2.89; 2.64 |
+| ef417b63 | 1,208; 98; 1 | the third | 92.2; 66.7; 100 | 114,722; 197,686; 73,896 | 2.65; 2.55; 2.44 |
+
+## Older instants on real processes
+
+Each of those three rounds of ef417b63 went on to `day` (seed 9960, 55 s), fresh and at an age of 5 s, side by side on 16 cores each. The waits above include these runs.
+
+| queries | valid | worst class, % | field cost | kB/s | median and p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| fresh | the last two | 91.7; 100; 100 | 8,774; 6,920; 6,947 | 113; 80; 81 | 93, 400; 58, 131; 57, 119 |
+| aged | the third | 70.9; 94.4; 99.6 | 15,689; 4,396; 4,143 | 226; 80; 73 | 32, 469; 6.5, 117; 5.8, 57 |
+
+The one valid pair gives 0.60 of the cost, against 0.47 in replay. **Aged queries bear stolen time worse than fresh ones:** in the worst round they cost nearly twice as much.
+
 ## Answers against offered load
 
 These ran at 86634e4c on seed 9810, and waited 2 s in each round. The target was 90%, 90% and 75% of the best rate at 2, 5 and 10 times.

@@ -19,7 +19,7 @@ Each target stands beside what was measured at the round's end. The runs are in 
 | 3,000 new counts a second; a new sum in 1 ms | Valid at 1,000, and not at 2,000; 1.3 ms | missed |
 | `day` at most 2% dearer, and no later | 0.98 of the cost, with a p99 of 116 to 124 ms against 118 to 127 | met |
 
-**One thing got worse.** A server of four cores [no longer answers 60,000 recurring queries a second](../servers/a-gate-that-stays-shut.md). No check of the round had asked that many of one server.
+**One thing got worse.** A server of four cores [no longer reliably answers 60,000 recurring queries a second](../servers/a-gate-that-stays-shut.md): two runs of six were valid, against three of three. No check of the round had asked that many of one server.
 
 ## Scale
 
@@ -39,12 +39,12 @@ These are replays of unseen seeds, one run each, unless a row says otherwise. Ra
 
 | target | measured | bytes | |
 | --- | --- | --- | --- |
-| Every query at 5 s: `day` 0.45 | 0.47, with a floor of 0.44. On real processes, about 0.52. | 0.65 | missed |
+| Every query at 5 s: `day` 0.45 | 0.47, with a floor of 0.44. On real processes 0.60, in the one valid run of three. | 0.65 | missed |
 | The same on the sites, 0.60 | 0.62 | 0.68 | missed |
 | Any mix of ages, 1.02 | Up to 1.00 when calm, and 1.13 with faults | 1.01; 1.11 | missed |
-| 99% of aged replies within 10 ms | 99.5% in replay. On crowded real processes, 61 to 88%. | | in replay only |
+| 99% of aged replies within 10 ms | 99.5% in replay. On real processes the median was 6 ms, and the p99 57. | | in replay only |
 | 25 Modbus points: 150 MB a month if asked, 20 if not | 72 and 0 (earlier) | | met |
-| Full `tail`, 14,000 | 14,056. On real processes, 14,273 to 14,374 against 16,378 to 16,468. | 0.91 | missed |
+| Full `tail`, 14,000 | 14,056. On real processes, 14,179 to 14,374 against 16,378 to 16,468. | 0.91 | missed |
 | `failover`, 0.9 | 0.897 on four seeds, and earlier 0.93 on others | 0.93 | on the line |
 | `trip`, 0.9 | 0.90 on real processes at full size, and 1.00 in a small replay. The floor is about 0.85. | 0.90; 0.99 | on the line |
 | 24 faulty sites: mean 0.94, worst 1.02 | 0.940 and 1.021 | 0.96 | on the line |
@@ -64,13 +64,13 @@ The lead over the best published method is 1.3 times on new sites, and none with
 | The jobs of a site in service | Nine were done from the manual by a new user, and DNP3 and summaries were built (earlier). DNP3 has met only mocks. | met |
 | A manual of 45,000 words | 55,000, from 100,000 | missed |
 | `make test` in 10 minutes on two cores | 16 on a busy machine | missed |
-| `.ci/run` in 15 minutes | 10 to 12 | met |
+| `.ci/run` in 15 minutes | 10 to 15.3 | on the line |
 
 ## What to take up next
 
 First mend the feed's open wrong answer. Its cure is a change of protocol, which we did not risk in the last hour, with no time for an independent test. Then:
 
-1. **Recurring queries near a server's limit.** It is the one collapse that the round made, and its cause is unknown.
+1. **Recurring queries near a server's limit.** It is the one collapse that the round made, and only part of its cause is known.
 2. **The onset of slow sensors,** when most servers are short of time. It failed the last run on 500 machines, and slow sensors [multiply field cost by 4.5](where-the-time-goes.md#on-500-machines). `tail`'s worst class has also come nearer to its limit.
 3. **Divided sites on robbed machines.** The client can avoid a robbed server, but a query that needs its partitions may not.
 4. **Callers with no client library** fail when a centre is lost, and under TLS with a blackout.
