@@ -95,13 +95,41 @@ Those programs follow the released manual, and would lose their exact answers fo
 
 ## An idle station learns of a stop too late
 
-`PaddedAges` 92000382 shows a real wrong answer, which is still open. The test is right. One value was measured at 482 ms, the clock stood still for 194 ms, and a second was measured at 734 ms with a padded age.
+`PaddedAges` 92000382 showed a real wrong answer. The test is right. One value was measured at 482 ms, the clock stood still for 194 ms, and a second was measured at 734 ms with a padded age.
 By the station's clock they were 60 ms apart, so the second was dropped. That becomes a doubt once the stop is proven, but only a server's message proves it, and none came until a query at 2.17 s.
 
 No reply in that seed used the older value. A scripted run does: the first query proves the stop, but is answered from the sample that was already taken. Its age is true, but a new value must show within a period and 100 ms.
 Padding is not needed. An exact age that spans a stop of 3 s does the same. The station pings after 3 s of quiet, so while its link is up the window is about 3 s and a period. Queries 0.5 s and 1.5 s after the stop got the older value, and those after 5 s or 20 s were refused.
 
-`TestKnownBugIdleStationAnswersAnOlderValueAfterAStop` has both forms and the seed. With `in_order`, both give the newer value. With `sampled_after`, the query is refused.
+With `in_order`, both give the newer value. With `sampled_after`, the query is refused.
 
 Two small changes were considered, and not built. Doubting a padded value that ends within 100 ms of the last would pass the seed, but leave the exact age. A ping at each dropped value would shorten the window to a round trip, but not while the link is down.
 A cure must withhold the samples after a dropped value until a server has vouched for the clock, or void them once a stop is proven.
+
+### The cure
+
+We withhold them. A turn that would have had to show a dropped value waits until a server has acknowledged a frame that left after it came. The station sends an empty one if none will do, so the link needs nothing new.
+Voiding would have needed the servers to know which samples were contested. A ping would not do either, since its answer does not say which ping it is for.
+
+- A value that is dropped during the wait does not prolong it, or a stream of late copies would blind the sensor.
+- The server must have known the clock since the kept value was measured. Otherwise, as after a change of server, the drop is a doubt and the program gets `resend`.
+- An acknowledgement that proves no stop is not enough. After five idle minutes, the allowance for drift hides one of 200 ms. So a message that is over 100 ms quicker than any before also makes the drop a doubt.
+- An acknowledgement that is over 100 ms slower than usual can hide a stop too, so the station asks again.
+
+`TestIdleStationAnswersNoOlderValueAfterAStop` gave the older value in four of its forms before. The seed is now in every run. MQTT uses the same sampler, but orders its values itself, so none is dropped there.
+
+Seven searches of programs that write late and out of order each had 300 new seeds, and none failed before or after.
+
+| | before | after |
+| --- | --- | --- |
+| replies that were answers | 45.3% | 45.3% |
+| the same in `PaddedAges`, which lost most | 46.0% | 45.4% |
+| messages to the server | 898,201 | 902,914 |
+| frames | 414,703 | 419,347 |
+
+Their link has a round trip of 12 ms. By the rule, one that is longer than a period and 100 ms leaves no sample while late copies keep coming. That was not measured.
+
+### What remains
+
+A server on the station's own machine stands still with it, and acknowledges before it can know of the stop. So the wrong answer should remain there, though no test shows it. That server would have to ask its own witness first.
+A stop of under 100 ms is within the tolerance of the order. A longer one can hide in two slow round trips in a row.

@@ -33,6 +33,7 @@ The last two came in the last minutes. Both fail at 1c03d9d3 too.
 - `./internal/server/standing -run HoldThatNoDiskHas -seed 92001970 -seeds 1` has two servers, no leader and no disk. One is stopped until 19.8 s, then tells of a hold from 18.7 s, and ends it at 20.025 s. The sensor was last cool at 18.275 s.
   [An older result had ended a newer hold](../bugs/no-inside-a-margin-after-a-crash.md#an-older-result-ended-a-newer-hold). The seed now passes.
 - In `./internal/lab/sim/feeding -run PaddedAges -seed 92000382 -seeds 1`, a program pads its ages and gives `margin_ms`. After a stop of 194 ms, a value is still sampled 1.3 s on, although a newer one has come. It is within its heartbeat. It fails at d92c87f0 too.
+  [The station learnt of the stop too late](../bugs/bug-r3-10-newer-fed-value-dropped.md#an-idle-station-learns-of-a-stop-too-late). The seed now passes.
 
 ## The earlier rounds' cases
 

@@ -58,7 +58,7 @@ The lead over the best published method is 1.3 times on new sites, and none with
 
 | target | measured | |
 | --- | --- | --- |
-| The known wrong answers closed | [Closed](where-the-round-on-pressure-stands.md#the-wrong-answers). The last checks found two more in older instants, [both](../bugs/an-aged-answer-went-back.md) [fixed](../bugs/a-refusal-about-a-still.md), and [one in an alarm](../bugs/no-inside-a-margin-after-a-crash.md), also fixed. **[One in the feed](../bugs/bug-r3-10-newer-fed-value-dropped.md#an-idle-station-learns-of-a-stop-too-late) is open,** and `instant_ms` can be late on a divided site. | one new one open |
+| The known wrong answers closed | [Closed](where-the-round-on-pressure-stands.md#the-wrong-answers). The last checks found two more in older instants, [both](../bugs/an-aged-answer-went-back.md) [fixed](../bugs/a-refusal-about-a-still.md), and [one in an alarm](../bugs/no-inside-a-margin-after-a-crash.md), also fixed. **[One in the feed](../bugs/bug-r3-10-newer-fed-value-dropped.md#an-idle-station-learns-of-a-stop-too-late) is cured, except on a server's own machine,** and `instant_ms` can be late on a divided site. | part of a new one open |
 | 2,000 new seeds of every search | [75 of the 118 searches](the-last-checks-of-the-round-on-pressure.md) | missed |
 | An upgrade under load; five releases' stored data | Two of two on quiet cores; all 469 checks | met |
 | The jobs of a site in service | Nine were done from the manual by a new user, and DNP3 and summaries were built (earlier). DNP3 has met only mocks. | met |
@@ -68,7 +68,7 @@ The lead over the best published method is 1.3 times on new sites, and none with
 
 ## What to take up next
 
-First mend the feed's open wrong answer. Its cure is a change of protocol, which we did not risk in the last hour, with no time for an independent test. Then:
+First have the cure of the feed's wrong answer tested independently, since it came in the last minutes, and extend it to a station on a server's own machine. Then:
 
 1. **Recurring queries near a server's limit.** It is the one collapse that the round made, and only part of its cause is known.
 2. **The onset of slow sensors,** when most servers are short of time. It failed the last run on 500 machines, and slow sensors [multiply field cost by 4.5](where-the-time-goes.md#on-500-machines). `tail`'s worst class has also come nearer to its limit.

@@ -32,6 +32,7 @@
 //
 // If the station's clock stands still, as in a paused virtual machine, the servers notice and add that time to the values' ages, unless
 // their clocks stood still too. That includes values from the second after the stop, which may be a backlog.
+// A stop can also make a newer value seem older. So once one has been dropped, the next sample waits for a server to check the clock.
 //
 // # Taking a sensor up
 //

@@ -74,6 +74,7 @@ type Host struct {
 	routes, routeOf []*route
 	traffic         trafficNews
 	stops           int
+	comparisons     int
 }
 
 // NewHost returns a host whose stations have no sensors until a server sends their sensor lists.

@@ -43,6 +43,8 @@ type station struct {
 	linked bool
 	// verdictDue says that some member's jump may be waiting for one.
 	verdictDue bool
+	// checkOwed says that a check of the clock needs a frame which is acknowledged at once.
+	checkOwed bool
 	// terse is that of the link in use.
 	terse bool
 	vouching
@@ -279,6 +281,9 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 		}
 		if due || slices.ContainsFunc(frame.Reports, func(r wire.Report) bool { return !r.Pushed }) {
 			s.tellUnread(frame, sampling)
+		}
+		if s.checkOwed = s.checkOwed && frame.Routine(); s.checkOwed {
+			s.speakBy = sampling
 		}
 		if frame.Routine() {
 			s.knockAt = s.knockAt.Add(s.ackDelay())

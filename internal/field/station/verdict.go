@@ -15,6 +15,7 @@ const witnessWait = 2 * time.Second
 // compareClocks takes the time that a server's message tells, and then judges the jumps that it acknowledges.
 func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Down) {
 	h, proven := r.host, stops.Proven()
+	h.comparisons++
 	if down.SharesClock {
 		stops.Share(down.Lost)
 	}

@@ -19,48 +19,49 @@ func newWorldOfPaddedAges(seed uint64) *world {
 	return w
 }
 
-// A stop makes a newer value seem older, so it is dropped. That becomes a doubt only when a server next speaks, and the last sample still stands then.
-func TestKnownBugIdleStationAnswersAnOlderValueAfterAStop(t *testing.T) {
+// A stop makes a newer value seem older, so it is dropped. An idle station must not sample the other until it has asked a server.
+func TestIdleStationAnswersNoOlderValueAfterAStop(t *testing.T) {
 	t.Parallel()
 	const padded, exact = `,"age_ms":430,"margin_ms":430`, `,"age_ms":3000,"margin_ms":0`
 	for name, c := range map[string]struct {
-		gap, stop, idle                    time.Duration
+		before, gap, stop, idle            time.Duration
+		linkDown                           bool
 		dating, assume, sampledAfter, want string
 	}{
-		"a padded age":             {40 * ms, 200 * ms, 1500 * ms, padded, "", "", "the older"},
-		"an age that spans it":     {time.Second, 3 * time.Second, 1500 * ms, exact, "", "", "the older"},
-		"no stop":                  {240 * ms, 0, 1500 * ms, padded, "", "", "neither"},
-		"after the idle ping":      {time.Second, 3 * time.Second, 5500 * ms, exact, "", "", "neither"},
-		"sampled_after":            {time.Second, 3 * time.Second, 1500 * ms, exact, "", "now", "neither"},
-		"in_order, with a padding": {40 * ms, 200 * ms, 1500 * ms, padded, "in_order", "", "the newer"},
-		"in_order, across it":      {time.Second, 3 * time.Second, 1500 * ms, exact, "in_order", "", "the newer"},
+		"a padded age":             {0, 40 * ms, 200 * ms, 1500 * ms, false, padded, "", "", "neither"},
+		"an age that spans it":     {0, time.Second, 3 * time.Second, 1500 * ms, false, exact, "", "", "neither"},
+		"a prompt query":           {0, time.Second, 3 * time.Second, 500 * ms, false, exact, "", "", "neither"},
+		"the link down":            {0, time.Second, 3 * time.Second, 2 * time.Second, true, exact, "", "", "neither"},
+		"a long rest before":       {5 * time.Minute, 40 * ms, 200 * ms, 1500 * ms, false, padded, "", "", "neither"},
+		"no stop":                  {0, 240 * ms, 0, 1500 * ms, false, padded, "", "", "neither"},
+		"after the idle ping":      {0, time.Second, 3 * time.Second, 5500 * ms, false, exact, "", "", "neither"},
+		"sampled_after":            {0, time.Second, 3 * time.Second, 1500 * ms, false, exact, "", "now", "neither"},
+		"in_order, with a padding": {0, 40 * ms, 200 * ms, 1500 * ms, false, padded, "in_order", "", "the second"},
+		"in_order, across it":      {0, time.Second, 3 * time.Second, 1500 * ms, false, exact, "in_order", "", "the second"},
+		"a late copy":              {0, time.Second, 0, 1500 * ms, false, exact, "", "", "the first"},
+		"a late copy, link down":   {0, time.Second, 0, 2 * time.Second, true, exact, "", "", "the first"},
 	} {
 		w, q, program := newWorldOfOneKey(c.assume)
-		older := w.number(q, w.now)
-		program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v}`+"\n", older)
+		w.pass(c.before)
+		first := w.number(q, w.now)
+		program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v}`+"\n", first)
 		w.pass(c.gap)
-		newer := w.number(q, w.now)
+		second := w.number(q, w.now)
+		if c.linkDown {
+			w.node.LinkDown(w.now, w.link)
+			w.after(c.stop+c.idle-100*ms, w.reconnect)
+		}
 		w.machine.stoppedUntil = w.now.Add(c.stop)
 		w.pass(c.stop)
-		program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v%s}`+"\n", newer, c.dating)
+		program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v%s}`+"\n", second, c.dating)
 		w.pass(c.idle)
 		a := w.ask(api.Request{Query: "max(level)", Accuracy: api.Within(0), DeadlineMs: 500, SampledAfter: c.sampledAfter})
 		got := "neither"
 		if w.pass(time.Second); !a.wasRefused() {
-			got = map[float64]string{older: "the older", newer: "the newer"}[a.reply.Low]
+			got = map[float64]string{first: "the first", second: "the second"}[a.reply.Low]
 		}
 		if got != c.want {
-			t.Errorf("with %s, the answer is %q and not %q; if the bug has gone, update docs/known-issues.md", name, got, c.want)
-		}
-	}
-
-	w := newWorldOfPaddedAges(92000382)
-	if w.suffer(3 * time.Second); len(w.faults) == 0 {
-		t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
-	}
-	for _, fault := range w.faults {
-		if !strings.Contains(fault, "a newer value had come") {
-			t.Error(fault)
+			t.Errorf("with %s, the answer is %q and not %q", name, got, c.want)
 		}
 	}
 }

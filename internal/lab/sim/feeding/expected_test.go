@@ -30,7 +30,7 @@ var onceFailed = map[string][]uint64{
 	"TestExactAgesKeepTheirOrderThroughRepeatedStops":             {8830092},
 	"TestConformingNodesStayTrue":                                 {67200307},
 	"TestValuesWithOneTimestampNeverGoBackwards":                  {67200568},
-	"TestPaddedAgesDropNoNewerValue":                              {1100088},
+	"TestPaddedAgesDropNoNewerValue":                              {1100088, 92000382},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068, 9400541, 9400629},
 	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
 	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 9400256, 9400512, 9600635},
