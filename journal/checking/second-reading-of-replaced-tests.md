@@ -95,3 +95,8 @@ The two releases would not have shared that question's results. It is now refuse
 - **`make test` runs a tenth of each search.** CI runs all of it.
 
 The last four were only read.
+
+## The cure of a feed's stopped clock
+
+`TestIdleStationAnswersNoOlderValueAfterAStop` replaces `TestKnownBugIdleStationAnswersAnOlderValueAfterAStop`, and is stricter. It keeps all seven cases, and two more would catch a station that refused everything.
+The reader ran nothing, and found no defect in that cure or in [the last one of alarms](../bugs/no-inside-a-margin-after-a-crash.md#an-older-result-ended-a-newer-hold). The manual had understated when a late copy leaves a sensor unknown, and was corrected.
