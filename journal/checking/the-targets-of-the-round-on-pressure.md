@@ -64,7 +64,7 @@ The lead over the best published method is 1.3 times on new sites, and none with
 | The jobs of a site in service | Nine were done from the manual by a new user, and DNP3 and summaries were built (earlier). DNP3 has met only mocks. | met |
 | A manual of 45,000 words | 55,000, from 100,000 | missed |
 | `make test` in 10 minutes on two cores | 16 on a busy machine | missed |
-| `.ci/run` in 15 minutes | 10 to 15.3 | on the line |
+| `.ci/run` in 15 minutes | 15 and 18 in the last two runs, and earlier 10 to 12. The host was taking time, but we did not show that to be the cause. | missed at the end |
 
 ## What to take up next
 
