@@ -17,12 +17,9 @@ func (s *server) enforceLevel(level uint32) {
 	s.host.SetLevel(level)
 }
 
-// firstLevel spares a new site the raise, unless that would shut out a program that is already part of it.
+// firstLevel spares a new site the raise, as far as that shuts out no program that is already part of it.
 func (s *server) firstLevel() uint32 {
-	if s.mesh.Level.MetOlder() || s.hub.Level.MetOlder() {
-		return wire.Supported().Lowest
-	}
-	return wire.Supported().Highest
+	return max(wire.Supported().Lowest, min(s.mesh.Level.HighestShared(), s.hub.Level.HighestShared()))
 }
 
 func (s *server) ownLevels(ctx context.Context) (*admin.ServerLevels, error) {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math/bits"
 	"sync/atomic"
 )
 
@@ -12,11 +13,14 @@ import (
 // Fields and messages that can be skipped need none. The package comment has the rules.
 type Levels struct{ Lowest, Highest uint32 }
 
-// Level2 turns on what a program of level 1 can neither skip nor store. docs/upgrading.md lists it.
-const Level2 = 2
+// Each level turns on what a program of the level before can neither skip nor store. docs/upgrading.md lists that.
+const (
+	Level2 = 2
+	Level3 = 3
+)
 
 // Supported is the levels at which this build can work. Each end of either link tells its own first.
-func Supported() Levels { return Levels{Lowest: 1, Highest: Level2} }
+func Supported() Levels { return Levels{Lowest: 1, Highest: Level3} }
 
 // Overlaps reports whether two programs can work together.
 func (l Levels) Overlaps(other Levels) bool {
@@ -36,19 +40,21 @@ const SitePartition = 0
 // InForce is a site's level, as one end of a link knows it. The zero value is the lowest that this build supports.
 type InForce struct {
 	atomic.Uint32
-	// metOlder says that a program which lacks this build's highest level has connected.
-	metOlder atomic.Bool
+	// met has a bit for the highest level of each older program that has connected.
+	met atomic.Uint32
 }
 
 // Meet notes the levels of a program that has connected.
 func (f *InForce) Meet(theirs Levels) {
 	if theirs.Highest < Supported().Highest {
-		f.metOlder.Store(true)
+		f.met.Or(1 << theirs.Highest)
 	}
 }
 
-// MetOlder reports whether raising the level as far as it goes would have shut out any such program.
-func (f *InForce) MetOlder() bool { return f.metOlder.Load() }
+// HighestShared is the highest level that would shut out no such program.
+func (f *InForce) HighestShared() uint32 {
+	return min(Supported().Highest, uint32(bits.TrailingZeros32(f.met.Load())))
+}
 
 // Levels is those that this end may tell: it can no longer work below the one in force.
 func (f *InForce) Levels() Levels { return Supported().From(f.Load()) }
