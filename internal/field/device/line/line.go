@@ -23,6 +23,9 @@ type Protocol interface {
 	HangUp()
 }
 
+// releaser is a Protocol that is told when a prepared request will not be made again. Like Prepare, that needs no turn.
+type releaser interface{ Release(*source.Request) }
+
 // Speaker returns the protocol of a line, and its lock if processes must take turns on it.
 type Speaker func(*Network, source.Line) (Protocol, *Lock)
 

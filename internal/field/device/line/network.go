@@ -226,6 +226,9 @@ func (r *Reader) Close() {
 	if !r.Network.Options.Visitor { // A visitor keeps them for its other lines.
 		r.Network.twins.release(r.claims)
 	}
+	if p, ok := r.Line.Protocol.(releaser); ok {
+		p.Release(&r.Request)
+	}
 	r.Network.mu.Lock()
 	r.Line.readers--
 	unused := r.Line.readers == 0

@@ -31,10 +31,7 @@ type Record struct {
 type recordKey struct{ address, device string }
 
 // remembered is a device's debts as this process last knew them, and what its files then said.
-type remembered struct {
-	debts, files stored
-	saved        bool
-}
+type remembered struct{ debts, files stored }
 
 type stored struct {
 	text string
@@ -69,12 +66,6 @@ func (r *Record) Load(device string, debts any) (unlisted uint64, found bool) {
 		return uint64(known.debts.count.Unix()), true
 	}
 	return 0, json.Unmarshal([]byte(known.debts.text), debts) == nil
-}
-
-// IsInherited reports whether what was loaded is another process's, and this one has yet to save anything.
-func (r *Record) IsInherited(device string) bool {
-	known := r.recall(device)
-	return !known.saved && known.debts != stored{}
 }
 
 // Secure syncs a device's file after each of the first few requests in a row that it has left unanswered.
@@ -132,7 +123,7 @@ func (r *Record) Save(device string, debts any, count uint64) error {
 		panic(err)
 	}
 	known := r.recall(device)
-	known.debts, known.saved = stored{text: string(text)}, true
+	known.debts = stored{text: string(text)}
 	if path := r.Path(device); path != "" {
 		if known.files, err = r.write(path, text, count, !known.files.count.IsZero()); err != nil && !r.failed {
 			slog.Warn("the next process on this line may take this one's replies for its own; mend --device-dir", "cause", err)

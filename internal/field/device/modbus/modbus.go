@@ -37,7 +37,7 @@
 // So does outvoting two strays when most of a block jumps, which only a quick line does.
 // With none, a jump of most of a block waits for the votes of later periods.
 //
-// A unit that is new to the process gets one marker. After a lost or slow reply, it gets one if it answers markers,
+// A unit that the process takes up, or takes up again, gets one marker. After a lost or slow reply, it gets one if it answers markers,
 // or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.
 // So is one that takes 25 ms longer than the link's usual spread explains.
 // That margin is small because a slow unit looks like a distant gateway with a short timeout.
@@ -66,6 +66,7 @@ type modbus struct {
 	lock   *line.Lock
 	record *line.Record
 	units  map[uint8]*served
+	tenure tenure
 	rests  *line.Parts[uint8]
 	spare  spare
 	// strayAt is when a reply that looked like a stray was last outvoted.
@@ -101,7 +102,7 @@ func (m *modbus) tripTo(id uint8) time.Duration {
 
 // read returns one reply, or several to choose from. Each has one word for each address of the block.
 func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Path, d doubt) ([][]uint16, error) {
-	if m.units[id] == nil {
+	if m.tenure.beginsAnew(id) || m.units[id] == nil {
 		m.units[id] = &served{unit: newUnit(id, m.gateway.RTU), rests: line.NewParts[block](m.network.Options.Wait)}
 		if !m.followed { // Otherwise it is to count as changed.
 			m.units[id].account = m.load(id)

@@ -54,6 +54,7 @@ func (m *modbus) Prepare(request *source.Request) line.Asker {
 		modbus: m, registers: line.SourcesOf[source.Register](request), onDemand: request.Kind == wire.Live, period: request.Period, rates: request.MaxRates,
 		refusals: map[source.Span]line.Refusal{}, failing: map[source.Span]bool{}, candidates: map[source.Span]candidate{},
 	}
+	m.tenure.add(q.registers[0].Unit, 1)
 	q.moves = make([]moves, len(q.registers))
 	q.counts = !q.registers[0].Heartbeat.Toggles
 	q.seen.mustCount, q.sure.mustCount = q.counts, q.counts
@@ -65,6 +66,11 @@ func (m *modbus) Prepare(request *source.Request) line.Asker {
 		}
 	}
 	return q.ask
+}
+
+// Release is told of each reader that closes.
+func (m *modbus) Release(request *source.Request) {
+	m.tenure.add(request.Sources[0].(source.Register).Unit, -1)
 }
 
 func (q *modbusRequest) ask(ctx context.Context, readings []line.Reading) error {

@@ -10,6 +10,8 @@ import (
 type served struct {
 	*unit
 	pace pace
+	// resumed says that a read of it has begun since it was taken up.
+	resumed bool
 	// heardAt is when its latest reply came, and lastTook is how long its latest data took.
 	heardAt  time.Time
 	lastTook time.Duration

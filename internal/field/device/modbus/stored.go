@@ -29,7 +29,8 @@ func (m *modbus) load(id uint8) account {
 	return a
 }
 
-// resume begins a read. A record that an earlier process left may lack its last request, if the machine crashed.
+// resume begins a read. No record can be trusted with the last request before this process took the unit up:
+// its machine may have crashed, or the unit may have been another machine's meanwhile.
 func (m *modbus) resume(u *served) {
 	stored := m.load(u.id)
 	// A serial server may have given this connection copies of replies that another process has counted.
@@ -37,9 +38,10 @@ func (m *modbus) resume(u *served) {
 	if u.account = stored; u.heardAt.IsZero() {
 		u.pace.gap = min(stored.Gap, longestGap)
 	}
-	if m.record.IsInherited(recordName(u.id)) && u.endsDebts(0) {
+	if !u.resumed && u.endsDebts(0) {
 		u.Owed.Owe(shape{})
 	}
+	u.resumed = true
 }
 
 func (m *modbus) save(u *unit) error {

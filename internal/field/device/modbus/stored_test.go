@@ -79,3 +79,22 @@ func TestDebtsOutlastTheirReadersWithNoDeviceFolder(t *testing.T) {
 		devicetest.Expect(t, devicetest.Eventually(t, g.open(t, "20?unit=1")), 20.0)
 	})
 }
+
+// A process gives a unit up and takes it up again, while the last reply to the machine that had it meanwhile is on its way.
+func TestUnitThatIsTakenUpAgainMayOweAnotherMachineAReply(t *testing.T) {
+	for _, lineStaysOpen := range []bool{false, true} {
+		withSerialServer(t, func(t *testing.T, g *gateway) {
+			g.toAll, g.network.Options.Dir = true, t.TempDir()
+			g.serve = func(q query) []byte { time.Sleep(60 * time.Millisecond); return q.give(0) }
+			if lineStaysOpen {
+				devicetest.Expect(t, g.openStated(t, "sole_master", "7?unit=2&framing=rtu").Read(), 7.0)
+			}
+			for range 3 {
+				s := g.openStated(t, "sole_master", "100?unit=1&framing=rtu", "200?unit=1&framing=rtu", "300?unit=1&framing=rtu")
+				devicetest.Expect(t, s.Read(), 100.0, 200.0, 300.0)
+				s.Close()
+				g.serial <- query{frame: frame{unit: 1, pdu: []byte{3}}, first: 400, count: 1}
+			}
+		})
+	}
+}
