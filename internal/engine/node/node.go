@@ -25,6 +25,8 @@ const (
 	stallAfter, stallUntil = 2 * replica.BeatEvery, 4 * replica.SuspectAfter
 	// A longer gap between ticks than longestTick was a pause of this server, which is not held against the others.
 	longestTick = 100 * time.Millisecond
+	// A planner lets no query wait as long as workOffFor for its turn. What waits after that is its usual load, and not a stall's.
+	workOffFor = 500 * time.Millisecond
 	// fieldWait is long enough for a field process to connect.
 	fieldWait    = time.Second
 	cleanupEvery = 100 * time.Millisecond
@@ -125,10 +127,10 @@ type Node struct {
 	following
 	era uint64
 	// visits is what the policy may still spend, and visited what it has in this tick.
-	// behind says that the last tick left frames or queries waiting.
-	visits, visited int
-	behind          bool
-	work            Work
+	// behind says that the last tick left frames or queries waiting, and framesWait that it left frames.
+	visits, visited    int
+	behind, framesWait bool
+	work               Work
 	// load is as in a deal.Message.
 	load uint8
 
@@ -362,6 +364,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		touchedAt = -clock.Never
 	}
 	n.passStill()
+	n.framesWait = behind
 	n.planner.SetFramesWaiting(behind)
 	n.store.CheckCaches()
 	n.repriceBeside(func() { behind = n.planner.Tick(now, instant, touchedAt) || behind })

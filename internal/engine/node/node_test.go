@@ -209,7 +209,11 @@ func TestServerThatWasAwayInvitesNoQueriesWhileItIsBehind(t *testing.T) {
 	g := newRig(t, 1)
 	s := g.servers[0]
 	g.mustAnswer(1)
-	s.awayAt = g.now.Add(-time.Minute)
+	s.awayAt, s.framesWait = g.now.Add(-time.Minute), true
+	if s.settle(false); s.Answering(g.now) {
+		t.Error("it invites queries while frames wait")
+	}
+	s.awayAt, s.framesWait = s.replica.Confirmed().Add(-rigTick), false
 	for _, behind := range []bool{true, false} {
 		s.behind = behind
 		if s.settle(false); s.Answering(g.now) == behind {

@@ -59,6 +59,7 @@ func (n *Node) fieldIsAhead() bool {
 }
 
 // settle finds when a server that was away has worked off its backlog: a later barrier has passed, and a tick has left nothing waiting.
+// A planner that is busy may never have such a tick, so the queries that it leaves count only for workOffFor.
 func (n *Node) settle(paused bool) {
 	switch confirmed := n.replica.Confirmed(); {
 	case paused || !n.Ready(n.now):
@@ -66,7 +67,8 @@ func (n *Node) settle(paused bool) {
 	case n.awayAt == clock.Never:
 	case confirmed <= n.awayAt:
 		n.replica.Confirm()
-	case !n.behind && !n.vague(n.now):
+	case n.framesWait || n.vague(n.now):
+	case !n.behind || n.now.Sub(n.awayAt) > workOffFor:
 		n.awayAt = clock.Never
 	}
 }
