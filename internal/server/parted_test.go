@@ -39,8 +39,8 @@ func relay(ctx context.Context, to string) string {
 }
 
 // relayedSite returns a function that cuts the link between two servers.
-func relayedSite(t *testing.T) (*site, func(a, b int)) {
-	s, cuts := newSite(t, 3, true), map[[2]int]func(){}
+func relayedSite(t *testing.T, adjust ...func(*Config)) (*site, func(a, b int)) {
+	s, cuts := newSite(t, 3, true, adjust...), map[[2]int]func(){}
 	s.stopAll()
 	for n, c := range s.configs {
 		c.Peers = maps.Clone(c.Peers)

@@ -104,7 +104,7 @@ func TestRevokingAPersonEndsEverySignIn(t *testing.T) {
 	s.want(made, rpc.Call{Operation: SignOut, Caller: "ana", Token: leaving})
 	s.want("is signed in", rpc.Call{Operation: AddToken, Body: []byte(`{"name": "ana"}`)})
 	s.want(made, rpc.Call{Operation: RevokeToken, Name: "ana", Caller: "chief"})
-	if state := s.Registry.State(); len(state.SignIns) != 0 || len(state.Revoked) != 2 {
+	if state := s.Registry.State(); len(state.SignIns) != 0 || len(state.Revoked) != 3 {
 		t.Errorf("%d sign-ins are left, and %d are revoked", len(state.SignIns), len(state.Revoked))
 	}
 	var roles []string

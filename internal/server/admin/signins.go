@@ -29,26 +29,39 @@ func (a *Admin) signIn(ctx context.Context, call *rpc.Call) (any, error) {
 	}
 	secret, hash := registry.NewSecret()
 	now, reached := a.Peers.siteClocks(ctx)
-	var holder registry.Token
+	var step *registry.SignInChange
 	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
 		if err := a.checkKeepsRoles(state); err != nil {
 			return nil, err
 		}
-		step, err := state.SigningIn(person.Name, person.Subject, person.Groups, hash, now(), reached())
+		change, err := state.SigningIn(person.Name, person.Subject, person.Groups, hash, now(), reached())
 		if err != nil {
 			return nil, rpc.Fail(http.StatusForbidden, NoRole, "%v", err)
 		}
-		holder = step.Add.Shown()
-		return &registry.Change{SignIn: step}, nil
+		step = change.SignIn
+		return change, nil
 	})
-	return SignedIn{IssuedToken{changed, secret}, holder}, err
+	if err == nil && step.End != nil {
+		err = outlastTokens(ctx, changed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return SignedIn{IssuedToken{changed, secret}, step.Add.Shown()}, nil
 }
 
+// signOut succeeds only once no server honours the token.
 func (a *Admin) signOut(ctx context.Context, call *rpc.Call) (any, error) {
-	return a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		if token := state.Token(call.Token); token == nil || token.Person == nil {
+	_, reached := a.Peers.siteClocks(ctx)
+	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+		token := state.Token(call.Token)
+		if token == nil || token.Person == nil {
 			return nil, rpc.Mistake("bad_token", "%s did not sign in, so only an administrator can end its token", call.Caller)
 		}
-		return &registry.Change{SignIn: &registry.SignInChange{End: []registry.Hash{call.Token}}}, nil
+		return registry.SigningOut(reached(), *token), nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return changed, outlastTokens(ctx, changed)
 }

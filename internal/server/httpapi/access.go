@@ -96,7 +96,7 @@ func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
 // recognize returns neither a token nor an error for a secret that this server does not know.
 func (h *Handler) recognize(secret string) (*registry.Token, error) {
 	if who, ok := h.Registry.State().Authenticate(secret); ok {
-		if h.IsRevoked != nil && h.IsRevoked(who.Fingerprint()) {
+		if h.IsRevoked != nil && who.IsAmong(h.IsRevoked) {
 			return nil, admin.ErrBadToken
 		}
 		if who.Expired(time.Now()) {

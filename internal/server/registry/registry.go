@@ -66,7 +66,7 @@ type State struct {
 	EverMapped bool
 	// NoneRevoked says that this cluster has never revoked a token. It is false if that is not known.
 	NoneRevoked bool
-	// Revoked holds the fingerprints of revoked certificates and tokens, sorted. It only grows.
+	// Revoked holds the fingerprints of revoked certificates and tokens, sorted. Only those of sign-outs ever leave it.
 	Revoked []string
 	// Questions is sorted by name.
 	Questions []api.Standing
@@ -375,9 +375,7 @@ func (s *State) settingsAfter(c *Change) State {
 	if c.Removal != nil {
 		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
 	}
-	if len(c.Revoked) > 0 {
-		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
-	}
+	next.Revoked = s.revokedAfter(c)
 	if next.Processes = s.Processes.with(c.Assign); c.SetHold {
 		next.Hold = c.Hold
 	}

@@ -16,7 +16,26 @@ func (s *State) Revokes(fingerprint string) bool {
 }
 
 // RevokesToken is Revokes for a client's token.
-func (s *State) RevokesToken(t Token) bool { return s.Revokes(t.Fingerprint()) }
+func (s *State) RevokesToken(t Token) bool { return t.IsAmong(s.Revokes) }
+
+// IsAmong reports whether some set of revocations ends the token.
+func (t Token) IsAmong(revokes func(fingerprint string) bool) bool {
+	return revokes(t.Fingerprint()) || t.Person != nil && revokes(t.signedOut())
+}
+
+// signedOut is the fingerprint of a sign-in that has ended in the usual way. Those are too many to keep for ever.
+func (t Token) signedOut() string { return creds.Lapsing(t.Fingerprint(), t.ExpiresAtMs) }
+
+// revokedAfter drops the fingerprints that have lapsed whenever it adds another that will.
+func (s *State) revokedAfter(c *Change) []string {
+	if len(c.Revoked) == 0 {
+		return s.Revoked
+	}
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
+	return slices.DeleteFunc(all, func(fingerprint string) bool {
+		return c.SignIn != nil && creds.HasLapsed(fingerprint, c.SignIn.ExpiredByMs)
+	})
+}
 
 // A revocation's tag is random, and is kept as one mark for each digit, so that it can be found by trying them all.
 const tagDigits, tagBase = 4, 32

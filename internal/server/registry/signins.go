@@ -12,7 +12,7 @@ import (
 )
 
 // The tokens of people who have signed in are kept apart from the others. One person may have several, and they come and go
-// every shift. So a change carries only the one that it adds, and one that expires or is given up leaves no trace.
+// every shift. So a change carries only the one that it adds, and one that is given up leaves no trace once it would have expired.
 
 const (
 	// SignInLasts is a shift.
@@ -57,7 +57,7 @@ func (s *State) AllTokens() []Token { return slices.Concat(s.Tokens, s.SignIns) 
 
 // SigningIn returns the change that gives a person a token, or why they may have none.
 // Its term starts at now. Others count as expired only by reached, which no one wrong clock can have moved.
-func (s *State) SigningIn(name, subject string, groups []string, hash Hash, now, reached time.Time) (*SignInChange, error) {
+func (s *State) SigningIn(name, subject string, groups []string, hash Hash, now, reached time.Time) (*Change, error) {
 	if first, _ := utf8.DecodeRuneInString(name); !isPlainText(name, maxPersonBytes) || !unicode.IsLetter(first) && !unicode.IsDigit(first) {
 		return nil, fmt.Errorf("the name %.130q must be up to %d bytes of printable text, starting with a letter or digit: choose another claim with --oidc-name-claim", name, maxPersonBytes)
 	}
@@ -72,7 +72,7 @@ func (s *State) SigningIn(name, subject string, groups []string, hash Hash, now,
 	if slices.ContainsFunc(s.Tokens, func(t Token) bool { return t.Name == name && !t.Expired(reached) }) {
 		return nil, fmt.Errorf("a token is already named %s: an administrator must first run `bracket token revoke` on it", name)
 	}
-	var own []Hash
+	var own []Token
 	live := 0
 	for _, t := range s.SignIns {
 		if t.Expired(reached) {
@@ -81,7 +81,7 @@ func (s *State) SigningIn(name, subject string, groups []string, hash Hash, now,
 		if live++; t.Name != name {
 			continue
 		}
-		if own = append(own, t.Hash); t.Person.Subject != subject {
+		if own = append(own, t); t.Person.Subject != subject {
 			return nil, fmt.Errorf("another account is signed in as %s: choose a claim that is unique with --oidc-name-claim", name)
 		}
 	}
@@ -89,10 +89,21 @@ func (s *State) SigningIn(name, subject string, groups []string, hash Hash, now,
 	if live-len(ending) >= maxSignIns {
 		return nil, errors.New("the site has as many sign-ins as it can hold, so wait until one ends")
 	}
-	return &SignInChange{End: ending, ExpiredByMs: reached.UnixMilli(), Add: &Token{
+	c := SigningOut(reached, ending...)
+	c.SignIn.Add = &Token{
 		Name: name, Role: g.role, Priority: Normal, ExpiresAtMs: now.Add(SignInLasts).UnixMilli(), Hash: hash,
 		Scope: strings.Join(g.scopes, " or "), Person: &Person{Subject: subject, Groups: g.groups, Scopes: g.scopes},
-	}}, nil
+	}
+	return c, nil
+}
+
+// SigningOut returns the change that ends some sign-ins. It revokes them too, since only that reaches a server which the log does not.
+func SigningOut(reached time.Time, ending ...Token) *Change {
+	c := &Change{SignIn: &SignInChange{ExpiredByMs: reached.UnixMilli()}}
+	for _, t := range ending {
+		c.SignIn.End, c.Revoked = append(c.SignIn.End, t.Hash), append(c.Revoked, t.signedOut())
+	}
+	return c
 }
 
 // SignInsOf returns those of one person, even if they have expired.

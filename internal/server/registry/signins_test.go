@@ -36,11 +36,11 @@ func (d desk) make(c *Change) {
 
 func (d desk) signIn(name string, now time.Time, groups ...string) (*Token, error) {
 	secret, hash := NewSecret()
-	step, err := d.State().SigningIn(name, "id of "+name, groups, hash, now, now)
+	change, err := d.State().SigningIn(name, "id of "+name, groups, hash, now, now)
 	if err != nil {
 		return nil, err
 	}
-	d.make(&Change{SignIn: step})
+	d.make(change)
 	token, _ := d.State().Authenticate(secret)
 	return token, nil
 }
@@ -73,21 +73,22 @@ func TestYearsOfShiftsLeaveNothingBehind(t *testing.T) {
 	d, empty := newDesk(t), len(newDesk(t).Snapshot())
 	for shift := range 300 {
 		for person := range 6 {
-			token := testtool.MustGet(d.signIn(fmt.Sprint("p", (6*shift+person)%100), shiftStart.Add(time.Duration(shift)*8*time.Hour), "north"))
+			now := shiftStart.Add(time.Duration(shift) * 8 * time.Hour)
+			token := testtool.MustGet(d.signIn(fmt.Sprint("p", (6*shift+person)%100), now, "north"))
 			if person%2 == 0 {
-				d.make(&Change{SignIn: &SignInChange{End: []Hash{token.Hash}}})
+				d.make(SigningOut(now, *token))
 			}
 		}
 	}
-	if s := d.State(); len(s.SignIns) != 6 || len(s.Revoked) != 0 || len(s.Tokens) != 2 || len(d.Snapshot()) > empty+3000 {
+	if s := d.State(); len(s.SignIns) != 6 || len(s.Revoked) != 6 || len(s.Tokens) != 2 || len(d.Snapshot()) > empty+3000 {
 		t.Errorf("%d sign-ins, %d revocations and %d bytes are left", len(s.SignIns), len(s.Revoked), len(d.Snapshot()))
 	}
 	now := shiftStart.AddDate(1, 0, 0)
-	first := testtool.MustGet(d.signIn("eager", now, "staff")).Hash
+	first := testtool.MustGet(d.signIn("eager", now, "staff"))
 	for range maxSignInsEach {
 		testtool.MustGet(d.signIn("eager", now, "staff"))
 	}
-	if s := d.State(); len(s.SignIns) != maxSignInsEach || s.Holds(first) {
+	if s := d.State(); len(s.SignIns) != maxSignInsEach || s.Holds(first.Hash) || !s.RevokesToken(*first) {
 		t.Errorf("one person has %d sign-ins", len(s.SignIns))
 	}
 }

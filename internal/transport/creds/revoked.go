@@ -7,6 +7,9 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 )
 
 // A fingerprint names a revoked credential: a certificate's serial number, or an administrator's token's hash.
@@ -23,6 +26,24 @@ func TokenFingerprint(token string) string {
 // IsOfToken tells a token's fingerprint from a certificate's, which is shorter.
 func IsOfToken(fingerprint string) bool { return len(fingerprint) == 2*sha256.Size }
 
+const lapsingPrefix = "until-"
+
+// Lapsing gives a fingerprint that need be kept only until its token would have expired.
+func Lapsing(fingerprint string, expiresAtMs int64) string {
+	return lapsingPrefix + strconv.FormatInt(expiresAtMs, 10) + "-" + fingerprint
+}
+
+// HasLapsed reports whether a fingerprint is from Lapsing, and its time had come by then.
+func HasLapsed(fingerprint string, nowMs int64) bool {
+	rest, lapses := strings.CutPrefix(fingerprint, lapsingPrefix)
+	if !lapses {
+		return false
+	}
+	until, _, _ := strings.Cut(rest, "-")
+	ms, err := strconv.ParseInt(until, 10, 64)
+	return err == nil && ms <= nowMs
+}
+
 // revocations is a set of fingerprints. It is never changed in place.
 type revocations map[string]bool
 
@@ -32,6 +53,8 @@ func (r revocations) with(fingerprints ...string) revocations {
 	for _, fingerprint := range fingerprints {
 		all[fingerprint] = true
 	}
+	now := time.Now().UnixMilli()
+	maps.DeleteFunc(all, func(fingerprint string, _ bool) bool { return HasLapsed(fingerprint, now) })
 	return all
 }
 
@@ -52,4 +75,7 @@ func (i *Identity) Revoke(fingerprints []string) {
 func (i *Identity) Revokes(fingerprint string) bool { return i.current.Load().revoked[fingerprint] }
 
 // Revocations returns the fingerprints of all that this party knows to be revoked.
-func (i *Identity) Revocations() []string { return slices.Sorted(maps.Keys(i.current.Load().revoked)) }
+func (i *Identity) Revocations() []string {
+	now := time.Now().UnixMilli()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(i.current.Load().revoked)), func(fingerprint string) bool { return HasLapsed(fingerprint, now) })
+}
