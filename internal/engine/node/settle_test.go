@@ -20,18 +20,24 @@ func TestBusyServerInvitesQueriesAgainSoonAfterAStallOrARestart(t *testing.T) {
 	} {
 		g := newRig(t, 1)
 		g.mustAnswer(1)
-		fault(g)
-		s, ticket := g.servers[0], uint64(0)
 		var stopwatch clock.Time // Each round uses up a slice, so that some lane is always left for the next tick.
-		s.planner.Stopwatch = func() clock.Time { stopwatch = stopwatch.Add(10 * time.Millisecond); return stopwatch }
-		for range time.Second / rigTick {
-			for range 2 {
-				ticket++
-				request := api.Request{Query: fmt.Sprintf("count(load > %d)", ticket%30), Accuracy: api.Within(perStation), DeadlineMs: 3000}
-				s.Ask(g.now, ticket, Ask{Request: request, Left: 3 * time.Second})
+		var ticket uint64
+		load := func() {
+			s := g.servers[0]
+			s.planner.Stopwatch = func() clock.Time { stopwatch = stopwatch.Add(10 * time.Millisecond); return stopwatch }
+			for range time.Second / rigTick {
+				for range 2 {
+					ticket++
+					request := api.Request{Query: fmt.Sprintf("count(load > %d)", ticket%30), Accuracy: api.Within(perStation), DeadlineMs: 3000}
+					s.Ask(g.now, ticket, Ask{Request: request, Left: 3 * time.Second})
+				}
+				g.pass(rigTick)
 			}
-			g.pass(rigTick)
 		}
+		load()
+		fault(g)
+		load()
+		s := g.servers[0]
 		if !s.behind || !s.Answering(g.now) {
 			t.Errorf("a second after a %s it is behind: %v, and invites queries: %v", name, s.behind, s.Answering(g.now))
 		}
