@@ -216,7 +216,11 @@ func (c *Catalog) questionOf(sel *selection, sums []*selection, st *statement, u
 	q.InventoryVersion, q.site, q.inventory = c.Version, c.site, c.inventory
 	if q.describeNumbers(st); c.slices != nil {
 		err = c.joinParts(q, sel, sums, st, unit, m)
-	} else {
+	}
+	if err == nil {
+		err = c.findGroupLimits(q, st, m)
+	}
+	if err == nil && c.slices == nil {
 		err = c.applyNumbers(q, st, sums, m)
 	}
 	if err != nil {
@@ -225,9 +229,7 @@ func (c *Catalog) questionOf(sel *selection, sums []*selection, st *statement, u
 	if q.Aggregate.Ranks() {
 		q.findRankLimits(sel)
 	}
-	if err := c.limitGroups(q, st, m); err != nil {
-		return nil, err
-	}
+	q.limitGroups(st)
 	if q.Size = (Size{SelectionBytes: sel.bytes(), OwnBytes: q.bytes()}); c.isWhole() {
 		steps := m.spent
 		for _, sum := range sums {

@@ -33,14 +33,11 @@ func HasNamedLimit(text string) bool {
 func (st *statement) hasNamedLimit() bool { return st.decision != nil && st.decision.number != "" }
 
 // limitGroups gives each set the decision with its own limit. It comes last, since it copies the question.
-func (c *Catalog) limitGroups(q *Question, st *statement, m *meter) error {
-	if !st.hasNamedLimit() {
-		return nil
+func (q *Question) limitGroups(st *statement) {
+	if q.groupLimits == nil {
+		return
 	}
-	q.groupLimits, q.bySet = make([]groupLimit, len(q.Sets)), make([]*Question, len(q.Sets))
-	if err := c.findGroupLimits(q, st, m); err != nil {
-		return err
-	}
+	q.bySet = make([]*Question, len(q.Sets))
 	byValue := map[float64]*Question{}
 	for set, limit := range q.groupLimits {
 		if byValue[limit.value] == nil {
@@ -50,12 +47,42 @@ func (c *Catalog) limitGroups(q *Question, st *statement, m *meter) error {
 		q.bySet[set] = byValue[limit.value]
 	}
 	q.Decision = q.bySet[0].Decision
-	return nil
+}
+
+// decisionBySensor gives each sensor the decision of its set.
+func (c *Catalog) decisionBySensor(q *Question, d *written, m *meter) (*perSensor[*Comparison], error) {
+	codes := c.inventory.Quantities().Codes() // All the members have one.
+	if slices.ContainsFunc(q.groupLimits, func(l groupLimit) bool { return l.value != q.groupLimits[0].value }) {
+		codes = c.inventory.Column(inventory.FieldID).Codes()
+	}
+	all, byValue := newPerSensor[*Comparison](codes, q.Sets), map[float64]*Comparison{}
+	for i, set := range q.Sets {
+		limit := 1.0
+		if q.groupLimits != nil {
+			limit = q.groupLimits[i].value
+		}
+		decision := byValue[limit]
+		if decision == nil {
+			decision = new(d.scaled(limit, 1, 1))
+			byValue[limit] = decision
+		}
+		for _, sensor := range set.Members {
+			*all.of(sensor) = decision
+		}
+		if err := m.spend(lookUpSteps + len(set.Members)); err != nil {
+			return nil, err
+		}
+	}
+	return &all, nil
 }
 
 // findGroupLimits takes a group's own number first, and otherwise the one that all its sensors have.
 func (c *Catalog) findGroupLimits(q *Question, st *statement, m *meter) error {
+	if !st.hasNamedLimit() {
+		return nil
+	}
 	name := st.decision.number
+	q.groupLimits = make([]groupLimit, len(q.Sets))
 	for _, part := range q.Parts {
 		for own, set := range part.Groups {
 			if err := q.agree(int(set), name, part.Question.groupLimits[own]); err != nil {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -102,6 +103,38 @@ func BenchmarkGroupLimits(b *testing.B) {
 					testtool.Must(b, err)
 				}
 			})
+		}
+	}
+}
+
+// Each reading over its rating is exactly its feeder's limit, although the quotient of the floats is not.
+func TestScaledTermOnItsGroupsLimitGetsTheExactVerdict(t *testing.T) {
+	readings := []float64{2.1, 0.3}
+	for _, ownLimit := range []string{"", "0.9"} {
+		whole := withNumbers(siteWith(map[string][]string{"feeder": {"1", "2"}, "number:rating": {"3", "3"}, "number:limit": {ownLimit, "0.5"}}),
+			"feeder 1 limit 0.7", "feeder 2 limit 0.1")
+		for _, site := range []*inventory.Site{whole, whole.Split(1)} {
+			for _, aggregate := range []string{"max(", "min(", "quantile(0.5, "} {
+				for operator, want := range map[string]bool{">": false, ">=": true, "<": false, "<=": true} {
+					text := aggregate + "load / rating) by (feeder) " + operator + " limit"
+					q, err := NewSiteCatalog(site, 1, nil).Resolve(text, false)
+					if err != nil {
+						t.Fatalf("%s: %v", text, err)
+					}
+					parts := q.Parts
+					if parts == nil {
+						parts = []Part{{Question: q, Groups: []int32{0, 1}}}
+					}
+					for _, part := range parts {
+						for own, set := range part.Groups {
+							term := part.Question.TermOf(part.Question.Sets[own].Members[0], interval.Point(readings[set]))
+							if q.In(int(set)).Decision.Holds(term.Lo) != want || term.Lo != term.Hi {
+								t.Errorf("%s, split: %v: feeder %d has the term %v", text, site.IsSplit(), set+1, term)
+							}
+						}
+					}
+				}
+			}
 		}
 	}
 }

@@ -116,6 +116,16 @@ type perSensor[T any] struct {
 	entries []T
 }
 
+func newPerSensor[T any](codes []int32, sets []*Set) perSensor[T] {
+	first, last := int32(math.MaxInt32), int32(0)
+	for _, set := range sets {
+		for _, sensor := range set.Members {
+			first, last = min(first, codes[sensor]), max(last, codes[sensor])
+		}
+	}
+	return perSensor[T]{codes, first, make([]T, last+1-first)}
+}
+
 func (t *perSensor[T]) of(sensor int32) *T { return &t.entries[t.codes[sensor]-t.first] }
 
 func (t *perSensor[T]) bytes() int { return len(t.entries) * int(unsafe.Sizeof(*new(T))) }
@@ -131,17 +141,11 @@ func (c *Catalog) codesOf(numbers ...*number) []int32 {
 
 // tabulate works an entry out once for each key, and tells the meter the steps that this took. Sensors that share a code must share a key.
 func tabulate[K comparable, T any](codes []int32, sets []*Set, m *meter, keyOf func(sensor int32) K, entryOf func(sensor int32) (_ T, steps int)) (t perSensor[T], _ error) {
-	first, last := int32(math.MaxInt32), int32(0)
-	for _, set := range sets {
-		for _, sensor := range set.Members {
-			first, last = min(first, codes[sensor]), max(last, codes[sensor])
-		}
-	}
-	t = perSensor[T]{codes, first, make([]T, last+1-first)}
+	t = newPerSensor[T](codes, sets)
 	made, known := make([]bool, len(t.entries)), map[K]T{}
 	for _, set := range sets {
 		for _, sensor := range set.Members {
-			at := codes[sensor] - first
+			at := codes[sensor] - t.first
 			if made[at] {
 				continue
 			}

@@ -59,7 +59,7 @@ type ownWeights struct {
 	constants []float64
 	in        *Weights
 	// decision is nil unless a term may itself become the result, and be compared with a limit.
-	decision *perSensor[Comparison]
+	decision *perSensor[*Comparison]
 }
 
 func (c *Catalog) ownWeights(q *Question, st *statement, sums []*selection, m *meter) (_ *Weights, err error) {
@@ -86,22 +86,9 @@ func (c *Catalog) ownWeights(q *Question, st *statement, sums []*selection, m *m
 		n = w.factors[0].over
 	}
 	if w.by = (perSensor[float64]{codes: n.codes, entries: n.values}); st.decision != nil && q.Aggregate.picks() {
-		w.decision, err = c.decisionBySensor(st.decision, q.Sets, m)
+		w.decision, err = c.decisionBySensor(q, st.decision, m)
 	}
 	return &Weights{own: w}, err
-}
-
-func (c *Catalog) decisionBySensor(d *written, sets []*Set, m *meter) (*perSensor[Comparison], error) {
-	limit, err := c.number(d.number, sets, false, m)
-	if err != nil {
-		return nil, err
-	}
-	codes := c.inventory.Quantities().Codes() // All the members have one.
-	if limit != nil {
-		codes = limit.codes
-	}
-	all, err := tabulate(codes, sets, m, limit.of, func(sensor int32) (Comparison, int) { return d.scaled(limit.of(sensor), 1, 1), lightVisits })
-	return &all, err
 }
 
 func (w *ownWeights) has(operand int, sensor int32) bool {
@@ -150,7 +137,7 @@ func (w *ownWeights) apply(sensor int32, v interval.Interval) (term interval.Int
 	if *w.by.of(sensor) < 0 {
 		v.Lo, v.Hi = v.Hi, v.Lo
 	}
-	d := w.decision.of(sensor)
+	d := *w.decision.of(sensor)
 	near := 2 * scalingError * max(math.Abs(d.Limit), leastPrecise)
 	if math.Abs(term.Lo-d.Limit) <= near {
 		term.Lo = w.besideLimit(sensor, v.Lo, term.Lo, d)
