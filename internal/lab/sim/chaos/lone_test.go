@@ -271,6 +271,28 @@ func TestStationsOnALoneServersMachineNeedNoWordFromOthers(t *testing.T) {
 	}
 }
 
+// The far process's word that the clock stood still comes after the query. The checks at the end of the scene find an old still.
+func TestStillOfALoneServerAwaitsTheCheckOfItsClock(t *testing.T) {
+	for stop := 30.0; stop < 34.5; stop += 0.75 {
+		meters := []meter{{id: "a", station: "a-near", reads: counting}, {id: "c", station: "a-near", reads: counting}, {id: "b", station: "b-far", reads: counting}}
+		s := sceneWith(t, *firstSeed, 1, 2, meters, func(site *Site) { site.Raised = true })
+		s.shareMachine(100 * time.Millisecond)
+		aged := func(id string) api.Request {
+			return api.Request{Query: `sum(load{id="` + id + `"})`, Accuracy: api.Within(0), DeadlineMs: 2000, MaxAgeMs: 5000}
+		}
+		for s.Now().Seconds() < stop {
+			s.request(aged("c"))
+			s.wait(0.2)
+		}
+		s.after(8300*time.Millisecond, s.sever([]route{{-2, 1}}))
+		s.strike(8, workload.Fault{Kind: Suspend, Server: 1})
+		s.wait(8.01)
+		if reply := s.request(aged("a")); reply.Status != api.Answer {
+			t.Errorf("after a stop at %v s: %+v", stop, reply)
+		}
+	}
+}
+
 // The round moves past the near station's boundary, and the machine stands still between its check and that.
 // The far load rises during the stop, and the near one after it. So the sum is 0, 50 and then 60, but never 10.
 func TestRoundThatMovesJoinsNoSamplesFromBothSidesOfALoneServersStop(t *testing.T) {
