@@ -11,6 +11,7 @@ import (
 // An ack is a report that a station had acknowledged. Times are milliseconds from time zero.
 type ack struct {
 	reportID
+	sample             int64
 	sent, acknowledged float64
 }
 
@@ -46,8 +47,8 @@ func (a *audit) readAcks(r io.Reader, order *grid) error {
 		}
 		s := a.grid.byID[order.sensors[index].id]
 		a.acks[s] = append(a.acks[s], ack{
-			reportID: reportID{le.Uint64(entry[4:]), le.Uint32(entry[12:])},
-			sent:     float64(int64(le.Uint64(entry[24:]))) / 1e6, acknowledged: float64(int64(le.Uint64(entry[32:]))) / 1e6,
+			reportID: reportID{le.Uint64(entry[4:]), le.Uint32(entry[12:])}, sample: int64(le.Uint64(entry[16:])),
+			sent: float64(int64(le.Uint64(entry[24:]))) / 1e6, acknowledged: float64(int64(le.Uint64(entry[32:]))) / 1e6,
 		})
 	}
 	return nil
@@ -85,5 +86,21 @@ func (a *audit) checkAcknowledged(replies []*exchange) {
 	a.note("acknowledgements: %d, %s; %d of %d explained readings found among them", len(delays), percentiles(delays), matched, used)
 	if median := delays[len(delays)/2]; median > 100 {
 		a.convict(slowAcks, nil, "the median is %.0f ms", median)
+	}
+}
+
+// testLaterReports rules out the instants that are before an acknowledged report which a sensor's interval leaves out.
+func (a *audit) testLaterReports(w *window, s *sensor, said span) {
+	if s.onDemand || w.opens() >= w.Sent {
+		return
+	}
+	for _, k := range a.acks[s] {
+		taken := s.takenAt(k.sample)
+		if taken > w.from && k.acknowledged+a.clockError < w.Sent && !said.covers(s.truth(taken), 0) {
+			w.keep(func(i int) bool { return w.from+int64(i) >= taken-w.skew },
+				func() string {
+					return fmt.Sprintf("the explanation %v of %s, which reported %v at %d ms", said, s.id, s.truth(taken), taken)
+				})
+		}
 	}
 }

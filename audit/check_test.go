@@ -102,6 +102,8 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		{"true only before the window", wrong, 1102, 1110, sumOfLoad, `"low":40,"high":40`, "40", "30", ""},
 		{"true only before its age", wrong, 2200, 2210, aged, `"low":40,"high":40,"instant_age_ms":1500`, "40", "30", ""},
 		{"an instant that is older than it says", wrong, 2200, 2210, aged, `"low":40,"high":40,"instant_age_ms":700`, "700", "500", ""},
+		{"a report since its instant that is left out", wrong, 2200, 2210, `{"query":"sum(load)","accuracy":20,"deadline_ms":200,"max_age_ms":2000,"explain":true}`,
+			`"low":30,"high":40,"instant_age_ms":2000,"explain":[{"sensor":"a","low":10.0,"high":20.0,"incarnation":7,"seq":2},{"sensor":"b","low":20,"high":20}]`, "20.0", "10", ""},
 		{"sensors of different instants", wrong, 1000, 1700, sumOfLoad, `"low":30,"high":30`, "30", "25", ""},
 		{"groups of different instants", wrong, 1000, 1700, byGroups, strings.Replace(groups, `"low":20,"high":20}]`, `"low":15,"high":15}]`, 1), `"low":20,"high":20},`, `"low":10,"high":10},`, ""},
 		{"a false explanation", wrong, 3000, 3010, explained, `"low":34,"high":36,` + explains, `"low":14`, `"low":15.5`, ""},

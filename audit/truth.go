@@ -184,6 +184,7 @@ func (a *audit) testSensors(w *window) {
 	for _, x := range w.reply.Explain {
 		s, said := a.grid.byID[x.Sensor], span{x.Low, x.High}
 		w.keepSamples(s, fmt.Sprint("the explanation ", said), func(t int64) bool { return said.covers(a.required(s, t, w.silences), 0) })
+		a.testLaterReports(w, s, said)
 	}
 	if w.question.groups == nil {
 		a.testRanking(w, w.question, &w.reply.result)

@@ -1,35 +1,19 @@
-# An aged answer went back on a fresh one
+# An aged answer went back from yes to no
 
-## The problem
+**Found by** the check of the engine's arithmetic and evidence, with no fault.
 
-One caller asked about a counter that only rises. It got 1506 to 1507, and 65 ms later, with `max_age_ms`, exactly 1505. Each was true at its own instant, but the second went back on the first.
-An independent test on real processes found 5 such in 16,605 aged answers, with no fault.
+**How it showed.** A display asked `max(oil) > 95` with an age of 5 s, while a script watched one transformer with fresh queries. That one went from 60 to 120 and back, and a second became hot in between. The display was told yes, and then no for up to 3 s. An alarm on the same question ended and was raised again.
 
-A sensor that had only been vouched for since the instant was stretched to overlap its newest band. We took the newest for the strongest evidence. It is not, once a band slopes and is narrow only on its beat:
+**Cause.** An earlier instant's interval was joined with the sensor's newest report only. With reports of 60, 120 and 60, the 120 was lost, and an instant that it had ruled out answered again. The last round had closed this gap for bands, but only in the branch for sensors that had not reported since.
+The checkers compared each sensor's `seq`, which did rise. The simulation's rule that two replies must overlap excused any sensor that had reported since.
 
-| sample | evidence |
-| --- | --- |
-| the instant | 257 |
-| the next, on the beat, which a fresh query was shown | 258 to 260 |
-| the newest, off the beat | 257 to 265 |
+**Fix.** `View.withLater` first takes in every report since the instant, and reaches every band, whatever branch follows. A live sensor takes in every read since. The short cut for counts uses the same function.
 
-A pattern, which swaps between two values, does the same.
+The checkers now demand it:
 
-## The fix
+- The simulation lost its excuse. Every term, of any kind of sensor, must overlap all that was shown before for a later sample. The old code then failed in about a third of the seeds with an age.
+- `bench`'s judge and the audit rule out every instant before an acknowledged report that an explanation leaves out.
 
-The interval now overlaps the sensor's evidence of every sample since. The store has all of those, since it keeps more samples than the longest age.
+**Cost.** On twelve replayed sites with an age of 5 s, field cost was 1.00 times what it had been, and 1.03 on the worst. As many queries were answered. Fresh queries do not pass through this code.
 
-| the rest of the kind | |
-| --- | --- |
-| A sensor that has reported since | Its interval holds the newest, and so a true value that is newer than any shown. |
-| An instant that rests on a rate | That holds the true value of each sample in between. |
-| The short cut of counts | It had the same gap, and now looks at the cells in between. |
-| Parts that a lane keeps | Any vouch ends them. |
-| Partitions | They read through the same view. |
-
-## Why nothing saw it
-
-The simulation's judge compared a term with the store's newest band, as the code did. So it shared the mistake.
-It now remembers what each reply showed of each sensor, from any server, and holds later terms to that. The usual aged search then failed on the old code in one seed of 90, and 270 new seeds passed on the new.
-
-Two scenes of rising counters were written to show it, and neither did. So the fixed tests are of the store, and a planted bug shows that the search still finds it.
+**Tests.** `TestEarlierSampleHoldsEachReportSince`, `TestPromisesHoldForAgedQueries`, and `TestEarlierInstantMustHoldEveryReportSince` for the judge.

@@ -11,7 +11,7 @@ import (
 // A query with an age may be answered about an instant from before it was sent. What has been heard since must not be
 // contradicted, so it widens the instant's evidence and never replaces it:
 //
-//   - A sensor that has reported since also has its newest interval. One that has only been vouched for reaches each band since.
+//   - A sensor's interval holds each report since, and reaches each band since. If it has reported, it holds its newest interval too.
 //   - A sensor that is in trouble, or whose station is silent, also has the interval that a fresh query would give it.
 //   - A declared rate stands in for a sample only while it would for the present one.
 //
@@ -49,7 +49,7 @@ func (v *View) atForUse(sensor int32) (interval.Interval, Basis, uint32) {
 				have = have.Hull(fresh)
 			}
 		}
-		have, seq = v.withNewest(sensor, have, seq)
+		have, seq = v.withLater(sensor, have, seq)
 	}
 	return have, basis, seq
 }
@@ -59,28 +59,52 @@ func (v *View) silentAt() clock.Time {
 	return at
 }
 
-func (v *View) withNewest(sensor int32, have interval.Interval, seq uint32) (interval.Interval, uint32) {
+// withLater stretches a sensor's interval to all that has been heard of it since the view's instant.
+func (v *View) withLater(sensor int32, have interval.Interval, seq uint32) (interval.Interval, uint32) {
 	state, last := &v.store.sensors[sensor], v.Of(sensor).Last
+	if v.sampleGroup.Kind == wire.Live {
+		have = have.Hull(v.store.readsBetween(sensor, last, seq))
+	} else {
+		have = have.Hull(v.store.between(v.sampleGroup, sensor, last, state.LatestSample))
+	}
 	switch {
 	case seq < state.latestSeq || state.ReadAt > last || state.latestRead && state.LatestSample > last:
 		return have.Hull(state.Latest), max(seq, state.latestSeq)
 	case state.LatestSample > last:
-		highestLo, lowestHi := v.store.between(v.sampleGroup, sensor, last, state.LatestSample)
-		return interval.Interval{Lo: min(have.Lo, lowestHi, state.Latest.Hi), Hi: max(have.Hi, highestLo, state.Latest.Lo)}, seq
+		return have.Hull(nearEnds(state.Latest)), seq
 	}
 	return have, seq
 }
 
-// between is what an interval must reach to overlap a sensor's evidence of each sample between two.
-// A reply may have shown any of those, and a band that slopes or eases can leave them all outside the newest.
-func (s *Store) between(sampleGroup *SampleGroup, sensor int32, earlier, later int64) (highestLo, lowestHi float64) {
-	highestLo, lowestHi = math.Inf(-1), math.Inf(1)
+// nothing leaves a hull as it is.
+var nothing = interval.Interval{Lo: math.Inf(1), Hi: math.Inf(-1)}
+
+// nearEnds is a band turned inside out. A hull with that just reaches the band.
+func nearEnds(band interval.Interval) interval.Interval {
+	return interval.Interval{Lo: band.Hi, Hi: band.Lo}
+}
+
+// between is what a hull must take in to hold each report, and to reach each band, of the samples between two.
+// A reply may have shown any of those.
+func (s *Store) between(sampleGroup *SampleGroup, sensor int32, earlier, later int64) interval.Interval {
+	all := nothing
 	for k := max(earlier+1, later-sampleGroup.rowMask); k < later; k++ {
-		if c := &s.row(sampleGroup, k)[sensor-sampleGroup.First]; c.holds(k) {
-			highestLo, lowestHi = max(highestLo, c.Lo), min(lowestHi, c.Hi)
+		if c := &s.row(sampleGroup, k)[sensor-sampleGroup.First]; c.holds(k) && Basis(c.mark&1) == Read {
+			all = all.Hull(c.Interval)
+		} else if c.holds(k) {
+			all = all.Hull(nearEnds(c.Interval))
 		}
 	}
-	return highestLo, lowestHi
+	return all
+}
+
+// readsBetween is between for a live sensor. It has the reads that follow a sample or a report, but for the latest.
+func (s *Store) readsBetween(sensor int32, sample int64, seq uint32) interval.Interval {
+	all, reads := nothing, s.reads[sensor]
+	for i := len(reads) - 2; i >= 0 && (reads[i].sample > sample || reads[i].seq > seq); i-- {
+		all = all.Hull(reads[i].value)
+	}
+	return all
 }
 
 // AllEarlier is At for some sensors of a view that is for Earlier. It also returns the oldest sample behind those intervals,

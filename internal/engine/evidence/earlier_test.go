@@ -37,3 +37,19 @@ func TestEarlierSideAllowsForEachBandSince(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierSampleHoldsEachReportSince(t *testing.T) {
+	b := newBench(t)
+	for i, v := range []float64{50, 90, 20, 50} {
+		b.hear(int64(1+i), wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: uint32(2 + i), Sample: int64(1 + i), Values: []float64{v}}}})
+	}
+	for sample, want := range map[int64]interval.Interval{1: {Lo: 20, Hi: 90}, 3: {Lo: 20, Hi: 50}, 4: {Lo: 50, Hi: 50}} {
+		for _, use := range []Use{Earlier, AtStill} {
+			view := b.View(b.Sensor(unrated).SampleGroup, Instant{At: midway(sample)})
+			view.For(use, midway(4))
+			if got, _, _ := view.At(unrated); got != want {
+				t.Errorf("use %d gives %v for sample %d", use, got, sample)
+			}
+		}
+	}
+}

@@ -37,8 +37,8 @@ func (s *Store) earlierSides(at Samples, sensors []int32, cut float64, own []flo
 		} else if age > 0 {
 			reach, isAbove, isBelow = float64(k.step)*float64(age), 1, 1
 		} else if age < -1 {
-			highestLo, lowestHi := s.between(&s.sampleGroups[s.briefs[sensor].SampleGroup], sensor, at.last, k.sample)
-			isAbove, isBelow = isAbove&bit(lowestHi > cut), isBelow&bit(highestLo <= cut)
+			since := s.between(&s.sampleGroups[s.briefs[sensor].SampleGroup], sensor, at.last, k.sample)
+			isAbove, isBelow = isAbove&bit(since.Lo > cut), isBelow&bit(since.Hi <= cut)
 		}
 		isAbove, isBelow = isAbove&bit(over > reach), isBelow&bit(under >= reach)
 		if sides.Above, sides.Below = sides.Above|isAbove<<(i&31), sides.Below|isBelow<<(i&31); isAbove|isBelow != 0 {

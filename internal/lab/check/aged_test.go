@@ -64,3 +64,18 @@ func TestInstantIsNeverBeforeItsInventory(t *testing.T) {
 		}
 	}
 }
+
+// Sensor a reports 10, 90 and 10. Sensor b was 49 only before that 90.
+func TestEarlierInstantMustHoldEveryReportSince(t *testing.T) {
+	for high, wrong := range map[float64]int{10: 1, 90: 0} {
+		record := asked(4900, `max(load{id=~"a|b"})`, 100, 49, max(49, high), aged(4000, 4000))
+		record.Request.Explain, record.Reply.Sensors = true, 2
+		record.Reply.Explain = []api.Explanation{{Sensor: "a", Low: 10, High: high, Incarnation: 1, Seq: 3}, {Sensor: "b", Low: 49, High: 49}}
+		run := smallRun(t, record)
+		run.Truth[0].Values = []float64{10, 10, 10, 90, 10, 10}
+		run.Acks = []Ack{{At: 3050 * ms, Incarnation: 1, Seq: 2, Sample: 3}, {At: 4050 * ms, Incarnation: 1, Seq: 3, Sample: 4}}
+		if r := Judge(run); r.Wrong != wrong || len(r.Offences) != wrong {
+			t.Errorf("with a up to %v: %v", high, r)
+		}
+	}
+}

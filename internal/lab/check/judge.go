@@ -25,7 +25,9 @@ type trial struct {
 	needsSkew bool
 	// lateAtSender says that the reply was late by less than a freeze of the sender's machine.
 	lateAtSender bool
-	guilty       charges
+	// newsUntil is zero, or else the end of the last acknowledged sample that its explanation leaves out.
+	newsUntil time.Duration
+	guilty    charges
 }
 
 type judge struct {

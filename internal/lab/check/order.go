@@ -80,8 +80,6 @@ type report struct {
 	incarnation uint64
 	seq         uint32
 	at          time.Duration
-	// sample is known only of one that was acknowledged.
-	sample int64
 }
 
 func (r report) olderThan(other report) bool {
@@ -102,14 +100,17 @@ func (j *judge) judgeReadings(v view) {
 	acks := slices.Clone(j.Acks)
 	slices.SortFunc(acks, func(a, b Ack) int { return cmp.Compare(a.At, b.At) })
 	acknowledged, seen := make(newestReports, j.Inventory.Len()), make(newestReports, j.Inventory.Len())
+	history := make([][]Ack, j.Inventory.Len())
 	j.replay(v, func(t *trial) bool { return len(t.Reply.Explain) > 0 },
 		func(t *trial) { j.eachReport(t, seen.note) },
 		func(t *trial) {
 			for ; len(acks) > 0 && acks[0].At+j.ClockError < t.Sent; acks = acks[1:] {
-				acknowledged.note(acks[0].Sensor, report{acks[0].Incarnation, acks[0].Seq, acks[0].At, acks[0].Sample})
+				if a := acks[0]; acknowledged[a.Sensor].olderThan(report{a.Incarnation, a.Seq, a.At}) {
+					acknowledged[a.Sensor], history[a.Sensor] = report{a.Incarnation, a.Seq, a.At}, append(history[a.Sensor], a)
+				}
 			}
 			j.compareReports(t, acknowledged, stale, "acknowledged")
-			j.judgeNewest(t, acknowledged)
+			j.judgeLater(t, history)
 			j.compareReports(t, seen, backwards, "received in a reply")
 		})
 }

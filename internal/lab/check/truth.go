@@ -99,7 +99,7 @@ func (j *judge) hear(trialList []*trial) {
 			admitted = append(admitted, in)
 		}
 	}
-	slices.SortStableFunc(admitted, func(a, b *instantSearch) int { return cmp.Compare(a.Opens(), b.Opens()) })
+	slices.SortStableFunc(admitted, func(a, b *instantSearch) int { return cmp.Compare(a.opens(), b.opens()) })
 	h.search(admitted)
 	for _, in := range admitted {
 		if in.best < holdsSilent && j.Skew > 0 && q.aggregate != "spread" { // A spread need not rise with each value, so it gets no such allowance.
@@ -123,7 +123,7 @@ func (j *judge) hear(trialList []*trial) {
 func (h hearing) search(inquiries []*instantSearch) {
 	var open []*instantSearch
 	for _, in := range inquiries {
-		start := max(in.Opens()-h.ClockError, h.inForce.from)
+		start := max(in.opens()-h.ClockError, h.inForce.from)
 		open = h.pursue(open, start)
 		h.moveTo(start)
 		if !h.try(in, start) {

@@ -60,16 +60,13 @@ type shown struct {
 // checkShown holds a term to those that earlier replies, from any server, gave for its sensor's later samples.
 // It goes by what callers were told, since the newest band in a store need not be the narrowest.
 func (w *World) checkShown(c *call, id string, t term, breachf func(format string, args ...any)) {
-	if !t.sampled {
-		return
-	}
 	if w.floor.shown == nil {
 		w.floor.shown = map[string][]shown{}
 	}
 	known, recent := false, slices.DeleteFunc(w.floor.shown[id], func(s shown) bool { return s.at < w.Now()-2*evidence.Memory })
 	for _, s := range recent {
 		sameStart := s.incarnation == t.incarnation && s.process == t.process
-		if sameStart && s.at < c.sent && t.unreported && s.first > t.last && (t.have.Hi < s.have.Lo || t.have.Lo > s.have.Hi) {
+		if sameStart && s.at < c.sent && s.first > t.last && (t.have.Hi < s.have.Lo || t.have.Lo > s.have.Hi) {
 			breachf("backwards: sample %d of %s was put in %v, after sample %d in %v", t.last, id, t.have, s.first, s.have)
 		}
 		known = known || sameStart && s.first == t.first && s.have == t.have

@@ -58,8 +58,6 @@ type term struct {
 	// ignores is empty, or else what the store knew of a later time and the term does not allow for.
 	ignores string
 	have    interval.Interval
-	// unreported says that the sensor has only been vouched for since last.
-	unreported bool
 }
 
 // basis is what a round's bounds were computed from. A reply's own explanation will not do, since that is read afresh.
@@ -81,7 +79,7 @@ func (b *basis) Tallied(view evidence.View, sensors []int32) {
 			own, state := view.Of(sensor), b.store.Sensor(sensor)
 			t = term{
 				report: report{station.Incarnation, station.Process.Key, seq}, sampled: restsOn != evidence.Missing, first: own.First, last: own.Last,
-				ignores: ignored(state, own.Last, have), have: have, unreported: state.ReadAt <= own.Last && !state.Carried(),
+				ignores: ignored(state, own.Last, have), have: have,
 			}
 			// A lower bound means nothing beyond the station's last word, since the clock may have stood still from then on.
 			t.earliest, t.latest = view.Clock()

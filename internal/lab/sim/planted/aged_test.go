@@ -11,7 +11,7 @@ const earlierEvidence, earlierSides, earlierRounds = "engine/evidence/earlier.go
 var agedBugs = []bug{
 	{
 		"an earlier instant ignores later reports, as a cache would",
-		[]edit{{earlierEvidence, "have, seq = v.withNewest(sensor, have, seq)", "_, _ = v.withNewest(sensor, have, seq)"}},
+		[]edit{{earlierEvidence, "have, seq = v.withLater(sensor, have, seq)", "_, _ = v.withLater(sensor, have, seq)"}},
 		aged("stale:|backwards:"),
 	},
 	{
@@ -25,7 +25,7 @@ var agedBugs = []bug{
 		aged("contradicted:.*a vouch"),
 	},
 	{
-		"an earlier instant reaches only the newest band",
+		"an earlier instant allows only for the newest report or band",
 		[]edit{{earlierEvidence, "k < later; k++", "k < earlier; k++"}},
 		aged("backwards: sample"),
 	},
