@@ -48,6 +48,8 @@ const (
 // StandingStatus is a standing question with its latest result.
 type StandingStatus struct {
 	Standing
+	// Edition changes with its settings. A change that gives it as if_edition is refused if they have changed since.
+	Edition string `json:"edition,omitempty"`
 	// Server is the one that made the result.
 	Server int `json:"server,omitempty"`
 	// Parts has one entry, or one for each group. With Each, it has the sensors that pass, may pass or have alarms on, and then one for the others.

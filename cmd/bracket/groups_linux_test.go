@@ -68,7 +68,7 @@ func TestOperatorFollowsASwitchingUnderTLS(t *testing.T) {
 	crash(s.servers[0])
 	s.run(s.admin, 1, "group", "set", "feeder=17", "capacity=400")
 	expect("[17:no 19:yes]", 2, 1)
-	if got := string(s.run(op9, 2, "group", "export", "feeder")); got != "feeder,capacity\n17,400\n18,200\n19,110\n" {
+	if got := string(s.run(op9, 2, "group", "export", "feeder")); got != "feeder,capacity,exported_from_51a0e28c43a5c6e7\n17,400,\n18,200,\n19,110,\n" {
 		t.Errorf("the export is %q", got)
 	}
 	if got := string(s.run(op9, 2, "audit")); !strings.Contains(got, "group feeder=17 capacity") {

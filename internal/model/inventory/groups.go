@@ -2,6 +2,8 @@ package inventory
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +35,15 @@ func (n GroupNumber) compare(other GroupNumber) int {
 	return cmp.Or(strings.Compare(n.Label, other.Label), strings.Compare(n.Name, other.Name), strings.Compare(n.Value, other.Value))
 }
 
+// Digest is zero for an empty cell.
+func (n GroupNumber) Digest() Digest {
+	if n.Cell == "" {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(n.Value + "\n" + n.Name + "\n" + n.Cell))
+	return Digest(binary.BigEndian.Uint64(sum[:]))
+}
+
 // Groups is all the numbers of a site's groups, in order. It is never changed in place.
 type Groups []GroupNumber
 
@@ -49,6 +60,16 @@ func (all Groups) Cell(g Group, name string) string {
 		return all[i].Cell
 	}
 	return ""
+}
+
+// Digest stands for the numbers of one label. It is the sum of theirs, so that it can follow each change.
+func (all Groups) Digest(label string) (sum Digest) {
+	for _, n := range all {
+		if n.Label == label {
+			sum += n.Digest()
+		}
+	}
+	return sum
 }
 
 // Names lists those of the numbers, once each and sorted.

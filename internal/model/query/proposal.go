@@ -27,8 +27,8 @@ func Propose(before, after *inventory.Site, inUse *Catalog) *Proposal {
 // CheckQuestion returns the mistake that the change would make of a sound query, or says how it would change its meaning.
 // A query may lose all its sensors, since retiring or moving those is an ordinary change.
 func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
-	st, _ := parse(text)
-	if st == nil || !skipOutOfService && !slices.ContainsFunc(st.columns(), p.touches) && (!p.regrouped || !st.hasNamedLimit()) {
+	st := p.affected(text, skipOutOfService)
+	if st == nil {
 		return nil
 	}
 	for _, o := range st.operands {
@@ -36,10 +36,39 @@ func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
 			return err
 		}
 	}
-	if err := p.mistakeIn(p.after, text, skipOutOfService); spoils(err) && !spoils(p.mistakeIn(p.before, text, skipOutOfService)) {
-		return err
+	if _, err := p.resolve(p.after, text, skipOutOfService); spoils(err) {
+		if _, earlier := p.resolve(p.before, text, skipOutOfService); !spoils(earlier) {
+			return err
+		}
 	}
 	return nil
+}
+
+// NewFlaw returns what find says of a query after the change, unless it finds a flaw now too. find may resolve other queries in the same site.
+func (p *Proposal) NewFlaw(text string, skipOutOfService bool, find func(q *Question, resolve func(string) (*Question, error)) error) error {
+	flawIn := func(site *inventory.Site) error {
+		resolve := func(text string) (*Question, error) { return p.resolve(site, text, skipOutOfService) }
+		if q, err := resolve(text); err == nil {
+			return find(q, resolve)
+		}
+		return nil
+	}
+	if p.affected(text, skipOutOfService) == nil {
+		return nil
+	}
+	if flaw := flawIn(p.after); flaw != nil && flawIn(p.before) == nil {
+		return flaw
+	}
+	return nil
+}
+
+// affected is nil if the change cannot matter to the query.
+func (p *Proposal) affected(text string, skipOutOfService bool) *statement {
+	st, _ := parse(text)
+	if st == nil || !skipOutOfService && !slices.ContainsFunc(st.columns(), p.touches) && (!p.regrouped || !st.hasNamedLimit()) {
+		return nil
+	}
+	return st
 }
 
 // spoils reports whether a mistake silences a query whose sensors are still there.
@@ -49,12 +78,11 @@ func spoils(err error) bool {
 	return isMisspelt || ok && !slices.Contains([]string{CodeNoMatch, CodeUnknownQuantity, CodeUnknownLabel}, mistake.Code)
 }
 
-func (p *Proposal) mistakeIn(site *inventory.Site, text string, skipOutOfService bool) error {
+func (p *Proposal) resolve(site *inventory.Site, text string, skipOutOfService bool) (*Question, error) {
 	if p.catalogs[site] == nil {
 		p.catalogs[site] = p.inUse.For(site)
 	}
-	_, err := p.catalogs[site].Within(text, skipOutOfService, new(p.catalogs[site].StoredWork()))
-	return err
+	return p.catalogs[site].Within(text, skipOutOfService, new(p.catalogs[site].StoredWork()))
 }
 
 // columns names all that a statement's sensors and mistakes rest on. The ids stand for every cell that is not a label, a number or a mark.

@@ -42,6 +42,8 @@ type Parts struct {
 	StandingStatus func(name string) (api.StandingStatus, bool)
 	// FirstLevel, unless it is nil, gives the level at which a new site starts.
 	FirstLevel func() uint32
+	// ServersLevel, unless it is nil, gives the highest level that shuts out no server which this one has met.
+	ServersLevel func() uint32
 	// BeforeRemoval, unless it is nil, is called before this server removes one.
 	BeforeRemoval func(ctx context.Context, server int)
 	// PartitionSize, unless zero, is the number of sensors in a partition that this server was told. It goes into the log when the server leads.
@@ -89,7 +91,7 @@ const (
 // ShowLevels changes nothing, but goes to the leader so that it shows what RaiseLevel would see.
 const ShowLevels = "GET /v1/level"
 
-// changesWithParameters read their own. Every other change refuses all, so that none is made in spite of a dry_run.
+// changesWithParameters read their own. Every other change takes only its condition, so that none is made in spite of a dry_run.
 // The leader checks that, since the server that took the request may be of a release that knows more of them.
 var changesWithParameters = []string{ApplyInventory, PatchInventory, SetCells, SetGroup, RemoveGroup, PatchGroups, Restore}
 
@@ -115,7 +117,7 @@ type Admin struct {
 func New(parts *Parts, host Host) *Admin {
 	peers := newPeers(parts, host)
 	a := &Admin{Parts: parts, Peers: peers, host: host, trying: make(chan struct{}, 1)}
-	a.committer = &committer{Parts: parts, peers: peers, changing: make(chan struct{}, 1), logging: make(chan struct{}, 1)}
+	a.committer = &committer{Parts: parts, peers: peers, check: a.checkStep, changing: make(chan struct{}, 1), logging: make(chan struct{}, 1)}
 	a.whenLeading(ApplyInventory, a.applyInventory)
 	a.whenLeading(PatchInventory, a.patchInventory)
 	a.whenLeading(SetCells, a.setCells)
@@ -155,7 +157,7 @@ func (a *Admin) Busy() bool { return a.active.Load() > 0 }
 func (a *Admin) whenLeading(name string, perform Operation) {
 	a.Peers.Handle(name, func(ctx context.Context, call *rpc.Call) (any, error) {
 		if !slices.Contains(changesWithParameters, name) {
-			if err := (rpc.Parameters{}).Read(call.Parameters); err != nil {
+			if _, err := conditionOf(call); err != nil {
 				return nil, err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/trail"
@@ -20,8 +21,14 @@ func headOf(call *rpc.Call) trail.Head {
 	}
 }
 
+// keepsTrail includes a site that has no level yet, unless an older program would make it start at level 1.
+func (p *Parts) keepsTrail(state *registry.State) bool { return p.levelAfter(state) >= wire.Level2 }
+
 // audit gives a change its entry, if the site keeps a trail. Every change passes here on its way to the log.
 func (c *committer) audit(ctx context.Context, call *rpc.Call, state *registry.State, change *registry.Change) error {
+	if after, _ := state.Foresee(change); !c.keepsTrail(after) {
+		return nil
+	}
 	draft, err := state.Describe(change)
 	if err != nil || draft == nil {
 		return err
@@ -44,7 +51,7 @@ func (c *committer) audit(ctx context.Context, call *rpc.Call, state *registry.S
 // noteOfMember gives a change of the member list its entry. address is the server's new one, or empty if it is to leave.
 func (a *Admin) noteOfMember(call *rpc.Call, address string) cluster.Note {
 	return func(server int, old string, listed bool) []byte {
-		if !a.Registry.State().KeepsTrail() {
+		if !a.keepsTrail(a.Registry.State()) {
 			return nil
 		}
 		var draft trail.Draft
@@ -57,20 +64,4 @@ func (a *Admin) noteOfMember(call *rpc.Call, address string) cluster.Note {
 		draft.Set(trail.Server, strconv.Itoa(server), "address", old, address)
 		return registry.EncodeNote(draft.Finish(headOf(call)))
 	}
-}
-
-// restoreTrail brings back the backup's level and its audit entries. Only a new cluster is raised without the usual checks,
-// since the site that it is to serve has passed them.
-func (a *Admin) restoreTrail(state *registry.State, saved *registry.Backup, kept trail.Trail, change *registry.Change) error {
-	if saved.Level > state.LevelInForce() {
-		if state.InventoryVersion > 0 || a.FirstLevel != nil && a.FirstLevel() < saved.Level {
-			return rpc.Conflict("the backup is of a site at level %d, and this one is at level %d; nothing was changed. "+
-				"Upgrade every program, run `bracket level raise %[1]d`, and restore again", saved.Level, state.LevelInForce())
-		}
-		change.Level = saved.Level
-	}
-	if state.Trail.Lacking(kept) > 0 {
-		change.Restore.Trail = kept
-	}
-	return nil
 }

@@ -35,6 +35,7 @@ type Changed struct {
 type committer struct {
 	*Parts
 	peers *Peers
+	check func(context.Context, *rpc.Call, *registry.State, *registry.Change) error
 	// changing is held from reading the registry until the change made from it is applied.
 	// A revocation does without that, and so overtakes. logging is held from a change's last look at the registry until it is applied.
 	changing, logging chan struct{}
@@ -184,9 +185,10 @@ func (c *committer) prepared(ctx context.Context, call *rpc.Call, prepare func(*
 	if draft, err = prepare(state); err != nil || draft == nil {
 		return state, nil, err
 	}
-	// A restored site may have older programs that are yet to connect, so it keeps to its backup's level.
-	if state.Revision == 0 && draft.Restore == nil && c.FirstLevel != nil {
-		draft.Level = max(draft.Level, c.FirstLevel())
+	if !isRevocation(call) {
+		if err := c.check(ctx, call, state, draft); err != nil {
+			return state, nil, err
+		}
 	}
 	return state, draft, c.audit(ctx, call, state, draft)
 }

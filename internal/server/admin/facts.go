@@ -13,22 +13,10 @@ import (
 // At level 1 a site keeps its facts in the label inventory.WaitingFacts, and from level 2 in the field assume.
 // Files and patches are always read as if the facts were in force, and only the leader converts them.
 
-// checkProved refuses new and edited sources that prove too little. A trial is only told of them.
-func (a *Admin) checkProved(r *replacement, old *inventory.Site) error {
-	if r.Lacks = lack.InChanges(old, r.next, r.Changes); len(r.Lacks) == 0 || !a.host.Secured() {
-		return nil
-	}
-	heading := ""
-	if old.HasLabelAssume() {
-		heading = fmt.Sprintf(" This site has a label named %s, so head the column of facts %s.", inventory.FieldAssume, inventory.WaitingFacts)
-	}
-	return rpc.Mistake("bad_inventory", "some sources prove too little, so replies could be wrong. Nothing was changed. Give each what it needs, and try again.%s\n%v", heading, r.Lacks)
-}
-
-// levelAfter is the level that a change other than a restore leaves the site at.
-func (a *Admin) levelAfter(state *registry.State) uint32 {
-	if state.Revision == 0 && a.FirstLevel != nil {
-		return a.FirstLevel()
+// levelAfter is the site's level, or the one that its first inventory would choose.
+func (p *Parts) levelAfter(state *registry.State) uint32 {
+	if !state.LevelChosen() && p.FirstLevel != nil {
+		return p.FirstLevel()
 	}
 	return state.LevelInForce()
 }

@@ -49,7 +49,7 @@ func (a *Admin) setGroup(ctx context.Context, call *rpc.Call) (any, error) {
 	if err != nil {
 		return nil, badGroup(err)
 	}
-	return a.changeGroups(ctx, call, func(site *inventory.Site, mayBeNew bool) ([]inventory.GroupNumber, error) {
+	return a.changeGroups(ctx, call, 0, func(site *inventory.Site, mayBeNew bool) ([]inventory.GroupNumber, error) {
 		return asSpelledIn(site, wanted, mayBeNew)
 	})
 }
@@ -76,7 +76,7 @@ func (g *GroupNumbers) cells() (all []inventory.GroupNumber, _ error) {
 }
 
 func (a *Admin) patchGroups(ctx context.Context, call *rpc.Call) (any, error) {
-	wanted, err := sheet.ReadGroups(bytes.NewReader(call.Body), func(name string) bool {
+	wanted, exported, err := sheet.ReadGroups(bytes.NewReader(call.Body), func(name string) bool {
 		_, err := query.ValuesOf(a.Registry.State().Site, name)
 		return err == nil
 	})
@@ -86,7 +86,7 @@ func (a *Admin) patchGroups(ctx context.Context, call *rpc.Call) (any, error) {
 	if err != nil {
 		return nil, badGroup(err)
 	}
-	return a.changeGroups(ctx, call, func(site *inventory.Site, mayBeNew bool) ([]inventory.GroupNumber, error) {
+	return a.changeGroups(ctx, call, exported, func(site *inventory.Site, mayBeNew bool) ([]inventory.GroupNumber, error) {
 		return asSpelledIn(site, wanted, mayBeNew)
 	})
 }
@@ -121,7 +121,7 @@ func (a *Admin) removeGroup(ctx context.Context, call *rpc.Call) (any, error) {
 		return nil, err
 	}
 	var absent error
-	applied, err := a.changeGroups(ctx, call, func(site *inventory.Site, _ bool) (removed []inventory.GroupNumber, _ error) {
+	applied, err := a.changeGroups(ctx, call, 0, func(site *inventory.Site, _ bool) (removed []inventory.GroupNumber, _ error) {
 		removed, absent = body.in(site)
 		return removed, nil
 	})
@@ -135,7 +135,10 @@ func (a *Admin) removeGroup(ctx context.Context, call *rpc.Call) (any, error) {
 func (g *GroupRemoval) in(site *inventory.Site) (removed []inventory.GroupNumber, _ error) {
 	values, _ := query.ValuesOf(site, g.Label)
 	group := inventory.Group{Label: values.Label}
-	group.Value, _ = values.Find(sheet.Tidy(g.Value))
+	// An earlier release may have left the numbers under a spelling that the sensors no longer have.
+	if group.Value = g.Value; !slices.ContainsFunc(site.Groups(), func(n inventory.GroupNumber) bool { return n.Group == group }) {
+		group.Value, _ = values.Find(sheet.Tidy(g.Value))
+	}
 	for _, written := range g.Names {
 		name, _ := sheet.GroupNumberName(written)
 		if site.Groups().Cell(group, name) == "" {
@@ -155,7 +158,10 @@ func (g *GroupRemoval) in(site *inventory.Site) (removed []inventory.GroupNumber
 }
 
 // changeGroups makes a new version of the inventory. So every server takes it on as it does an edit of the sensors, and each reply names it.
-func (a *Admin) changeGroups(ctx context.Context, call *rpc.Call, read func(site *inventory.Site, mayBeNew bool) ([]inventory.GroupNumber, error)) (*Applied, error) {
+// exported is the stamp of the file that the numbers come from, or zero.
+func (a *Admin) changeGroups(ctx context.Context, call *rpc.Call, exported inventory.Digest,
+	read func(site *inventory.Site, mayBeNew bool) ([]inventory.GroupNumber, error),
+) (*Applied, error) {
 	r, mayBeNew := replacement{ifVersion: anyVersion}, false
 	parameters := r.parameters()
 	if call.Operation != RemoveGroup {
@@ -184,7 +190,10 @@ func (a *Admin) changeGroups(ctx context.Context, call *rpc.Call, read func(site
 		if len(change.Groups) == 0 {
 			return nil, nil
 		}
-		return change, nil
+		if exported != 0 {
+			err = r.refuseLoss(state, state.CheckGroupsKeptBy(change.Groups, exported), "Make your edit in a new export")
+		}
+		return change, err
 	})
 }
 

@@ -53,9 +53,10 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 		if err := r.checkFirstExport(state, file, call.Caller); err != nil {
 			return nil, err
 		}
-		change, err := r.toInventory(state, file.WithMarksOf(state.Site), a.levelAfter(state), a.PartitionSize, call.Caller)
-		if err == nil {
-			err = a.checkProved(&r, state.Site)
+		level := a.levelAfter(state)
+		change, err := r.toInventory(state, file.WithMarksOf(state.Site), level, a.PartitionSize, call.Caller)
+		if err == nil && !state.LevelChosen() {
+			change.Level = level
 		}
 		if err != nil || change.Edit == nil {
 			return change, err
@@ -132,12 +133,9 @@ func (a *Admin) mark(ctx context.Context, call *rpc.Call, reason string) (Change
 		if err != nil {
 			return nil, rpc.Mistake("bad_reason", "%v", err)
 		}
-		if reason == "" { // Only a sensor that comes back can add to those that a question needs the numbers of.
-			if err := a.checkNumbersKept(ctx, state, next); err != nil {
-				return nil, err
-			}
-		}
-		edit := state.NewEdit(call.Caller, []inventory.Edit{inventory.MarkOf(call.Name)})
-		return &registry.Change{Mark: &registry.Mark{Sensor: call.Name, Reason: reason}, Edit: edit}, nil
+		cells := []inventory.Edit{inventory.MarkOf(call.Name)}
+		change := &registry.Change{Mark: &registry.Mark{Sensor: call.Name, Reason: reason}, Edit: state.NewEdit(call.Caller, cells)}
+		change.LeadsTo(next, inventory.Changes{Edited: cells})
+		return change, nil
 	})
 }

@@ -38,7 +38,9 @@ func TestAScopeBlocksAnEditUntilMostClocksCallItsTokenExpired(t *testing.T) {
 			return rpc.OutcomeOf(time.Now().Add(c.othersAhead).UnixMilli(), nil), nil
 		}}, host)
 		setTokens(a, registry.Token{Name: "crew", Role: registry.Operator, Scope: `{kv=~"11.+|6.6"}`, ExpiresAtMs: time.Now().Add(c.expiresIn).UnixMilli(), Hash: registry.Hash{1}})
-		if got := rpc.OutcomeOf(struct{}{}, a.checkNumbersKept(t.Context(), a.Registry.State(), retyped)); got.Status != c.want {
+		change := new(registry.Change)
+		change.LeadsTo(retyped, inventory.Changes{})
+		if got := rpc.OutcomeOf(struct{}{}, a.checkStep(t.Context(), &rpc.Call{}, a.Registry.State(), change)); got.Status != c.want {
 			t.Errorf("%+v: got %d %s", c, got.Status, got.Body)
 		}
 	}

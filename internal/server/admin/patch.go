@@ -78,9 +78,6 @@ func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.
 		if err := cmp.Or(state.CheckGrowth(next), state.CheckSize(next)); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}
-		if err := a.checkProved(&r, state.Site); err != nil {
-			return nil, err
-		}
 		change := &registry.Change{Edit: state.NewEdit(call.Caller, r.Changes.Cells())}
 		change.Patch, err = patch.MarshalBinary()
 		return change, err

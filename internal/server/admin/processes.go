@@ -120,30 +120,26 @@ func (a *Admin) unassignStations(ctx context.Context, call *rpc.Call) (_ any, er
 		return nil, err
 	}
 	var done Assigned
+	var absent error
 	done.Changed, err = a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		stations, err := wanted.expand(slices.Sorted(slices.Values(assignedStations(state))), "that is assigned")
-		if err != nil {
-			return nil, err
-		}
-		if i := slices.IndexFunc(stations, func(station string) bool { return state.Processes.Owner(station) == "" }); i >= 0 {
-			return nil, rpc.Fail(http.StatusNotFound, "not_found", "station %.100q is assigned to no process; nothing was changed", stations[i])
+		var stations []string
+		if stations, absent = wanted.assignedIn(state); absent != nil {
+			return nil, nil
 		}
 		done.Stations = len(stations)
 		return &registry.Change{Assign: []registry.Process{{Stations: stations}}}, nil
 	})
+	if err == nil && absent != nil {
+		err = done.nothingToRemove(absent)
+	}
 	return done, err
 }
 
-// restoreProcesses serves only a cluster that has none. Another may have taken a station from its process since the backup.
-func (r *replacement) restoreProcesses(state *registry.State, saved []registry.Process, change *registry.Change) {
-	if state.Processes == nil {
-		change.Assign = saved
+// assignedIn fails unless every station is assigned.
+func (l StationList) assignedIn(state *registry.State) ([]string, error) {
+	stations, err := l.expand(slices.Sorted(slices.Values(assignedStations(state))), "that is assigned")
+	if i := slices.IndexFunc(stations, func(station string) bool { return state.Processes.Owner(station) == "" }); i >= 0 {
+		return nil, rpc.Fail(http.StatusNotFound, "not_found", "station %.100q is assigned to no process; nothing was changed", stations[i])
 	}
-	for _, p := range saved {
-		if state.Processes == nil {
-			r.ProcessesRestored = append(r.ProcessesRestored, p.Name)
-		} else if !slices.Equal(p.Stations, state.Processes.StationsOf(p.Name)) {
-			r.ProcessesLeftAlone = append(r.ProcessesLeftAlone, p.Name)
-		}
-	}
+	return stations, err
 }

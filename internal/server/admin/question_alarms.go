@@ -10,7 +10,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -33,34 +32,6 @@ func needLevel2(state *registry.State, what string) error {
 
 func hasAlarmFields(q *api.Standing) bool {
 	return q.ClearMargin != 0 || q.Severity != "" || len(q.Labels) > 0 || q.Each
-}
-
-// checkAlarms refuses a margin that no reading within the sensors' limits could clear.
-func (a *Admin) checkAlarms(question *query.Question, wanted *api.Standing) error {
-	if wanted.Each {
-		text, err := query.Passing(wanted.Query, max(0, wanted.ClearMargin))
-		if err != nil {
-			return rpc.Mistake("bad_question", "%v", err)
-		}
-		near, err := a.host.Check(api.Request{Query: text, Accuracy: api.Accuracy{Given: true}, DeadlineMs: wanted.DeadlineMs, SkipOutOfService: wanted.SkipOutOfService})
-		if err == nil && wanted.ClearMargin > 0 && near.Resolved() && near.Limits[0].Lo > question.Limits[0].Lo {
-			return rpc.Mistake("bad_question", "some of these sensors cannot read %v inside the limit, so their alarms could never end; lower clear_margin", wanted.ClearMargin)
-		}
-		return err
-	}
-	if hasAlarmFields(wanted) && question.Decision == nil {
-		return rpc.Mistake("bad_question", "clear_margin, severity and labels need a decision, such as max(temperature) > 110")
-	}
-	for set := 0; set < len(question.Sets) && wanted.ClearMargin > 0; set++ {
-		if inside := question.In(set).Decision.Inside(wanted.ClearMargin); inside.Decide(question.Limits[set]) == api.Yes {
-			advice := "lower clear_margin"
-			if question.Aggregate == query.Count {
-				advice = "a count's margin is in sensors, unless the question has each"
-			}
-			return rpc.Mistake("bad_question", "an alarm would end only at %v, which these sensors cannot reach; %s", inside.Limit, advice)
-		}
-	}
-	return nil
 }
 
 func (a *Admin) acknowledge(ctx context.Context, call *rpc.Call) (any, error) {

@@ -54,11 +54,8 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, rpc.Mistake("bad_question", "%v", err)
 		}
 		// The inventory may have changed since the question was checked.
-		catalog := a.host.Catalog().For(state.Site)
-		if _, err := catalog.Check(&wanted.Request); err != nil {
-			return nil, err
-		}
-		return change, checkTotals(catalog, state, &wanted)
+		_, err := a.host.Catalog().For(state.Site).Check(&wanted.Request)
+		return change, err
 	})
 }
 
@@ -96,18 +93,4 @@ func (a *Admin) removeQuestion(ctx context.Context, call *rpc.Call) (any, error)
 		return changed, err
 	}
 	return nil, changed.nothingToRemove(NoSuchQuestion(call.Name))
-}
-
-// restoreQuestions brings back those that the cluster lacks. It changes and removes none, since each may guard something.
-func (r *replacement) restoreQuestions(state *registry.State, saved []api.Standing, change *registry.Change) error {
-	r.QuestionsLeftAlone = leftAlone(state.Questions, saved, func(q api.Standing) string { return q.Name }, api.Standing.Equal)
-	for _, q := range saved {
-		if _, found := state.Question(q.Name); !found {
-			change.PutQuestions, r.QuestionsRestored = append(change.PutQuestions, q), append(r.QuestionsRestored, q.Name)
-		}
-	}
-	if err := state.CheckQuestions(change); err != nil {
-		return rpc.Conflict("%v; nothing was changed", err)
-	}
-	return nil
 }

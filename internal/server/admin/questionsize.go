@@ -1,11 +1,12 @@
 package admin
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/query"
-	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/standing"
 )
@@ -42,8 +43,8 @@ func (t total) eachSecond(most float64) total {
 	}}
 }
 
-// totalsFor bounds what every server keeps and is sent, and how long one operator can make a change of the inventory take.
-func totalsFor(catalog *query.Catalog, owner string) []total {
+// totalsFor bounds what every server keeps and is sent, and how long each of these operators can make a change of the inventory take.
+func totalsFor(catalog *query.Catalog, owners []string) []total {
 	groups := total{"groups in all", standing.MaxGroupsInAll, func(question *query.Question, q *api.Standing) float64 {
 		if q.Each {
 			return float64(min(question.Sets[0].Size(), standing.MaxGroups))
@@ -56,36 +57,48 @@ func totalsFor(catalog *query.Catalog, owner string) []total {
 	lists := total{"MiB of lists in all", standing.MaxListBytesInAll / mebibyte, func(question *query.Question, q *api.Standing) float64 {
 		return float64(listBytes(question, &q.Request)) / mebibyte
 	}}
-	work := total{"ms of searching for one operator's sensors", float64(2 * catalog.StoredWork().Milliseconds()), func(question *query.Question, q *api.Standing) float64 {
-		if owner == "" || q.Owner != owner {
-			return 0
-		}
-		return float64(question.Size.Work) / float64(time.Millisecond)
-	}}
-	return []total{groups, groups.eachSecond(groups.most), lists, lists.eachSecond(lists.most / 2), work}
+	totals := []total{groups, groups.eachSecond(groups.most), lists, lists.eachSecond(lists.most / 2)}
+	for _, owner := range owners {
+		totals = append(totals, total{"ms of searching for one operator's sensors", float64(2 * catalog.StoredWork().Milliseconds()), func(question *query.Question, q *api.Standing) float64 {
+			if owner == "" || q.Owner != owner {
+				return 0
+			}
+			return float64(question.Size.Work) / float64(time.Millisecond)
+		}})
+	}
+	return totals
 }
 
-// checkTotals passes a question that adds nothing to a total, even if that is over its limit already.
-func checkTotals(catalog *query.Catalog, state *registry.State, wanted *api.Standing) error {
-	for _, t := range totalsFor(catalog, wanted.Owner) {
-		partOf := func(q *api.Standing) float64 {
-			if question, err := catalog.Within(q.Query, q.SkipOutOfService, new(catalog.StoredWork())); err == nil {
-				return t.of(question, q)
-			}
-			return 0
+// checkTotals passes questions that add nothing to a total, even if that is over its limit already.
+func (a *Admin) checkTotals(_ context.Context, s *step) error {
+	put := s.change.PutQuestions
+	if len(put) == 0 || s.rebuilds() {
+		return nil
+	}
+	var replaced []api.Standing
+	for _, q := range put {
+		if had, found := s.before.Question(q.Name); found {
+			replaced = append(replaced, *had)
 		}
-		sum := partOf(wanted)
-		if had, found := state.Question(wanted.Name); sum == 0 || found && sum <= partOf(had) {
+	}
+	catalog, owners := a.host.Catalog().For(s.after.Site), namesOf(put, func(q api.Standing) string { return q.Owner })
+	slices.Sort(owners)
+	for _, t := range totalsFor(catalog, slices.Compact(owners)) {
+		if t.over(catalog, put) <= t.over(catalog, replaced) {
 			continue
 		}
-		for i := range state.Questions {
-			if other := &state.Questions[i]; other.Name != wanted.Name {
-				sum += partOf(other)
-			}
-		}
-		if sum > t.most {
-			return rpc.Mistake("bad_question", "the standing questions may have %.0f %s; with this one they would have %.7g", t.most, t.what, sum)
+		if sum := t.over(catalog, s.after.Questions); sum > t.most {
+			return rpc.Mistake("bad_question", "the standing questions may have %.0f %s; with this change they would have %.7g", t.most, t.what, sum)
 		}
 	}
 	return nil
+}
+
+func (t total) over(catalog *query.Catalog, questions []api.Standing) (sum float64) {
+	for i, q := range questions {
+		if question, err := catalog.Within(q.Query, q.SkipOutOfService, new(catalog.StoredWork())); err == nil {
+			sum += t.of(question, &questions[i])
+		}
+	}
+	return sum
 }

@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/trail"
 )
 
 const anyVersion = -1
@@ -33,6 +34,8 @@ type Applied struct {
 	// TokensRestored and TokensLeftOut name the backup's tokens that the cluster did not have.
 	TokensRestored []string `json:"tokens_restored,omitempty"`
 	TokensLeftOut  []string `json:"tokens_left_out,omitempty"`
+	// TokensRestoredEarlier names those whose new secrets an earlier restore of this backup gave.
+	TokensRestoredEarlier []string `json:"tokens_restored_earlier,omitempty"`
 	// TokensInDoubt names those that were left out only because they may have been revoked.
 	TokensInDoubt []string `json:"tokens_in_doubt,omitempty"`
 	// TokensRevoked names those from an earlier restore that this backup has revoked.
@@ -47,6 +50,12 @@ type Applied struct {
 	// ProcessesRestored and ProcessesLeftAlone name the backup's field processes whose stations the cluster had otherwise.
 	ProcessesRestored  []string `json:"processes_restored,omitempty"`
 	ProcessesLeftAlone []string `json:"processes_left_alone,omitempty"`
+	// RolesNotInBackup and ProcessesNotInBackup name those that stay although the backup lacks them.
+	RolesNotInBackup     []string `json:"roles_not_in_backup,omitempty"`
+	ProcessesNotInBackup []string `json:"processes_not_in_backup,omitempty"`
+	// EntriesRestored counts the backup's audit entries that a running site lacked, and LatestEntries has the last of them.
+	EntriesRestored int           `json:"entries_restored,omitempty"`
+	LatestEntries   []trail.Entry `json:"latest_entries,omitempty"`
 	// QuestionsLeftAlone and TokensLeftAlone say how the cluster still differs from the backup.
 	QuestionsLeftAlone LeftAlone `json:"questions_left_alone,omitzero"`
 	TokensLeftAlone    LeftAlone `json:"tokens_left_alone,omitzero"`
@@ -114,7 +123,7 @@ func (r *replacement) toInventory(state *registry.State, file *inventory.Invento
 	if err := state.CheckSize(next); err != nil {
 		return nil, rpc.Mistake("bad_inventory", "%v", err)
 	}
-	if r.DryRun {
+	if change.LeadsTo(r.next, r.Changes); r.DryRun {
 		return change, nil
 	}
 	return change, change.SetSite(state.Site, next)
@@ -151,7 +160,7 @@ func (a *Admin) replaceInventory(ctx context.Context, call *rpc.Call, r *replace
 			return nil, rpc.Mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", state.Site.Size())
 		}
 		change, err := plan(state, file)
-		if err != nil || (!change.SetsSite() && change.Edit == nil && change.Restore == nil) {
+		if err != nil || state.InventoryVersion > 0 && r.Changes.Empty() && change.Edit == nil && change.Restore == nil {
 			return nil, err
 		}
 		return change, nil
@@ -174,14 +183,13 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		if err != nil || r.Changes.Empty() && len(r.Groups) == 0 {
 			return change, err
 		}
-		if change.LeadsTo(r.next, r.Changes); r.Changes.Empty() {
-			return change, a.checkNumbersKept(ctx, state, r.next)
+		if !r.Changes.Empty() {
+			if err := a.finishSensors(ctx, call, r, state, change); err != nil {
+				return nil, err
+			}
 		}
-		if err := a.room(ctx, call, state.Site)(r.next.Extent()); err != nil {
-			return nil, rpc.Mistake("bad_inventory", "%v", err)
-		}
-		state.KeepFormerLimits(change, r.next)
-		return change, a.checkNumbersKept(ctx, state, r.next)
+		change.LeadsTo(r.next, r.Changes)
+		return change, nil
 	}
 	if r.DryRun {
 		select {
@@ -194,7 +202,10 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		if state, err = a.committer.latestState(ctx); err != nil {
 			return nil, err
 		}
-		_, err = prepare(state)
+		var change *registry.Change
+		if change, err = prepare(state); err == nil && change != nil {
+			err = a.checkStep(ctx, call, state, change)
+		}
 		r.Changed = Changed{InventoryVersion: state.InventoryVersion}
 	} else {
 		r.Changed, err = a.committer.changeSensors(ctx, call, prepare)
@@ -203,6 +214,27 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		err = r.otherVersion(repeated)
 	}
 	return &r.Applied, err
+}
+
+// finishSensors adds what follows from any change of the sensors.
+func (a *Admin) finishSensors(ctx context.Context, call *rpc.Call, r *replacement, state *registry.State, change *registry.Change) error {
+	if err := a.room(ctx, call, state.Site)(r.next.Extent()); err != nil {
+		return rpc.Mistake("bad_inventory", "%v", err)
+	}
+	if call.Operation != Restore { // A backup has groups of its own.
+		groups, err := state.Site.GroupsIn(r.next)
+		if err == nil {
+			err = r.toGroups(state, groups, change)
+		}
+		if err != nil {
+			return rpc.Conflict("%v. Nothing was changed. First mend that with `bracket group`", err)
+		}
+	}
+	if !a.refusesLacks(call, state) {
+		r.Lacks = lack.InChanges(state.Site, r.next, r.Changes)
+	}
+	state.KeepFormerLimits(change, r.next)
+	return nil
 }
 
 // mayRepeat reports whether this caller may be the one that took the inventory on from that version.

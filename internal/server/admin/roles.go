@@ -82,17 +82,3 @@ func (a *Admin) remap(ctx context.Context, call *rpc.Call, edit func(*registry.S
 	}
 	return done, err
 }
-
-// restoreMappings serves only a cluster that has never had any. Another may have taken a role away since the backup.
-func (r *replacement) restoreMappings(state *registry.State, saved registry.Mappings, change *registry.Change) {
-	if !state.EverMapped && len(saved) > 0 {
-		change.SetMappings, change.Mappings = true, saved
-	}
-	for _, m := range saved {
-		if present, _ := state.Mappings.Find(m.Group); change.SetMappings {
-			r.RolesRestored = append(r.RolesRestored, m.Group)
-		} else if present != m {
-			r.RolesLeftOut = append(r.RolesLeftOut, m.Group)
-		}
-	}
-}

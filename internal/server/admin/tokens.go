@@ -35,7 +35,7 @@ func (n *NewToken) token(state *registry.State, hash registry.Hash, now time.Tim
 		}
 		token.ExpiresAtMs = now.UnixMilli() + *lasts
 	}
-	if slices.ContainsFunc(state.SignInsOf(n.Name), func(t registry.Token) bool { return !t.Expired(now) }) {
+	if state.IsSignedIn(n.Name, now) {
 		return token, fmt.Errorf("a person named %q is signed in", n.Name)
 	}
 	token.Scope, err = checkedScope(state, n.Scope)

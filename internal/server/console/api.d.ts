@@ -248,6 +248,7 @@ interface Part {
 
 interface Standing {
   name: string;
+  edition: string;
   query: string;
   accuracy?: number | string | null;
   age_ms?: number;

@@ -31,7 +31,7 @@ func (h *Handler) searchTrail(w http.ResponseWriter, r *http.Request, who *regis
 	defer cancel()
 	_ = h.Cluster.Settle(settling) // It fails only over a change that is still undecided.
 	state := h.Registry.State()
-	if !state.KeepsTrail() && state.Revision > 0 {
+	if !state.KeepsTrail() && state.LevelChosen() {
 		return rpc.Fail(http.StatusConflict, "old_level", "the site is at level %d, which keeps no audit trail. "+
 			"It begins once every program is upgraded and an administrator runs `bracket level raise %d`", state.LevelInForce(), wire.Level2)
 	}

@@ -238,7 +238,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{"GET /v1/refusals?since=yesterday", ``, 400, "bad_parameter", "since"},
 		{"PUT /v1/inventory?dryrun=true", "id,quantity,min,max\nc,load,0,1\n", 400, "unknown_parameter", "dry_run"},
 		{"PATCH /v1/inventory?dryrun=true", "id,feeder\na,9\n", 400, "unknown_parameter", "dry_run"},
-		{"PUT /v1/out-of-service/a?dry_run=true", `{"reason":"flood"}`, 400, "unknown_parameter", "takes none"},
+		{"PUT /v1/out-of-service/a?dry_run=true", `{"reason":"flood"}`, 400, "unknown_parameter", "seen_version"},
 		{"DELETE /v1/out-of-service/a?if_version=9", ``, 400, "unknown_parameter", "if_version"},
 		{"PUT /v1/questions/r?dry_run=true", `{"query":"sum(load) > 1"}`, 400, "unknown_parameter", "dry_run"},
 		{"DELETE /v1/questions/r?dry_run=true", ``, 400, "unknown_parameter", "dry_run"},

@@ -69,7 +69,11 @@ func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *regis
 	if err := h.keepUp(r); err != nil {
 		return err
 	}
-	writeJSON(w, QuestionList{h.questionStatuses()})
+	statuses := h.questionStatuses()
+	for i := range statuses {
+		statuses[i].Edition = registry.EditionOf(&statuses[i].Standing)
+	}
+	writeJSON(w, QuestionList{statuses})
 	return nil
 }
 
@@ -81,6 +85,7 @@ func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *regist
 	if !found {
 		return admin.NoSuchQuestion(r.PathValue("name"))
 	}
+	status.Edition = registry.EditionOf(&status.Standing)
 	writeJSON(w, status)
 	return nil
 }

@@ -57,16 +57,27 @@ type comparison struct {
 	changes inventory.Changes
 }
 
-// LeadsTo spares Describe from working out again what the change does to the sensors.
+// LeadsTo says what the change does to the sensors and groups, so that Foresee and Describe need not work that out again.
 func (c *Change) LeadsTo(next *inventory.Site, changes inventory.Changes) {
 	c.compared = &comparison{next, changes}
 }
 
+// Foresee gives the settings and sensors that a change would leave, and how the sensors differ. It shows only what LeadsTo was told,
+// and so neither a split nor the facts that a raise puts in force.
+func (s *State) Foresee(c *Change) (*State, inventory.Changes) {
+	next := s.settingsAfter(c)
+	if c.compared == nil {
+		return &next, inventory.Changes{}
+	}
+	next.Site, next.InventoryVersion = c.compared.next, s.InventoryVersion+1
+	return &next, c.compared.changes
+}
+
 // Describe lists what a change would do to s. It compares the two states, so that no operation has to tell of itself.
-// It returns nil at a level that keeps no trail, and for the note that comes before a server's removal.
+// It returns nil for the note that comes before a server's removal.
 func (s *State) Describe(c *Change) (*trail.Draft, error) {
 	next, draft := s.settingsAfter(c), new(trail.Draft)
-	if !next.KeepsTrail() || c.Removal != nil {
+	if c.Removal != nil {
 		return nil, nil
 	}
 	setting := func(field string, old, next int) { draft.Set(trail.Site, "site", field, countOf(old), countOf(next)) }
@@ -76,7 +87,7 @@ func (s *State) Describe(c *Change) (*trail.Draft, error) {
 		setting("partitions", max(1, len(s.Site.Slices())-1), len(c.Slices)-1)
 	}
 	if c.Restore != nil {
-		setting("restored_entries", 0, s.Trail.Lacking(c.Restore.Trail))
+		setting("restored_entries", 0, len(s.Trail.Lacking(c.Restore.Trail)))
 	}
 	describeHold(draft, s.Hold, next.Hold)
 	s.Processes.describe(draft, c.Assign)

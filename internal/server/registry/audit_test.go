@@ -28,7 +28,7 @@ func TestRecordedBackupsOpenWithAndWithoutATrail(t *testing.T) {
 func TestEveryPartOfTheStateIsAuditedOrIsBookkeeping(t *testing.T) {
 	described := []string{"Site", "PartitionSize", "Tokens", "Revoked", "Questions", "Acknowledgements", "Level", "SignIns", "Mappings", "Hold", "Processes"}
 	bookkeeping := []string{
-		"Revision", "InventoryVersion", "GroupsVersion", "LastChange", "EarlierChanges", "History", "Inherited", "NoneRevoked", "EverMapped", "Removals", "Trail", // These follow from the changes.
+		"Revision", "InventoryVersion", "GroupsVersion", "LastChange", "EarlierChanges", "History", "Inherited", "NoneRevoked", "EverMapped", "NoneAssigned", "GroupEdits", "Removals", "Trail", // These follow from the changes.
 		"Breaches", "Alarms", "Placement", // The servers keep these by themselves.
 	}
 	for field := range reflect.TypeFor[State]().Fields() {

@@ -33,5 +33,10 @@ func (s *State) Covers(earlier *State) bool {
 		return !slices.ContainsFunc(s.Questions, func(kept api.Standing) bool { return reflect.DeepEqual(kept, q) })
 	})
 	sameRoles := !earlier.EverMapped || slices.Equal(s.Mappings, earlier.Mappings)
-	return sameRoles && reflect.DeepEqual(s.Processes.All(), earlier.Processes.All()) && hadInventory && !lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
+	sameGroups := earlier.GroupsVersion == 0 || slices.Equal(s.Site.Groups(), earlier.Site.Groups())
+	sameStations := reflect.DeepEqual(s.Processes.All(), earlier.Processes.All())
+	// From level 2 every change has an entry, even one that leaves nothing else behind.
+	hadEntries := len(s.Trail.Lacking(earlier.Trail)) == 0
+	return sameRoles && sameGroups && sameStations && hadEntries && hadInventory &&
+		!lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
 }

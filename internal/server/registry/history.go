@@ -89,6 +89,14 @@ func (s *State) Point(cluster string) uint32 {
 	return pointOf(cluster, s.InventoryVersion)
 }
 
+// After returns the edits that followed a version.
+func (h History) After(version uint64) History {
+	if i := slices.IndexFunc(h, func(e Edit) bool { return e.Version > version }); i >= 0 {
+		return h[i:]
+	}
+	return nil
+}
+
 // folded reports whether the oldest edits no longer say what they were made to.
 func (h History) folded() bool { return len(h) > 0 && h[0].Before == 0 }
 

@@ -1,6 +1,9 @@
 package registry
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +25,13 @@ func (s *State) Question(name string) (*api.Standing, bool) {
 		return nil, false
 	}
 	return &s.Questions[i], true
+}
+
+// EditionOf names a question's settings, so that a caller can ask for a change only if they are still those that it saw.
+func EditionOf(q *api.Standing) string {
+	settings, _ := json.Marshal(q) // What the registry holds is also written to backups.
+	sum := sha256.Sum256(settings)
+	return hex.EncodeToString(sum[:8])
 }
 
 func findQuestion(questions []api.Standing, name string) (int, bool) {

@@ -48,6 +48,7 @@ type State struct {
 	Revision, InventoryVersion uint64
 	// GroupsVersion is the version of the inventory that last changed a group's number.
 	GroupsVersion uint64
+	GroupEdits    GroupEdits
 	// LastChange is the Change.ID that made this revision.
 	LastChange uint64
 	// EarlierChanges has that of the latest revisions before it, as far as this server knows them.
@@ -82,6 +83,8 @@ type State struct {
 	Placement *placement.Table
 	Hold      Hold
 	Processes *Processes
+	// NoneAssigned says that this cluster has never assigned a station. It is false if that is not known.
+	NoneAssigned bool
 	// Level is the highest that an operator has raised the site to, or zero.
 	Level uint32
 	Trail trail.Trail
@@ -201,6 +204,8 @@ type snapshot struct {
 	GroupsVersion    uint64
 	Hold             Hold
 	Processes        []Process
+	NoneAssigned     bool
+	GroupEdits       GroupEdits
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -224,7 +229,7 @@ func New(adopt func(site *inventory.Site, version uint64), fail func(error)) (*R
 	if err != nil {
 		return nil, err
 	}
-	r := &Registry{initial: &State{Site: inventory.SiteOf(empty), NoneRevoked: true, Breaches: &breach.Ledger{}, Placement: &placement.Table{}}, adopt: adopt, fail: fail}
+	r := &Registry{initial: &State{Site: inventory.SiteOf(empty), NoneRevoked: true, NoneAssigned: true, Breaches: &breach.Ledger{}, Placement: &placement.Table{}}, adopt: adopt, fail: fail}
 	r.state.Store(r.initial)
 	return r, nil
 }
@@ -280,6 +285,7 @@ func (r *Registry) Snapshot() []byte {
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 		Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: s.Processes.All(),
+		NoneAssigned: s.NoneAssigned && s.Level >= wire.Level2, GroupEdits: s.GroupEdits,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -348,6 +354,7 @@ func (s *State) after(data []byte) (State, error) {
 	}
 	if len(c.Groups) > 0 {
 		next.Site, next.GroupsVersion = next.Site.WithGroups(s.Site.Groups().With(c.Groups)), s.InventoryVersion+1
+		next.GroupEdits = s.groupEditsAfter(&c)
 	}
 	if next.Site != s.Site {
 		next.InventoryVersion++
@@ -376,12 +383,12 @@ func (s *State) settingsAfter(c *Change) State {
 		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
 	}
 	next.Revoked = s.revokedAfter(c)
-	if next.Processes = s.Processes.with(c.Assign); c.SetHold {
+	next.Processes, next.NoneAssigned = s.Processes.with(c.Assign), s.NoneAssigned && len(c.Assign) == 0
+	if c.SetHold {
 		next.Hold = c.Hold
 	}
 	if c.SetTokens {
 		next.Tokens = c.Tokens
-		// No change both adds and revokes.
 		next.NoneRevoked = s.NoneRevoked && len(c.Tokens) >= len(s.Tokens)
 	}
 	if len(c.Revoked) > 0 && slices.ContainsFunc(next.Tokens, next.RevokesToken) {
@@ -412,7 +419,8 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements,
-		GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: newProcesses(s.Processes),
+		GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: newProcesses(s.Processes), GroupEdits: s.GroupEdits,
+		NoneAssigned: s.NoneAssigned || len(s.Processes) == 0 && (s.InventoryVersion == 0 || s.Level < wire.Level2),
 	}, nil
 }
 

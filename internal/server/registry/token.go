@@ -164,3 +164,8 @@ func CheckTokens(tokens []Token) error {
 	}
 	return nil
 }
+
+// IsSignedIn reports whether a person has the name now, so that no token may.
+func (s *State) IsSignedIn(name string, now time.Time) bool {
+	return slices.ContainsFunc(s.SignIns, func(t Token) bool { return t.Name == name && !t.Expired(now) })
+}

@@ -42,9 +42,9 @@ type Search struct {
 	By, Sensor, Question string
 	After                ID
 	Limit                int
-	// Entry asks for that one alone, from its change with the number FromChange.
-	Entry      ID
-	FromChange int
+	// Entry asks for that one alone, from its change with the number FromChange, and with no more than MostChanges.
+	Entry                   ID
+	FromChange, MostChanges int
 	// Shows, unless it is nil, hides the changes that it is false for, and the entries that have no others.
 	Shows func(kind Kind, name string) bool
 	// Pause, unless it is nil, is called after about each millisecond of work. Its error ends the search.
@@ -104,7 +104,7 @@ func (t Trail) findOne(s *Search, list *List, result *Result) error {
 	}
 	records, err := t.Pages[page].records()
 	if err == nil {
-		_, err = s.show(&records[i], list, maxChanges, result)
+		_, err = s.show(&records[i], list, cmp.Or(s.MostChanges, maxChanges), result)
 	}
 	return err
 }

@@ -6,7 +6,6 @@ package trail
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 )
@@ -150,11 +149,20 @@ func (t Trail) ids() map[ID]bool {
 	return ids
 }
 
-// Lacking counts the entries of another trail that t does not have.
-func (t Trail) Lacking(other Trail) int {
-	theirs, own := other.ids(), t.ids()
-	maps.DeleteFunc(theirs, func(id ID, _ bool) bool { return own[id] })
-	return len(theirs)
+// Lacking names the entries of another trail that t does not have, oldest first.
+func (t Trail) Lacking(other Trail) (lacking []ID) {
+	if other.Empty() {
+		return nil
+	}
+	own := t.ids()
+	for _, p := range other.Pages {
+		for _, id := range p.IDs {
+			if !own[id] {
+				lacking = append(lacking, id)
+			}
+		}
+	}
+	return lacking
 }
 
 // Joined returns the trail that also has the entries of a backup's, each once. They go among its own by their times.

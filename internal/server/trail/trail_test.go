@@ -181,7 +181,7 @@ func TestJoiningKeepsEachEntryOnceAndInOrder(t *testing.T) {
 	own, saved := build(2, 3, 6), build(1, 2, 3, 4, 7)
 	saved.KeepDays = 400
 	joined := testtool.MustGet(testtool.MustGet(own.Joined(saved)).Joined(saved))
-	if want := build(1, 2, 3, 4, 6, 7).all(Search{Limit: 2}); !reflect.DeepEqual(joined.all(Search{Limit: 2}), want) || len(joined.Lists) != 6 || joined.Days() != 400 || own.Lacking(saved) != 3 {
+	if want := build(1, 2, 3, 4, 6, 7).all(Search{Limit: 2}); !reflect.DeepEqual(joined.all(Search{Limit: 2}), want) || len(joined.Lists) != 6 || joined.Days() != 400 || len(own.Lacking(saved)) != 3 {
 		t.Errorf("got %v with %d lists", idsOf(joined.all(Search{Limit: 2})), len(joined.Lists))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/server/admin"
@@ -20,15 +21,23 @@ func Confirmed(c admin.Changed) error {
 	return FellShort
 }
 
-// Remove deletes what is at path, and prints done. A repeat falls short too, until the removal is confirmed.
+// unconfirmedRepeat makes a change that has been carried out already fall short too, until it is confirmed. Any other error stays as it is.
+func unconfirmedRepeat(err error) error {
+	switch refusal, ok := errors.AsType[*api.Error](err); {
+	case ok && refusal.Code == admin.NotFoundUnconfirmed:
+		fmt.Fprintf(os.Stderr, "Nothing was changed: %v.\n", refusal)
+	case ok && strings.HasSuffix(refusal.Message, admin.Unconfirmed):
+		fmt.Fprintf(os.Stderr, "Not confirmed: %v.\n", refusal)
+	default:
+		return err
+	}
+	return FellShort
+}
+
+// Remove deletes what is at path, and prints done.
 func (f *ConnectionFlags) Remove(ctx context.Context, path, done string) error {
 	var changed admin.Changed
-	err := f.CallJSON(ctx, http.MethodDelete, path, nil, &changed)
-	if absent, ok := errors.AsType[*api.Error](err); ok && absent.Code == admin.NotFoundUnconfirmed {
-		fmt.Fprintf(os.Stderr, "Nothing was changed: %v.\n", absent)
-		return FellShort
-	}
-	if err != nil {
+	if err := f.CallJSON(ctx, http.MethodDelete, path, nil, &changed); err != nil {
 		return err
 	}
 	fmt.Println(done)

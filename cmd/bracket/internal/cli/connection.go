@@ -67,7 +67,7 @@ func (f *ConnectionFlags) CallJSON(ctx context.Context, method, path string, req
 	}
 	response, err := f.Call(ctx, method, path, body)
 	if err != nil {
-		return err
+		return unconfirmedRepeat(err)
 	}
 	return json.Unmarshal(response, result)
 }

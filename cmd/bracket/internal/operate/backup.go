@@ -48,7 +48,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 type restoreCommand struct {
 	replaceFlags
 	Rehearsal bool     `help:"Try the backup out on spare servers, which do not take the place of the cluster that made it."`
-	Revive    []string `placeholder:"NAME" help:"Bring back these tokens, which a restore has left out since they may have been revoked."`
+	Revive    []string `placeholder:"NAME" help:"Bring back these tokens, if a restore left them out since they may have been revoked, or gave them secrets that are lost."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -86,9 +86,18 @@ func printRestored(a *admin.Applied) error {
 		"\nTo get one back, restore again with --revive NAME.")
 	printNames("Groups that get their roles back", a.RolesRestored, "")
 	printNames("NOT RESTORED: the roles of these groups may have been changed or removed after the backup", a.RolesLeftOut, "\nTo get one back, run `bracket role map`.")
+	printNames("Groups that keep their roles, although the backup lacks them", a.RolesNotInBackup, "")
 	printNames("Field processes that get their stations back", a.ProcessesRestored, "")
 	printNames("NOT RESTORED: these field processes have other stations than in the backup", a.ProcessesLeftAlone, "\nTo change them, run `bracket process assign`.")
+	printNames("Field processes that keep their stations, although the backup lacks them", a.ProcessesNotInBackup, "")
 	printNames("Tokens that this backup revokes", a.TokensRevoked, "")
+	printNames("An earlier restore gave these tokens their new secrets", a.TokensRestoredEarlier, "\nIf a secret is lost, restore again with --revive NAME.")
+	if a.EntriesRestored > 0 {
+		fmt.Printf("Changes in the backup's audit trail that the site's lacked: %d. The last of them:\n", a.EntriesRestored)
+		for i := range a.LatestEntries {
+			printEntry(os.Stdout, &a.LatestEntries[i], false)
+		}
+	}
 	if len(a.TokensRestored) == 0 {
 		return nil
 	}

@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -12,7 +11,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/lack"
@@ -71,10 +69,6 @@ func (f *changeFlags) change(ctx context.Context, subject, method, path string, 
 	}
 	var applied admin.Applied
 	if err := f.CallJSON(ctx, method, path+"?"+parameters.Encode(), body, &applied); err != nil {
-		if conflict, ok := errors.AsType[*api.Error](err); ok && strings.HasSuffix(conflict.Message, admin.Unconfirmed) {
-			fmt.Fprintf(os.Stderr, "Not confirmed: %v.\n", conflict)
-			return cli.FellShort
-		}
 		return fmt.Errorf("%s: %w", subject, err)
 	}
 	if f.JSON {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -39,8 +40,8 @@ func TestEveryConfirmedChangeHasExactlyOneEntry(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := &site{world: &world{t: t, random: rand.New(rand.NewPCG(seed, 0))}, made: map[string]*rpc.Call{}}
-				s.play(seed)
+				s := newSite(t, seed)
+				s.during(func() { s.play(seed) })
 			})
 		})
 	}
@@ -52,7 +53,14 @@ type site struct {
 	made map[string]*rpc.Call
 }
 
-func (s *site) play(seed uint64) {
+func newSite(t *testing.T, seed uint64) *site {
+	s := &site{world: &world{t: t, random: rand.New(rand.NewPCG(seed, 0))}, made: map[string]*rpc.Call{}}
+	s.firstLevel.Store(wire.Level2)
+	return s
+}
+
+// during runs the servers for as long as work takes.
+func (s *site) during(work func()) {
 	s.rebuild()
 	ctx, stop := context.WithCancel(s.t.Context())
 	go s.run(ctx)
@@ -63,6 +71,10 @@ func (s *site) play(seed uint64) {
 			s.kill(n)
 		}
 	})
+	work()
+}
+
+func (s *site) play(seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	s.insist(random, &rpc.Call{Operation: admin.ApplyInventory, Caller: "first", Body: []byte(sensors)})
 	older := s.backup()

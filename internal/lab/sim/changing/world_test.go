@@ -39,6 +39,9 @@ type world struct {
 	cutOff    [servers + 1]bool
 	loss      float64
 	inFlight  []func()
+	// trial says that the servers have no credentials.
+	trial      atomic.Bool
+	firstLevel atomic.Uint32
 }
 
 // process is one run of a server. It is the Cluster and the Host of its own Admin.
@@ -98,7 +101,9 @@ func (w *world) start(n int) {
 		Disk: w.disks[n], Network: p, Events: p, State: p.registry, CompactBytes: 4 << 10, ListenFirst: 300 * time.Millisecond,
 		UnixMs: func() int64 { return time.Now().UnixMilli() },
 	}))
-	p.admin = admin.New(&admin.Parts{Self: n, Cluster: p, Registry: p.registry, CallPeer: p.call, FirstLevel: func() uint32 { return wire.Level2 }}, p)
+	p.admin = admin.New(&admin.Parts{
+		Self: n, Cluster: p, Registry: p.registry, CallPeer: p.call, FirstLevel: w.firstLevel.Load, OwnLevels: ownLevels, StandingStatus: p.holding,
+	}, p)
 	w.processes[n] = p
 }
 
@@ -177,6 +182,10 @@ func (p *process) Propose(ctx context.Context, data []byte, everyMember bool) er
 	return p.await(ctx, func(done func(error)) { p.member.Propose(data, everyMember, done) })
 }
 
+func (p *process) ProposeUnasked(ctx context.Context, data []byte) error {
+	return p.Propose(ctx, data, false)
+}
+
 // InTurn need not wait, since nothing here amends the ledger.
 func (p *process) InTurn(ctx context.Context, propose func(context.Context) error) error {
 	return propose(ctx)
@@ -203,7 +212,7 @@ func (p *process) Lead(uint64)       { p.leader.Store(int64(p.server)) }
 func (p *process) Follow(leader int) { p.leader.Store(int64(leader)) }
 func (p *process) Leader() int       { return int(p.leader.Load()) }
 func (p *process) Ready() bool       { return p.Leader() != 0 }
-func (p *process) Secured() bool     { return true }
+func (p *process) Secured() bool     { return !p.w.trial.Load() }
 
 func (p *process) Catalog() *query.Catalog {
 	return query.NewSiteCatalog(p.registry.State().Site, math.MaxUint64, nil)
@@ -211,6 +220,16 @@ func (p *process) Catalog() *query.Catalog {
 
 func (p *process) Check(request api.Request) (*query.Question, error) {
 	return p.Catalog().Check(&request)
+}
+
+func ownLevels(context.Context) (*admin.ServerLevels, error) {
+	return &admin.ServerLevels{Highest: wire.Supported().Highest}, nil
+}
+
+// holding has every question's alarm on.
+func (p *process) holding(name string) (api.StandingStatus, bool) {
+	_, found := p.registry.State().Question(name)
+	return api.StandingStatus{Parts: []api.Part{{Hold: 1}}}, found
 }
 
 // strike makes one fault, or ends some. Half of those that hit one server hit the leader.

@@ -41,14 +41,29 @@ func ReadNumber(name, text string) (*float64, error) {
 }
 
 // ReadGroups takes CSV in which one column is a label, and the others are numbers. An empty cell gives an empty number.
-func ReadGroups(r io.Reader, isLabel func(name string) bool) (all []inventory.GroupNumber, err error) {
+// exported is the digest in an export's stamp, and otherwise zero.
+func ReadGroups(r io.Reader, isLabel func(name string) bool) (all []inventory.GroupNumber, exported inventory.Digest, _ error) {
 	in := Text(r)
 	h, place, err := findGroupHeader(in, isLabel)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		all, err = readGroupRows(in, h, place)
 	}
+	return all, h.exportedFrom.Digest, err
+}
+
+// numbersOnly leaves out of a row the label and the stamp.
+func numbersOnly[T any](row []T, label, stamp int) (rest []T) {
+	for i, cell := range row {
+		if i != label && i != stamp {
+			rest = append(rest, cell)
+		}
+	}
+	return rest
+}
+
+func readGroupRows(in *bufio.Reader, h header, place int) (all []inventory.GroupNumber, _ error) {
 	label := h.columns[place].name
-	names, err := groupNumberNames(slices.Delete(slices.Clone(h.columns), place, place+1))
+	names, err := groupNumberNames(numbersOnly(h.columns, place, h.stamp))
 	if err != nil {
 		return nil, atLine(h.line, err)
 	}
@@ -73,7 +88,7 @@ func ReadGroups(r io.Reader, isLabel func(name string) bool) (all []inventory.Gr
 			return nil, atLine(numbers.line, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator", h.width(), len(cells)))
 		}
 		group := inventory.Group{Label: label, Value: unguard(Tidy(cells[place]))}
-		cells = slices.Delete(cells, place, place+1)
+		cells = numbersOnly(cells, place, h.stamp)
 		switch {
 		case group.Value == "":
 			err = fmt.Errorf("%s is empty", label)
@@ -114,6 +129,9 @@ func findGroupHeader(in *bufio.Reader, isLabel func(name string) bool) (header, 
 		text, _ := in.ReadSlice('\n')
 		for _, separator := range ",;\t" {
 			h := splitHeader(string(text), line, separator)
+			if err := h.takeStamp(); err != nil {
+				return h, 0, err
+			}
 			h.dropSpare()
 			if h.width() > inventory.MaxLabels {
 				return h, 0, atLine(line, fmt.Errorf("the header has %d columns; the most is %d", h.width(), inventory.MaxLabels))
@@ -140,13 +158,14 @@ func groupNumberNames(headings []heading) (names []string, _ error) {
 	return names, nil
 }
 
-// WriteGroups writes what ReadGroups takes. The numbers must be of one label.
+// WriteGroups writes what ReadGroups takes, with a stamp over an empty last column. The numbers must be all those of one label.
 func WriteGroups(w io.Writer, label string, all []inventory.GroupNumber) error {
 	names := inventory.Groups(all).Names()
-	rows, rowOf := [][]string{append([]string{label}, names...)}, map[string]int{}
+	stamp := headingOf(inventory.Stamp{Digest: inventory.Groups(all).Digest(label)})
+	rows, rowOf := [][]string{slices.Concat([]string{label}, names, []string{stamp})}, map[string]int{}
 	for _, n := range all {
 		if rowOf[n.Value] = cmp.Or(rowOf[n.Value], len(rows)); rowOf[n.Value] == len(rows) {
-			rows = append(rows, append([]string{guard(n.Value)}, make([]string, len(names))...))
+			rows = append(rows, append([]string{guard(n.Value)}, make([]string, len(names)+1)...))
 		}
 		column, _ := slices.BinarySearch(names, n.Name)
 		rows[rowOf[n.Value]][1+column] = formatNumber(inventory.NumberIn(n.Cell))

@@ -12,16 +12,25 @@ import (
 
 func isFeeder(name string) bool { return name == "feeder" }
 
+func numbersIn(t *testing.T, file string) []inventory.GroupNumber {
+	t.Helper()
+	numbers, _, err := ReadGroups(strings.NewReader(file), isFeeder)
+	testtool.Must(t, err)
+	return numbers
+}
+
 func TestGroupsAreReadAsPeopleSaveThem(t *testing.T) {
 	const want = "[{feeder=17 capacity 4500.5} {feeder=17 trip } {feeder=007 capacity 0} {feeder=007 trip -3}]"
 	for _, file := range []string{
 		"feeder,capacity,trip\n17,4500.5,\n007,0,-3",
 		"\ufeffFeeder;number:Capacity;Trip;;\r\n17 ;4.500,5;;;\r\n;;;;\r\n'007;0;−3;;\r\n",
 		"\n\nfeeder\tcapacity\ttrip\r17\t4 500.5\t\r007\t0\t-3\r",
+		"feeder,capacity,trip,exported_from_0123456789abcdef\n17,4500.5,,\n007,0,-3\n",
+		"feeder,capacity,exported_from_0123456789abcdef,trip\n17,4500.5,,\n007,0,,-3\n",
 		"sep=;\nRatings for 2027;;\nMade by;Ana\n\ncapacity;feeder;trip\n4500,5;17;\n0;007;-3\n",
 	} {
 		var got []string
-		for _, n := range testtool.MustGet(ReadGroups(strings.NewReader(file), isFeeder)) {
+		for _, n := range numbersIn(t, file) {
 			got = append(got, fmt.Sprintf("{%v %s %s}", n.Group, n.Name, n.Cell))
 		}
 		if fmt.Sprint(got) != want {
@@ -46,7 +55,7 @@ func TestMistakenFileOfGroupsNamesItsCause(t *testing.T) {
 		"feeder,capacity\n17,1\n8,1\n17,2\n": "is on line 2 too",
 		zipSignature + "\n":                  "spreadsheet",
 	} {
-		if _, err := ReadGroups(strings.NewReader(file), isFeeder); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := ReadGroups(strings.NewReader(file), isFeeder); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", file, err)
 		}
 	}
@@ -59,7 +68,7 @@ func TestWrittenGroupsReadBack(t *testing.T) {
 	}
 	var file strings.Builder
 	testtool.Must(t, WriteGroups(&file, "feeder", numbers))
-	got := inventory.Groups{}.With(testtool.MustGet(ReadGroups(strings.NewReader(file.String()), isFeeder)))
+	got := inventory.Groups{}.With(numbersIn(t, file.String()))
 	if !slices.Equal(got, inventory.Groups{}.With(numbers)) || strings.Contains(file.String(), "\n=") {
 		t.Errorf("%s gives %+v", &file, got)
 	}

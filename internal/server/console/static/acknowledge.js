@@ -19,7 +19,7 @@ export function acknowledge(row) {
   const note = `It has been raised ${since(row)}. Your name is recorded, and the alarm stays raised until it clears.`;
   form.open({ title: `Acknowledge ${row.name}?`, note, action: "Acknowledge" }, async () => {
     const seen = form.field("all").checked ? { holds: [...new Set(waiting.map(({ hold }) => hold))] } : { group: part.group, sensor: part.sensor, holds: [part.hold] };
-    const changed = await change("POST", `${pathOf(name)}/acknowledge`, seen);
+    const changed = await change("POST", pathOf(row.question, "/acknowledge"), seen);
     report(`Acknowledged ${counted(changed.alarms?.length ?? 0, "alarm")} of ${name}.`, changed);
   });
   // A request cannot name the part that has no name, so that one goes with all that were raised with it.

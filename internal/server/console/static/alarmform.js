@@ -1,10 +1,10 @@
 // Adds, edits and removes standing questions.
 import { change, ChangeDialog, confirmation, report } from "./change.js";
 import { find, findAs } from "./dom.js";
-import { getJSON, Mistake } from "./http.js";
+import { Mistake } from "./http.js";
 
 /** These are of its state. All else is kept through an edit, whether or not the form shows it. */
-const STATE_FIELDS = ["server", "parts", "reply", "problem", "age_ms", "acknowledged"];
+const STATE_FIELDS = ["edition", "server", "parts", "reply", "problem", "age_ms", "acknowledged"];
 
 const form = new ChangeDialog("#alarm-form");
 const severity = findAs("select", HTMLSelectElement, form.form);
@@ -12,9 +12,12 @@ const labels = findAs("textarea", HTMLTextAreaElement, form.form);
 
 find("#add-alarm").addEventListener("click", addAlarm);
 
-/** @param {string} name */
-export function pathOf(name) {
-  return `v1/questions/${encodeURIComponent(name)}`;
+/**
+ * Every change names the edition that was on show, and the leader refuses it if the question has another by then.
+ * @param {{name: string, edition: string}} question
+ */
+export function pathOf({ name, edition }, operation = "") {
+  return `v1/questions/${encodeURIComponent(name)}${operation}?if_edition=${edition}`;
 }
 
 /** @param {Standing} question */
@@ -22,21 +25,10 @@ function settingsOf(question) {
   return Object.fromEntries(Object.entries(question).filter(([field]) => !STATE_FIELDS.includes(field)));
 }
 
-/**
- * @param {string} name
- * @returns {Promise<Standing | undefined>}
- */
-function lookUp(name) {
-  return getJSON(pathOf(name)).catch((error) => {
-    if (error.code !== "not_found") throw new Mistake(error.message); // Nothing has been sent yet, so nothing has changed.
-  });
-}
-
 function addAlarm() {
   form.open({ title: "Add an alarm", note: "The servers repeat its question, whether or not this page is open.", action: "Add" }, async () => {
     const name = form.field("name").value.trim();
-    if (await lookUp(name)) throw new Mistake(`there is already a standing question named "${name}". Edit that one, or choose another name.`);
-    report(`Added ${name}.`, await change("PUT", pathOf(name), typed(undefined)));
+    report(`Added ${name}.`, await change("PUT", pathOf({ name, edition: "none" }), typed(undefined)));
   });
   form.field("name").readOnly = false;
 }
@@ -45,11 +37,7 @@ function addAlarm() {
 export function editAlarm(question) {
   const { name } = question;
   form.open({ title: `Edit ${name}`, note: "An edit does not itself clear an alarm that is raised.", action: "Save" }, async () => {
-    const now = await lookUp(name);
-    if (!now || JSON.stringify(settingsOf(now)) !== JSON.stringify(settingsOf(question))) {
-      throw new Mistake(`someone has ${now ? "changed" : "removed"} ${name} since this form was opened. Cancel, and look at it again.`);
-    }
-    report(`Saved ${name}.`, await change("PUT", pathOf(name), { ...settingsOf(question), ...typed(question) }));
+    report(`Saved ${name}.`, await change("PUT", pathOf(question), { ...settingsOf(question), ...typed(question) }));
   });
   form.field("name").readOnly = true;
   const shown = {
@@ -88,7 +76,8 @@ function typedLabels() {
 }
 
 /** @param {Standing} question */
-export function removeAlarm({ name, query }) {
+export function removeAlarm(question) {
+  const { name, query } = question;
   confirmation.open({ title: `Remove ${name}?`, note: `The servers will stop asking ${query}, and any alarm that it has raised will end.`, action: "Remove" },
-    async () => report(`Removed ${name}.`, await change("DELETE", pathOf(name))));
+    async () => report(`Removed ${name}.`, await change("DELETE", pathOf(question))));
 }

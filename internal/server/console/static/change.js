@@ -32,6 +32,9 @@ export function report(done, { unconfirmed }) {
  */
 export function failureOf(error) {
   const { message } = /** @type {Error} */ (error);
+  if (error instanceof Mistake && error.code === "unknown_parameter") {
+    return "✕ Refused: the server that leads is of an earlier release, which cannot check for other people's changes. Use the bracket command until it is upgraded.";
+  }
   if (error instanceof Mistake || error instanceof NoToken) return `✕ Refused: ${message}`;
   return `✕ The change may or may not have been made, so look before you try again. The cause: ${message}`;
 }

@@ -16,6 +16,8 @@ const takeOutForm = new ChangeDialog("#take-out");
 let out;
 /** @type {Map<string, string>} */
 let reasons = new Map();
+/** @type {Record<string, number>} the version of the inventory that each table shows */
+const shownVersions = {};
 /** The inventory and the caller for which the tables were asked, or nothing if they must be asked again. */
 let askedFor = "";
 let searching = new AbortController();
@@ -104,35 +106,42 @@ function cutNote({ matched, sensors }) {
  * @param {SensorList | undefined} list
  */
 function showSensors(selector, list) {
+  if (list) shownVersions[selector] = list.inventory_version;
   showTable(selector, ["Sensor", "Station", "Quantity", "Out of service because", ...(isOperator() ? [""] : [])], list?.sensors ?? [],
-    (sensor) => [sensor.id, sensor.station, sensor.quantity, sensor.out_of_service ?? "–", ...(isOperator() ? [offer(sensor)] : [])], () => false);
-}
-
-/** @param {FoundSensor} sensor */
-function offer({ id, out_of_service, may_change }) {
-  if (!may_change) return "Outside your scope";
-  return out_of_service ? action("Put back", id, () => putBack(id)) : action("Take out", id, () => takeOut(id));
-}
-
-/** @param {string} id */
-function takeOut(id) {
-  const note = "It will count at its physical limits, so questions about it may be refused unless they leave it out.";
-  takeOutForm.open({ title: `Take ${id} out of service`, note, action: "Take out" }, () => mark(id, takeOutForm.field("reason").value.trim()));
-}
-
-/** @param {string} id */
-function putBack(id) {
-  confirmation.open({ title: `Put ${id} back in service?`, note: "Its readings will count again.", action: "Put back" }, () => mark(id, ""));
+    (sensor) => [sensor.id, sensor.station, sensor.quantity, sensor.out_of_service ?? "–", ...(isOperator() ? [offer(sensor, selector)] : [])], () => false);
 }
 
 /**
- * @param {string} id
+ * A button outlasts the list that it was made from, so it looks the version up when it is pressed.
+ * @param {FoundSensor} sensor
+ * @param {string} table
+ */
+function offer({ id, out_of_service, may_change }, table) {
+  if (!may_change) return "Outside your scope";
+  return action(out_of_service ? "Put back" : "Take out", id, () => (out_of_service ? putBack : takeOut)({ id, version: shownVersions[table] }));
+}
+
+/** @typedef {{id: string, version: number}} Seen a sensor, and the version of the inventory in which it was shown */
+
+/** @param {Seen} seen */
+function takeOut(seen) {
+  const note = "It will count at its physical limits, so questions about it may be refused unless they leave it out.";
+  takeOutForm.open({ title: `Take ${seen.id} out of service`, note, action: "Take out" }, () => mark(seen, takeOutForm.field("reason").value.trim()));
+}
+
+/** @param {Seen} seen */
+function putBack(seen) {
+  confirmation.open({ title: `Put ${seen.id} back in service?`, note: "Its readings will count again.", action: "Put back" }, () => mark(seen, ""));
+}
+
+/**
+ * @param {Seen} seen
  * @param {string} reason is empty to put it back
  */
-async function mark(id, reason) {
-  const path = `v1/out-of-service/${encodeURIComponent(id)}`;
+async function mark({ id, version }, reason) {
+  const path = `v1/out-of-service/${encodeURIComponent(id)}?seen_version=${version}`;
   const changed = [".", "..", "/"].includes(id) // No path can end in these.
-    ? change("POST", "v1/inventory/set", { where: `{id="${id}"}`, set: { out_of_service: reason } })
+    ? change("POST", `v1/inventory/set?if_version=${version}`, { where: `{id="${id}"}`, set: { out_of_service: reason } })
     : reason ? change("PUT", path, { reason }) : change("DELETE", path);
   report(`${id} is ${reason ? "out of" : "in"} service.`, await changed);
   renew();

@@ -530,7 +530,7 @@ test("a long history is read page by page, has only its own question's replies, 
  * @returns {Standing}
  */
 function alarm(name, more = {}) {
-  return { name, query: "sum(load) > 3000", every_ms: 1000, deadline_ms: 1000, parts: [{ state: "no" }], reply: NO, ...more };
+  return { name, edition: "1", query: "sum(load) > 3000", every_ms: 1000, deadline_ms: 1000, parts: [{ state: "no" }], reply: NO, ...more };
 }
 
 /** @param {Standing[]} questions may be changed later */

@@ -169,6 +169,41 @@ test("a meter is put back, unless it has meanwhile left the scope", async () => 
   await shows(ann, "#out-note", "Every sensor is in service");
 });
 
+test("a meter that someone else has taken out keeps their reason, and stays out", async () => {
+  const { ann, bo } = as;
+  await bo.fill("#meter-search", "dead");
+  for (const page of [ann, bo]) await page.getByLabel("Take out dead").click();
+  await submit(ann, { reason: "repair" });
+  await shows(ann, "#changed", "dead is out of service");
+  await submit(bo, { reason: "stolen" });
+  await shows(bo, "#take-out .notice", /Refused: .* out of service because "repair"/);
+  await bo.click("dialog[open] .cancel");
+
+  await bo.locator("#out-of-service").getByLabel("Put back dead").click();
+  await bracket("sensor", "in", "dead");
+  await bracket("sensor", "out", "dead", "--reason=repair");
+  await submit(bo);
+  await shows(bo, "#confirm .notice", /Refused: .* out of service because "repair"/);
+  await bo.click("dialog[open] .cancel");
+  await bracket("sensor", "in", "dead");
+});
+
+test("an alarm that was edited meanwhile is neither removed nor acknowledged", async () => {
+  const { ann, head } = as;
+  const ask = (/** @type {number} */ limit) => bracket("question", "add", "edited", `max(load{id="large"}) > ${limit}`);
+  await ann.click("nav >> text=Alarms");
+  await ask(100);
+  await head.getByLabel("Remove edited").click();
+  await ann.getByLabel("Acknowledge edited").click();
+  await ask(200);
+  for (const page of [head, ann]) {
+    await submit(page);
+    await shows(page, "dialog[open] .notice", /Refused: someone has changed edited .* > 200/);
+    await page.click("dialog[open] .cancel");
+  }
+  await bracket("question", "remove", "edited");
+});
+
 test("an alarm is removed once that is confirmed", async () => {
   const { ann } = as;
   await ann.click("nav >> text=Alarms");
