@@ -14,7 +14,7 @@ import (
 
 // salvage takes a log that was set aside. Its revocations join the cluster's, and the rest is written beside it as a backup.
 func (g security) salvage(path string, clusters []string, replay func(cluster.LogReader)) error {
-	replay(registry.RevocationReader(g.revoke))
+	replay(registry.RevocationReader(func(found registry.Revocation) { g.revoke(found.Fingerprints) }))
 	backupPath := strings.TrimSuffix(path, ".db") + ".json"
 	if _, err := os.Stat(backupPath); !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/signin"
 	"halden.example/bracket/internal/transport/creds"
 )
@@ -108,7 +109,7 @@ func (g security) revoke(fingerprints []string) {
 
 // shareRevocations puts those that this server knows of into the replicated log, until ctx ends.
 // It calls tried after each try, the first of which covers those that the server's own log had at its start.
-func (g security) shareRevocations(ctx context.Context, changes *admin.Admin, tried func()) {
+func (g security) shareRevocations(ctx context.Context, changes *admin.Admin, onDisk []registry.Revocation, tried func()) {
 	const every, untilJoined = 200 * time.Millisecond, 5 * time.Millisecond
 	if g.identity == nil {
 		tried()
@@ -117,6 +118,9 @@ func (g security) shareRevocations(ctx context.Context, changes *admin.Admin, tr
 	for wait := untilJoined; clock.Sleep(ctx, wait); {
 		if !changes.Cluster.Ready() {
 			continue
+		}
+		if changes.ShareAuthors(ctx, onDisk) == nil {
+			onDisk = nil
 		}
 		if err := changes.ShareRevocations(ctx, g.identity.Revocations()); err != nil && ctx.Err() == nil {
 			slog.Warn("revocations are not yet in the replicated log", "cause", err)

@@ -72,17 +72,19 @@ type server struct {
 	host     *host.Host
 	engine   *engine
 	registry *registry.Registry
-	recalled *recalled
-	record   *record.Log
-	standing *standing.Scheduler
-	saves    holdSaves
-	cluster  *cluster.Server
-	mesh     *peer.Mesh
-	peers    *peers
-	hub      *fieldlink.Hub
-	handler  *httpapi.Handler
-	web      *shortcut.Server
-	alarms   chan alarm
+	// revokedOnDisk is what the log had at the start, committed or not.
+	revokedOnDisk []registry.Revocation
+	recalled      *recalled
+	record        *record.Log
+	standing      *standing.Scheduler
+	saves         holdSaves
+	cluster       *cluster.Server
+	mesh          *peer.Mesh
+	peers         *peers
+	hub           *fieldlink.Hub
+	handler       *httpapi.Handler
+	web           *shortcut.Server
+	alarms        chan alarm
 	// coordinators are the loops of the front.
 	coordinators []func()
 	running      sync.WaitGroup
@@ -120,7 +122,7 @@ func Run(stop context.Context, c Config) error {
 	}
 	slog.Info("listening", "server", c.ID, "http", c.HTTP, "field", c.Field, "peers", c.peerListen(), "tls", c.Credentials != "")
 	parts := s.start(ctx, &c, fail)
-	parts.Go(func() { guards.shareRevocations(ctx, s.handler.Admin, sharedRevocations) })
+	parts.Go(func() { guards.shareRevocations(ctx, s.handler.Admin, s.revokedOnDisk, sharedRevocations) })
 	parts.Go(func() { guards.checkProvider(ctx) })
 	parts.Go(func() { s.offerWitnesses(ctx, guards) })
 	parts.Go(func() { s.tellRevocations(ctx, guards) })
@@ -206,6 +208,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 	s.registry.OnRevoked(guards.revoke)
+	s.registry.OnChange(logChange)
 	s.registry.OnInventory(s.host.Expect)
 	grid := node.Prepare(query.NewSiteCatalog(s.registry.State().Site, 0, nil), 0, nil)
 	config := node.Config{Self: c.ID, Machine: clock.Machine(), Policy: c.Policy, Grid: grid, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}
@@ -217,7 +220,10 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.coordinators = s.openFront(ctx)
 	s.recalled = &recalled{path: c.recalledFile(), marks: marksIn(c.Data)}
 	preview := func(replay func(cluster.LogReader)) error {
-		replay(registry.RevocationReader(guards.revoke))
+		replay(registry.RevocationReader(func(found registry.Revocation) {
+			guards.revoke(found.Fingerprints)
+			s.revokedOnDisk = append(s.revokedOnDisk, found)
+		}))
 		return s.recall(c, replay)
 	}
 	s.registry.OnLevel(s.enforceLevel)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
@@ -117,7 +118,7 @@ type Admin struct {
 func New(parts *Parts, host Host) *Admin {
 	peers := newPeers(parts, host)
 	a := &Admin{Parts: parts, Peers: peers, host: host, trying: make(chan struct{}, 1)}
-	a.committer = &committer{Parts: parts, peers: peers, check: a.checkStep, changing: make(chan struct{}, 1), logging: make(chan struct{}, 1)}
+	a.committer = &committer{Parts: parts, peers: peers, check: a.checkStep, started: time.Now(), changing: make(chan struct{}, 1), logging: make(chan struct{}, 1)}
 	a.whenLeading(ApplyInventory, a.applyInventory)
 	a.whenLeading(PatchInventory, a.patchInventory)
 	a.whenLeading(SetCells, a.setCells)

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -185,5 +186,69 @@ func BenchmarkAudit(b *testing.B) {
 		step("search", func(*testing.B) {
 			testtool.MustGet(a.Registry.State().Trail.Find(trail.Search{Limit: 100, Sensor: "f7-7"}))
 		})
+	}
+}
+
+func TestLoneServerForgetsOnlyWhatItHasSeenGrowOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const year = 365 * 24 * time.Hour
+		a := auditedAdmin(t)
+		mustPerform(t, a, PatchInventory, "", "id,feeder\na,17\n")
+		time.Sleep(year) // To a server that starts now, a fast clock looks the same.
+		a = New(a.Parts, a.host)
+		if mustPerform(t, a, PatchInventory, "", "id,feeder\na,18\n"); len(entriesOf(a)) != 2 {
+			t.Errorf("after the start, the entries are %+v", entriesOf(a))
+		}
+		time.Sleep(year)
+		if mustPerform(t, a, PatchInventory, "", "id,feeder\na,19\n"); len(entriesOf(a)) != 1 {
+			t.Errorf("a year later, the entries are %+v", entriesOf(a))
+		}
+	})
+}
+
+// keepingCluster commits nothing, and so is a leader that is lost with its change on its own disk.
+type keepingCluster struct {
+	soloCluster
+	log cluster.LogReader
+}
+
+func (c keepingCluster) Propose(_ context.Context, data []byte, _ bool) error {
+	c.log.Apply(data)
+	return nil
+}
+
+
+func TestRevocationThatOutlivesItsLeaderNamesItsAuthor(t *testing.T) {
+	for _, othersFirst := range []bool{false, true} {
+		a := auditedAdmin(t)
+		expect(t, a, AddToken, "", "", `{"name": "script"}`, "")
+		var found []registry.Revocation
+		lost := *a.Parts
+		lost.Cluster = keepingCluster{log: registry.RevocationReader(func(r registry.Revocation) { found = append(found, r) })}
+		New(&lost, a.host).Peers.Perform(t.Context(), &rpc.Call{Operation: RevokeToken, Name: "script", Caller: "desk-7", Address: "10.0.0.7"})
+		if othersFirst {
+			testtool.Must(t, a.ShareRevocations(t.Context(), found[0].Fingerprints))
+		}
+		for range 2 {
+			testtool.Must(t, a.ShareAuthors(t.Context(), found))
+		}
+		named := slices.DeleteFunc(entriesOf(a), func(e trail.Entry) bool { return e.By != "desk-7" || e.Address != "10.0.0.7" || e.Name != "script" })
+		if len(named) != 1 || len(a.Registry.State().Tokens) > 0 {
+			t.Errorf("the entries are %+v", entriesOf(a))
+		}
+	}
+}
+
+func TestChangeIsToldAsItIsAppliedAtEveryLevel(t *testing.T) {
+	unaudited, _ := newAdmin(t)
+	for _, a := range []*Admin{unaudited, auditedAdmin(t)} {
+		var told []string
+		a.Registry.OnChange(func(head *trail.Head, _ uint64) { told = append(told, head.By+" "+head.Operation) })
+		expect(t, a, TakeOut, "a", "", `{"reason": "repair"}`, "")
+		a.Registry.Restore(a.Registry.Snapshot())
+		a.Registry.Apply(testtool.MustGet((&registry.Change{Head: &trail.Head{By: "too late"}}).Encode()))
+		if !slices.Equal(told, []string{"ann " + TakeOut}) {
+			t.Errorf("level %d told of %q", a.Registry.State().LevelInForce(), told)
+		}
 	}
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
-	"halden.example/bracket/internal/server/trail"
 )
 
 // majorityWait is how long a change waits for disks that have reported a fault. Those that are only slow have until its timeout.
@@ -41,6 +39,7 @@ type committer struct {
 	changing, logging chan struct{}
 	// overtakers has the IDs of the latest revocations, and goes with logging.
 	overtakers []uint64
+	started    time.Time
 }
 
 // change makes one step in the registry. prepare sees the latest state, and returns nil if there is nothing to do.
@@ -138,7 +137,6 @@ func (c *committer) commit(ctx context.Context, call *rpc.Call, prepare func(*re
 	if after.LastChange != change.ID {
 		return nil, 0, errUnknownOutcome
 	}
-	slog.Info("changed the registry", "operation", call.Operation, "name", trail.Redact(call.Name), "by", call.Caller, "address", call.Address, "revision", after.Revision)
 	return after, len(entry), nil
 }
 

@@ -15,9 +15,8 @@ const clockOperation = "wall clock"
 
 func tellClock(context.Context, *rpc.Call) (any, error) { return time.Now().UnixMilli(), nil }
 
-// siteClocks returns two medians of the wall clocks in reach, which differ only if those are evenly divided.
-// likeliest then leans to this server's, and starts a token's term. reached is the lower, so that no one clock deletes a token.
-func (p *Peers) siteClocks(ctx context.Context) (likeliest, reached func() time.Time) {
+// clockLeads says how far each wall clock in reach is ahead of this server's, in order.
+func (p *Peers) clockLeads(ctx context.Context) []time.Duration {
 	var adding sync.Mutex
 	leads := []time.Duration{0}
 	p.OnEveryServer(func(member cluster.MemberStatus) {
@@ -29,6 +28,13 @@ func (p *Peers) siteClocks(ctx context.Context) (likeliest, reached func() time.
 		}
 	})
 	slices.Sort(leads)
+	return leads
+}
+
+// siteClocks returns two medians of the wall clocks in reach, which differ only if those are evenly divided.
+// likeliest then leans to this server's, and starts a token's term. reached is the lower, so that no one clock deletes a token.
+func (p *Peers) siteClocks(ctx context.Context) (likeliest, reached func() time.Time) {
+	leads := p.clockLeads(ctx)
 	began := time.Now()
 	aheadBy := func(lead time.Duration) func() time.Time {
 		return func() time.Time { return began.Add(lead + time.Since(began)) }

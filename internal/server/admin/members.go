@@ -89,6 +89,8 @@ func (a *Admin) changeMember(ctx context.Context, call *rpc.Call, change func(ct
 	if err != nil {
 		return nil, changed.nothingToRemove(clusterError(err))
 	}
-	slog.Info("changed the servers", "operation", call.Operation, "server", n, "by", call.Caller, "address", call.Address)
+	if !a.keepsTrail(state) { // With no note in the log, only this server knows who asked.
+		slog.Info("changed the servers", "operation", call.Operation, "name", call.Name, "by", call.Caller, "address", call.Address)
+	}
 	return changed, nil
 }

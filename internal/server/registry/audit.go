@@ -33,20 +33,25 @@ func (s *State) noted(data []byte) (State, error) {
 	next, a := *s, new(trail.Addition)
 	err := gobs.Decode(data, a)
 	if err == nil {
-		next.Trail, err = s.Trail.With(a)
+		err = next.record(&Change{Audit: a})
 	}
 	return next, err
 }
 
-func (s *State) trailAfter(c *Change) (t trail.Trail, err error) {
-	if t = s.Trail; c.Restore != nil && !c.Restore.Trail.Empty() {
-		t, err = t.Joined(c.Restore.Trail)
+// record adds a change's entries to a state that is being made.
+func (s *State) record(c *Change) (err error) {
+	if s.asked = c.Head; c.Restore != nil && !c.Restore.Trail.Empty() {
+		s.Trail, err = s.Trail.Joined(c.Restore.Trail)
 	}
 	if c.Audit != nil && err == nil {
-		t, err = t.With(c.Audit)
+		s.asked = &c.Audit.Head
+		s.Trail, err = s.Trail.With(c.Audit)
 	}
-	return t, err
+	return err
 }
+
+// OnChange has tell given who asked for each change, before State shows it. Call it before the registry is used.
+func (r *Registry) OnChange(tell func(asked *trail.Head, revision uint64)) { r.tell = tell }
 
 // KeepsTrail reports whether changes get audit entries. An older server would drop them from its snapshots.
 func (s *State) KeepsTrail() bool { return s.LevelInForce() >= wire.Level2 }

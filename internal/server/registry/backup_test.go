@@ -48,7 +48,7 @@ func TestRevocationsOnlyGrowAndSurviveASnapshot(t *testing.T) {
 	var told, read []string
 	copied.OnRevoked(func(fingerprints []string) { told = fingerprints })
 	copied.Restore(r.Snapshot())
-	RevocationReader(func(fingerprints []string) { read = fingerprints }).Restore(r.Snapshot())
+	RevocationReader(func(r Revocation) { read = r.Fingerprints }).Restore(r.Snapshot())
 	if want := []string{"a", "b", "c"}; !slices.Equal(told, want) || !slices.Equal(read, want) {
 		t.Errorf("the registry told of %q, and the reader of %q", told, read)
 	}

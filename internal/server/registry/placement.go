@@ -41,7 +41,7 @@ func (s *State) placed(entry []byte) (next State, err error) {
 		err = gobs.Decode(entry[1:], &proposed)
 	}
 	if next.Placement = s.Placement.After(proposed.Table); err == nil && next.Placement != s.Placement && proposed.Audit != nil {
-		next.Trail, err = s.Trail.With(proposed.Audit)
+		err = next.record(&Change{Audit: proposed.Audit})
 	}
 	return next, err
 }

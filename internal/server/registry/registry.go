@@ -90,6 +90,8 @@ type State struct {
 	Trail trail.Trail
 
 	byHash map[Hash]*Token
+	// asked says who asked for the step that is being applied. It is nil once that is done.
+	asked *trail.Head
 }
 
 // Authenticate finds the token that has this secret.
@@ -142,6 +144,8 @@ type Change struct {
 	Assign []Process
 	// Audit joins the trail.
 	Audit *trail.Addition
+	// Head says who asked for it, for the servers' logs. An earlier release's leader leaves it out.
+	Head *trail.Head
 
 	compared *comparison
 	kept     *keeping
@@ -216,6 +220,7 @@ type Registry struct {
 	fail    func(error)
 	revoke  func(fingerprints []string)
 	enforce func(level uint32)
+	tell    func(asked *trail.Head, revision uint64)
 	expect  func(*breach.Ledger)
 	// encoded is the latest state as a snapshot, or nil. Every server that rejoins needs one, and making a large one
 	// can hold up a garbage collection, and with it the heartbeats, for long enough to cause an election.
@@ -322,6 +327,10 @@ func (r *Registry) publish(next State, err error) {
 	if r.enforce != nil && next.Level != r.State().Level {
 		r.enforce(next.Level)
 	}
+	if r.tell != nil && next.asked != nil {
+		r.tell(next.asked, next.Revision)
+	}
+	next.asked = nil
 	r.state.Store(&next)
 }
 
@@ -369,7 +378,7 @@ func (s *State) after(data []byte) (State, error) {
 	} else if next.InventoryVersion != s.InventoryVersion {
 		next.History = nil
 	}
-	next.Trail, err = s.trailAfter(&c)
+	err = next.record(&c)
 	return next, err
 }
 

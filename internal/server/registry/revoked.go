@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"halden.example/bracket/internal/server/trail"
 	"halden.example/bracket/internal/transport/creds"
 )
 
@@ -130,9 +131,15 @@ func (s *State) NotYetRevoked(fingerprints []string) []string {
 	return slices.DeleteFunc(slices.Clone(fingerprints), s.Revokes)
 }
 
-// RevocationReader is a cluster.LogReader that passes on the revoked fingerprints in a log, and skips all else.
+// Revocation is the fingerprints of one change or snapshot. Head is nil unless they have an audit entry.
+type Revocation struct {
+	Fingerprints []string
+	Head         *trail.Head
+}
+
+// RevocationReader is a cluster.LogReader that passes on the revocations in a log, and skips all else.
 // A revocation is never undone, so it may be believed from a log that is old or not committed.
-type RevocationReader func(fingerprints []string)
+type RevocationReader func(Revocation)
 
 // Restore takes a snapshot.
 func (r RevocationReader) Restore(data []byte) { r.Apply(data) }
@@ -142,8 +149,14 @@ func (r RevocationReader) Apply(data []byte) {
 	var either struct {
 		ID, Revision uint64 // gob needs a field in common with a change and with a snapshot
 		Revoked      []string
+		Audit        *trail.Addition
 	}
-	if decode(data, &either) == nil && len(either.Revoked) > 0 {
-		r(either.Revoked)
+	if decode(data, &either) != nil || len(either.Revoked) == 0 {
+		return
 	}
+	found := Revocation{Fingerprints: either.Revoked}
+	if either.Audit != nil {
+		found.Head = &either.Audit.Head
+	}
+	r(found)
 }

@@ -170,13 +170,22 @@ func (p *Page) plain() ([]byte, error) {
 	return p.Data, nil
 }
 
-func (p *Page) records() ([]Record, error) {
+// visit gives each record with its plain size.
+func (p *Page) visit(each func(r *Record, size int)) error {
 	data, err := p.plain()
-	records := make([]Record, len(p.IDs))
-	for i := 0; i < len(records) && err == nil; i++ {
-		if data, err = records[i].UnmarshalMsg(data); err == nil && records[i].Head.ID != p.IDs[i] {
+	for i := 0; i < len(p.IDs) && err == nil; i++ {
+		r, before := new(Record), len(data)
+		if data, err = r.UnmarshalMsg(data); err == nil && r.Head.ID != p.IDs[i] {
 			err = errDamaged
+		} else if err == nil {
+			each(r, before-len(data))
 		}
 	}
+	return err
+}
+
+func (p *Page) records() ([]Record, error) {
+	records := make([]Record, 0, len(p.IDs))
+	err := p.visit(func(r *Record, _ int) { records = append(records, *r) })
 	return records, err
 }

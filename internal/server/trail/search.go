@@ -32,7 +32,7 @@ type Result struct {
 	// Next is the After that goes on from here, now if More is true, and otherwise once something has changed.
 	Next ID   `json:"next,omitzero"`
 	More bool `json:"more"`
-	// ForgottenMs, unless zero, says that entries up to that time have been dropped.
+	// ForgottenMs, unless zero, says that some entries up to that time have been dropped.
 	ForgottenMs int64 `json:"forgotten_until_ms,omitempty"`
 }
 

@@ -62,10 +62,10 @@ func (t Trail) With(a *Addition) (Trail, error) {
 	t.Pages = appendRecords(t.Pages, a.Record)
 	if len(a.Pieces) > 0 {
 		t.Lists = append(slices.Clip(t.Lists), &List{ID: a.Head.ID, By: a.Head.By, Bytes: max(inlineBytes, a.Size()), Pieces: a.Pieces})
-		t.shedLists()
+		t.shedLists(a.Head.By)
 	}
-	t.shedPages()
-	return t, nil
+	err := t.shedEntries(a.Head.By)
+	return t, err
 }
 
 // Size is about the bytes that it adds to an entry of the log.
@@ -91,54 +91,6 @@ func appendRecords(pages []Page, records ...Record) []Page {
 	return pages
 }
 
-// forgetBefore stops at the first entry that is new enough, so one that a slow clock has dated stays as long as those before it.
-func (t *Trail) forgetBefore(ms int64) error {
-	for !t.Empty() && t.Pages[0].NewestMs < ms {
-		t.forgetPage()
-	}
-	if t.Empty() {
-		return nil
-	}
-	records, err := t.Pages[0].records()
-	if old := slices.IndexFunc(records, func(r Record) bool { return r.Head.AtMs >= ms }); err == nil && old > 0 {
-		t.forget(t.Pages[0].IDs[:old], records[old-1].Head.AtMs)
-		t.Pages = append(appendRecords(nil, records[old:]...), t.Pages[1:]...)
-	}
-	return err
-}
-
-func (t *Trail) shedPages() {
-	for len(t.Pages) > maxPages {
-		t.forgetPage()
-	}
-}
-
-func (t *Trail) forgetPage() {
-	t.forget(t.Pages[0].IDs, t.Pages[0].NewestMs)
-	t.Pages = slices.Delete(t.Pages, 0, 1)
-}
-
-func (t *Trail) forget(ids []ID, newestMs int64) {
-	t.Lists = slices.DeleteFunc(slices.Clone(t.Lists), func(l *List) bool { return slices.Contains(ids, l.ID) })
-	t.ForgottenMs = max(t.ForgottenMs, newestMs)
-}
-
-// shedLists drops the largest list of the caller who has the most, until all fit. So one caller's flood pushes out only its own.
-// The entry itself stays, and so does the newest list.
-func (t *Trail) shedLists() {
-	total, held := 0, map[string]int{}
-	for _, l := range t.Lists {
-		total, held[l.By] = total+l.Bytes, held[l.By]+l.Bytes
-	}
-	for total > maxListsBytes && len(t.Lists) > 1 {
-		dropped := slices.MaxFunc(t.Lists[:len(t.Lists)-1], func(a, b *List) int {
-			return cmp.Or(cmp.Compare(held[a.By], held[b.By]), cmp.Compare(a.Bytes, b.Bytes))
-		})
-		total, held[dropped.By] = total-dropped.Bytes, held[dropped.By]-dropped.Bytes
-		t.Lists = slices.DeleteFunc(t.Lists, func(l *List) bool { return l == dropped })
-	}
-}
-
 func (t Trail) ids() map[ID]bool {
 	ids := map[ID]bool{}
 	for _, p := range t.Pages {
@@ -147,6 +99,12 @@ func (t Trail) ids() map[ID]bool {
 		}
 	}
 	return ids
+}
+
+// Has reports whether an entry is kept.
+func (t Trail) Has(id ID) bool {
+	page, _ := t.place(id)
+	return page >= 0
 }
 
 // Lacking names the entries of another trail that t does not have, oldest first.
@@ -195,9 +153,9 @@ func (t Trail) Joined(saved Trail) (Trail, error) {
 	}
 	joined.Pages = appendRecords(joined.Pages, lacking...)
 	joined.Lists = append(slices.DeleteFunc(slices.Clone(saved.Lists), func(l *List) bool { return had[l.ID] }), t.Lists...)
-	joined.shedLists()
-	joined.shedPages()
-	return joined, nil
+	joined.shedLists("")
+	err := joined.shedEntries("")
+	return joined, err
 }
 
 // Save gives the form that a backup holds. It is nil for an empty trail.

@@ -241,3 +241,44 @@ func BenchmarkFullTrail(b *testing.B) {
 		})
 	}
 }
+
+func TestAFloodPushesOutOnlyItsOwnEntries(t *testing.T) {
+	record := func(id ID, by string) Record {
+		return Record{Head: Head{ID: id, AtMs: int64(id), By: by, Name: strings.Repeat("n", 8000)}}
+	}
+	var kept Trail
+	id, honest := ID(0), 0
+	for len(kept.Pages) < maxPages { // The others have most of the trail.
+		by := []string{"script", "script", "ann", "flooder"}[id%4]
+		if id++; by != "flooder" {
+			honest++
+		}
+		kept.Pages = appendRecords(kept.Pages, record(id, by))
+	}
+	count := func(by string) int { return len(kept.all(Search{Limit: MaxEntries, By: by})) }
+	flood := func(by string, entries int) {
+		for range entries {
+			id++
+			kept = kept.with(&Addition{Record: record(id, by)})
+		}
+	}
+	flood("flooder", 1500)
+	if own := kept.all(Search{Limit: MaxEntries, By: "flooder"}); count("script")+count("ann") != honest || own[len(own)-1].ID != id || len(kept.Pages) > maxPages {
+		t.Errorf("%d pages have %d of the others' %d entries", len(kept.Pages), count("script")+count("ann"), honest)
+	}
+	if flood("newcomer", 700); count("newcomer") != 700 || count("ann") != honest/3 || len(kept.Pages) > maxPages {
+		t.Errorf("a full trail has %d of a newcomer's entries, and %d of ann's", count("newcomer"), count("ann"))
+	}
+}
+
+func TestACallerWithManyListsLosesNoneToAFlood(t *testing.T) {
+	const honest, flooded = 40_000, 25_000
+	kept, pieces := Trail{}, edit(1, "", 0, 60).Pieces
+	for id := range ID(honest + flooded) {
+		kept.Lists = append(kept.Lists, &List{ID: id + 1, By: map[bool]string{true: "honest", false: "flooder"}[id < honest], Bytes: inlineBytes, Pieces: pieces})
+	}
+	kept = kept.with(noise(honest+flooded+1, "flooder", 100_000))
+	if last := kept.Lists[len(kept.Lists)-1]; kept.Lists[honest-1].ID != honest || last.ID != honest+flooded+1 || kept.Size() > maxListsBytes+pageBytes {
+		t.Errorf("%d lists in %d bytes have %d in the place of the last honest one", len(kept.Lists), kept.Size(), kept.Lists[honest-1].ID)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"os"
 	"strconv"
@@ -30,50 +29,8 @@ type auditCommand struct {
 	Question string         `placeholder:"NAME" xor:"subject" help:"Only the changes to this standing question, and its acknowledgements."`
 	Entry    trail.ID       `placeholder:"ID" xor:"since,by,follow" help:"Show this one entry, with all its changes."`
 	Follow   bool           `xor:"follow" help:"Go on showing new entries, until Ctrl-C."`
-	JSON     bool           `name:"json" help:"Print JSON. With --follow, each line is one object with the next entries."`
+	JSON     bool           `name:"json" help:"Print JSON, with every change. With --follow, each line is one object with the next entries."`
 	cli.ConnectionFlags
-}
-
-// trailReader goes through a search page by page.
-type trailReader struct {
-	call        func(ctx context.Context, method, path string, body []byte) ([]byte, error)
-	search      url.Values
-	forgottenMs int64
-}
-
-// read gives each entry up to the present, and can be called again for those that have come since.
-func (r *trailReader) read(ctx context.Context, take func(*trail.Entry)) error {
-	for more := true; more; {
-		var page trail.Result
-		data, err := r.call(ctx, http.MethodGet, "/v1/audit?"+r.search.Encode(), nil)
-		if err == nil {
-			err = json.Unmarshal(data, &page)
-		}
-		if err != nil {
-			return err
-		}
-		for i := range page.Entries {
-			take(&page.Entries[i])
-		}
-		if more, r.forgottenMs = page.More, page.ForgottenMs; page.Next != 0 {
-			r.search.Set("after", page.Next.String())
-		}
-	}
-	return nil
-}
-
-// readWhole gives the search's one entry with all its changes, or nil if the caller may see none of it.
-func (r *trailReader) readWhole(ctx context.Context) (whole *trail.Entry, err error) {
-	for next := -1; next != 0 && err == nil; r.search.Set("from_change", strconv.Itoa(next)) {
-		next = 0
-		err = r.read(ctx, func(part *trail.Entry) {
-			if whole != nil {
-				part.Changes = append(whole.Changes, part.Changes...)
-			}
-			whole, next, part.NextChange = part, part.NextChange, 0
-		})
-	}
-	return whole, err
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
@@ -82,7 +39,10 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	r := &trailReader{call: cluster.Call, search: url.Values{"by": {c.By}, "sensor": {c.Sensor}, "question": {c.Question}}}
+	r := &trailReader{
+		call: cluster.Call, search: url.Values{"by": {c.By}, "sensor": {c.Sensor}, "question": {c.Question}},
+		whole: c.JSON || c.Entry != 0, given: map[trail.ID]bool{},
+	}
 	var fromMs int64
 	if c.Since != nil {
 		if *c.Since <= 0 {
@@ -92,20 +52,14 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		r.search.Set("from_ms", strconv.FormatInt(fromMs, 10))
 	}
 	out := &trailPrinter{out: bufio.NewWriter(os.Stdout), json: c.JSON, whole: c.Entry != 0}
-	if c.Entry == 0 {
-		err = r.read(ctx, out.add)
-	} else {
+	if c.Entry != 0 {
 		r.search.Set("entry", c.Entry.String())
-		var whole *trail.Entry
-		if whole, err = r.readWhole(ctx); err == nil && whole != nil {
-			out.add(whole)
-		}
 	}
-	if err != nil {
+	if err := r.read(ctx, out.add); err != nil {
 		return errors.Join(err, out.out.Flush()) // The JSON is left open, so that it cannot pass for whole.
 	}
 	if r.forgottenMs > fromMs && c.Entry == 0 {
-		fmt.Fprintf(os.Stderr, "Entries up to %s are no longer kept.\n", timeOf(r.forgottenMs))
+		fmt.Fprintf(os.Stderr, "Some entries up to %s are no longer kept.\n", timeOf(r.forgottenMs))
 	}
 	if err := out.end(); err != nil || !c.Follow {
 		return err
@@ -113,10 +67,10 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	return follow(ctx, r, out)
 }
 
-// follow waits out the loss of servers, but not that of its token or of its place.
+// follow waits out the loss of servers, but not that of its token.
 func follow(ctx context.Context, r *trailReader, out *trailPrinter) error {
 	for failing := false; clock.Sleep(ctx, followEvery); {
-		err := r.read(ctx, out.add)
+		err := r.readNew(ctx, out.add)
 		if out.entries > 0 {
 			if err := out.end(); err != nil {
 				return err

@@ -1,0 +1,62 @@
+package operate
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"testing"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/trail"
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+func withEntry(t trail.Trail, id trail.ID, operation string, changes int) trail.Trail {
+	var d trail.Draft
+	for i := range changes {
+		d.Set(trail.Sensor, fmt.Sprint("s", i), "feeder", "1", "2")
+	}
+	return testtool.MustGet(t.With(d.Finish(trail.Head{ID: id, AtMs: int64(id), Operation: operation})))
+}
+
+func TestFollowerSavesEveryChangeOnce(t *testing.T) {
+	var site trail.Trail
+	r := &trailReader{search: url.Values{}, whole: true, given: map[trail.ID]bool{}}
+	r.call = func(_ context.Context, _, path string, _ []byte) ([]byte, error) {
+		s := trail.Search{Limit: 2}
+		testtool.Must(t, rpc.Parameters{"after": &s.After, "entry": &s.Entry, "from_change": &s.FromChange}.Read(testtool.MustGet(url.Parse(path)).RawQuery))
+		found, err := site.Find(s)
+		if err != nil {
+			return nil, &api.Error{Code: "not_found"}
+		}
+		return json.Marshal(found)
+	}
+	expect := func(after string, want ...trail.ID) {
+		t.Helper()
+		var got []trail.ID
+		for range 2 {
+			testtool.Must(t, r.readNew(t.Context(), func(e *trail.Entry) {
+				if got = append(got, e.ID); len(e.Changes) != e.Total {
+					t.Errorf("entry %d has %d of its %d changes", e.ID, len(e.Changes), e.Total)
+				}
+			}))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("after %s it saved %d, and not %d", after, got, want)
+		}
+	}
+	first := withEntry(trail.Trail{}, 1, admin.SetCells, 12_000)
+	site = withEntry(first, 2, admin.SetCells, 1)
+	expect("a large edit", 1, 2)
+	site = withEntry(first, 3, admin.SetCells, 1)
+	expect("a rollback", 3)
+	backup := withEntry(site, 4, admin.SetCells, 1)
+	site = withEntry(trail.Trail{}, 5, admin.AddToken, 1)
+	expect("the loss of every entry", 5)
+	site = withEntry(testtool.MustGet(site.Joined(backup)), 6, admin.Restore, 0)
+	expect("a restore", 6, 4)
+}
