@@ -124,7 +124,7 @@ func (r *recoveries) rebuild() {
 		forEach(r.world, func(h *host) { h.kill(); h.disk = disk.NewMemory() })
 		r.restart(r.hosts...)
 		check(r.call(time.Second, func(done func(error)) {
-			r.leader().member.Restore(nil, Origin{append(status.Supersedes, status.Cluster), status.Witness.Group}, done)
+			r.leader().member.Restore(nil, Origin{Clusters: append(status.Supersedes, status.Cluster), Group: status.Witness.Group}, done)
 		}))
 		r.run(time.Second)
 	}

@@ -17,6 +17,8 @@ func (m *Member) drawIdentity() string { return fmt.Sprintf("%016x", m.random.Ui
 type Origin struct {
 	Clusters []string
 	Group    uint64 // zero if it is not told
+	// Epoch is the highest that its server knew of, or zero.
+	Epoch uint64
 }
 
 // Restore is Propose for the change that restores a backup.

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"context"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"halden.example/bracket/internal/cluster/disk"
@@ -35,6 +37,22 @@ func (m *Member) pass(epoch uint64) (passed bool) {
 		m.skipTo(epoch + epochGap)
 	}
 	return false
+}
+
+// PassEpoch is pass for the epoch in another group's backup. It returns nil once that is passed, and must be repeated until then.
+func (m *Member) PassEpoch(epoch uint64) error {
+	switch {
+	case !m.leading():
+		return ErrNotLeader
+	case !m.pass(min(epoch, highestClaim)):
+		return ErrBusy
+	}
+	return nil
+}
+
+// PassEpoch is Member.PassEpoch.
+func (s *Server) PassEpoch(ctx context.Context, epoch uint64) error {
+	return s.await(ctx, func(done func(error)) { done(s.member.PassEpoch(epoch)) })
 }
 
 // loggedElsewhere is the highest epoch that a seeker's disk has from outside this seat's group.

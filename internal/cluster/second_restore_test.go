@@ -11,7 +11,7 @@ func TestLaterRestoreDoesNotMakeARebuildARehearsal(t *testing.T) {
 		forEach(w, (*host).start)
 		w.settle(10 * time.Second)
 		const saved, turnedUp = 1, 2
-		for _, from := range []Origin{{[]string{"lost"}, saved}, {[]string{second}, turnedUp}} {
+		for _, from := range []Origin{{Clusters: []string{"lost"}, Group: saved}, {Clusters: []string{second}, Group: turnedUp}} {
 			check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, from, done) }))
 		}
 		witness := w.leader().member.Witness()

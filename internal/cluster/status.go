@@ -29,6 +29,8 @@ type Status struct {
 	Cluster string `json:"cluster"`
 	// Group is the one whose log is on that disk.
 	Group uint64 `json:"-"`
+	// ReachedEpoch is the highest that this server knows of, even while it has no group.
+	ReachedEpoch uint64 `json:"-"`
 	// Supersedes names the clusters whose backups were restored into this one.
 	Supersedes []string `json:"-"`
 	// MayBeUnnamed says that a backup which names no cluster may be this one's.
@@ -95,6 +97,7 @@ func (m *Member) Status() Status {
 		status.Epoch, status.Ballot, status.Applied = s.term, s.ballot, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()
 	}
+	status.ReachedEpoch = max(status.Epoch, m.epochAtStart)
 	r, addresses := m.currentMemberList(), m.addresses()
 	var stored map[int]uint64
 	if m.lead != nil {

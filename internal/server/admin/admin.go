@@ -26,6 +26,7 @@ type Cluster interface {
 	Settle(ctx context.Context) error
 	Replay(ctx context.Context, reader cluster.LogReader) error
 	Restore(ctx context.Context, data []byte, from cluster.Origin) error
+	PassEpoch(ctx context.Context, epoch uint64) error
 	AddServer(ctx context.Context, n int, address string, note cluster.Note) error
 	RemoveServer(ctx context.Context, n int, note cluster.Note) error
 }

@@ -217,7 +217,6 @@ func (c keepingCluster) Propose(_ context.Context, data []byte, _ bool) error {
 	return nil
 }
 
-
 func TestRevocationThatOutlivesItsLeaderNamesItsAuthor(t *testing.T) {
 	for _, othersFirst := range []bool{false, true} {
 		a := auditedAdmin(t)

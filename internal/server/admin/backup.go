@@ -15,7 +15,7 @@ func (a *Admin) Backup(state *registry.State) (*registry.BackupFile, error) {
 		return nil, rpc.Conflict("this cluster has no inventory to back up")
 	}
 	status := a.Cluster.Status()
-	return state.BackupFile(cluster.Origin{Clusters: status.Lineage(), Group: status.Group})
+	return state.BackupFile(cluster.Origin{Clusters: status.Lineage(), Group: status.Group, Epoch: status.ReachedEpoch})
 }
 
 // StateOnDisk is all that this server has stored. A server that has restarted applies none of that until it has a leader.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -48,12 +49,29 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (_ any, err error) 
 			return nil, rpc.Mistake("bad_parameter", "the backup has no token named %.70q to revive; nothing was changed", name)
 		}
 	}
+	if !r.DryRun && !r.rehearsal && r.saved.Epoch != 0 && r.saved.Group != a.Cluster.Status().Group {
+		if err := a.passEpoch(ctx, r.saved.Epoch); err != nil {
+			return nil, err
+		}
+	}
 	_, r.now = a.Peers.siteClocks(ctx)
 	applied, err := a.replaceInventory(ctx, call, &r.replacement, r.plan)
 	if err == nil && r.endsTokens() {
 		err = outlastTokens(ctx, r.Changed)
 	}
 	return applied, err
+}
+
+// passEpoch takes an election if the backup's site had a fast clock. Another server may win that, and is then sent the restore.
+func (a *Admin) passEpoch(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderWait)
+	defer cancel()
+	for a.Cluster.PassEpoch(ctx, epoch) != nil {
+		if leader := a.host.Leader(); leader != 0 && leader != a.Self || !clock.Sleep(ctx, retryAfter) {
+			return ErrNoLeader
+		}
+	}
+	return nil
 }
 
 func (r *restoring) plan(state *registry.State, file *inventory.Inventory) (_ *registry.Change, err error) {

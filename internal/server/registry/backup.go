@@ -44,6 +44,8 @@ type Backup struct {
 	Audit     []byte           `json:"audit,omitempty"`
 	Groups    inventory.Groups `json:"groups,omitempty"`
 	Processes []Process        `json:"processes,omitempty"`
+	// Epoch, from level 3, is one that a cluster must pass before it takes the backup, so that no reply's version falls.
+	Epoch uint64 `json:"epoch,omitempty,string"`
 	// Inventory is CSV, with the out-of-service marks.
 	Inventory string `json:"inventory"`
 }
@@ -64,6 +66,9 @@ func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
 	}
 	if s.LevelInForce() >= wire.Level2 {
 		b.Format, b.Level, b.Audit, b.Groups = backupFormat, s.LevelInForce(), s.Trail.Save(), s.Site.Groups()
+	}
+	if s.LevelInForce() >= wire.Level3 {
+		b.Epoch = from.Epoch
 	}
 	b.Roles, b.Processes = s.Mappings, s.Processes.All()
 	f := &BackupFile{head: b, site: s.Site}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/inventory"
@@ -32,6 +33,7 @@ func TestRulesHoldAfterAnyChanges(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := &ruled{site: newSite(t, seed), random: rand.New(rand.NewPCG(seed, 1))}
+				r.clocksAheadMs.Store(int64(seed%2) * time.Hour.Milliseconds())
 				r.during(r.play)
 			})
 		})
@@ -166,6 +168,8 @@ func (r *ruled) restore(from saved) {
 
 // rebuildFrom checks that the site is then the backup's, whatever came first.
 func (r *ruled) rebuildFrom(from saved) {
+	epoch := r.leader.Status().Epoch
+	r.clocksAheadMs.Store(0)
 	r.locked(r.rebuild)
 	r.leader, r.hadRoles, r.hadProcesses = r.leading(), len(from.state.Mappings) > 0, from.state.Processes != nil
 	switch r.random.IntN(3) {
@@ -175,6 +179,9 @@ func (r *ruled) rebuildFrom(from saved) {
 		r.must(drawing{}.call(admin.HoldHealing))
 	}
 	r.must(&rpc.Call{Operation: admin.Restore, Body: from.file})
+	if r.leader = r.leading(); r.leader.Status().Epoch <= epoch && from.state.LevelInForce() >= wire.Level3 {
+		r.t.Fatalf("the epoch fell from %d to %d, and each reply's version with it", epoch, r.leader.Status().Epoch)
+	}
 	if got := r.state(); got.LevelInForce() != from.state.LevelInForce() || !maps.Equal(thingsOf(got), thingsOf(from.state)) {
 		r.t.Fatalf("level %d with %v was rebuilt as level %d with %v", from.state.LevelInForce(), thingsOf(from.state), got.LevelInForce(), thingsOf(got))
 	}

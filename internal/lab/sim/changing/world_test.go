@@ -42,6 +42,8 @@ type world struct {
 	// trial says that the servers have no credentials.
 	trial      atomic.Bool
 	firstLevel atomic.Uint32
+	// clocksAheadMs is how fast the clocks are that epochs go by.
+	clocksAheadMs atomic.Int64
 }
 
 // process is one run of a server. It is the Cluster and the Host of its own Admin.
@@ -99,7 +101,7 @@ func (w *world) start(n int) {
 	p.member = testtool.MustGet(cluster.NewMember(w.now, cluster.Config{
 		Self: n, Servers: map[int]string{1: "one:1", 2: "two:1", 3: "three:1"}, Seed: w.random.Uint64(),
 		Disk: w.disks[n], Network: p, Events: p, State: p.registry, CompactBytes: 4 << 10, ListenFirst: 300 * time.Millisecond,
-		UnixMs: func() int64 { return time.Now().UnixMilli() },
+		UnixMs: func() int64 { return time.Now().UnixMilli() + w.clocksAheadMs.Load() },
 	}))
 	p.admin = admin.New(&admin.Parts{
 		Self: n, Cluster: p, Registry: p.registry, CallPeer: p.call, FirstLevel: w.firstLevel.Load, OwnLevels: ownLevels, StandingStatus: p.holding,
@@ -193,6 +195,10 @@ func (p *process) InTurn(ctx context.Context, propose func(context.Context) erro
 
 func (p *process) Restore(ctx context.Context, data []byte, from cluster.Origin) error {
 	return p.await(ctx, func(done func(error)) { p.member.Restore(data, from, done) })
+}
+
+func (p *process) PassEpoch(ctx context.Context, epoch uint64) error {
+	return p.await(ctx, func(done func(error)) { done(p.member.PassEpoch(epoch)) })
 }
 
 func (p *process) AddServer(ctx context.Context, n int, address string, note cluster.Note) error {
