@@ -64,6 +64,9 @@ type Device struct {
 	// The station wants signals when the estimate reaches signalAt, and then at each multiple of every before until.
 	signalAt, every, until int64
 
+	// A band has shown that the station's clock had not passed reached when the report that it answers left.
+	left, reached int64
+
 	heardAt, askedAt int64
 	// unanswered says that the station has been asked for an answer. If none comes, the device speaks again at retryAt.
 	unanswered        bool
@@ -96,6 +99,11 @@ func (d *Device) Session() uint32 {
 // So a caller that holds values should measure their ages by it, and drop them when the session changes.
 func (d *Device) StationTime(at time.Duration) time.Duration {
 	return time.Duration(slow(at.Milliseconds())+d.offset) * time.Millisecond
+}
+
+// RoundTrip is an upper bound on the station's clock at an earlier time, when the last report to be answered in this session left.
+func (d *Device) RoundTrip() (left, station time.Duration, ok bool) {
+	return time.Duration(d.left) * time.Millisecond, time.Duration(d.reached+rounding) * time.Millisecond, d.left > 0
 }
 
 // Limits is the declared limits of the point that has this index in Points.
@@ -142,6 +150,7 @@ func (d *Device) Receive(at time.Duration, datagram []byte) {
 func (d *Device) begin(now int64, setup *sensorwire.Message) {
 	d.linked, d.session, d.free, d.points = true, setup.Session, setup.Free, make([]point, len(setup.Points))
 	before := d.offset
+	d.left = 0
 	d.offset, d.signalAt, d.every = setup.Clock-slow(now)-rounding, -never, 0
 	for i, described := range setup.Points {
 		d.points[i] = newPoint(described, setup.Clock)
@@ -159,7 +168,10 @@ func (d *Device) obey(now int64, m *sensorwire.Message) {
 	d.offset = max(d.offset, m.Clock-slow(now)-rounding)
 	for i := range m.Bands {
 		if b := &m.Bands[i]; int(b.Point) < len(d.points) {
-			d.points[b.Point].takeBand(b)
+			p := &d.points[b.Point]
+			if p.takeBand(b); b.Number/2 == p.reports && p.reportedAt > d.left {
+				d.left, d.reached = p.reportedAt, m.Clock
+			}
 		}
 	}
 	for _, probe := range m.Probes {
@@ -204,7 +216,7 @@ func (d *Device) Next(at time.Duration) []byte {
 			m.Signals = append(m.Signals, sensorwire.Signal{Point: uint8(i), Timing: p.timing(d.offset), Band: p.bandNumber, Holds: p.holds})
 		}
 	}
-	urgent := d.addReports(m)
+	urgent := d.addReports(now, m)
 	if !m.WantsAnswer && !asked && len(m.Signals)+len(m.Reports) == 0 {
 		return nil
 	}
@@ -218,7 +230,7 @@ func (d *Device) Next(at time.Duration) []byte {
 }
 
 // addReports leaves those that do not fit for the next datagram.
-func (d *Device) addReports(m *sensorwire.Message) (urgent bool) {
+func (d *Device) addReports(now int64, m *sensorwire.Message) (urgent bool) {
 	for i := range d.points {
 		p := &d.points[i]
 		if !p.reportDue() {
@@ -228,7 +240,7 @@ func (d *Device) addReports(m *sensorwire.Message) (urgent bool) {
 			m.Reports = m.Reports[:len(m.Reports)-1]
 			break
 		}
-		p.reported()
+		p.reported(now)
 		urgent = urgent || p.urgent
 	}
 	return urgent

@@ -73,3 +73,16 @@ func TestKnownBugStopBetweenSessionsMarksASoundRate(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABandForTheLatestReportBoundsTheStationsClock(t *testing.T) {
+	d, _ := NewDevice(Config{Name: "d", Read: func(string) (float64, time.Duration) { return 150, 0 }})
+	d.Receive(0, (&sensorwire.Message{Kind: sensorwire.Setup, Session: 1, Points: []sensorwire.Point{{Name: "p", Period: 1000, Max: 100}}}).Append(nil))
+	d.Next(10 * time.Millisecond)
+	for _, number := range []uint32{0, 2} {
+		orders := sensorwire.Message{Kind: sensorwire.Orders, Session: 1, Clock: 70, Bands: []sensorwire.Band{{Number: number, Empty: true}}}
+		d.Receive(90*time.Millisecond, orders.Append(nil))
+		if left, station, ok := d.RoundTrip(); ok != (number == 2) || ok && (left != 10*time.Millisecond || station < 70*time.Millisecond) {
+			t.Errorf("band %d gave %v, %v and %v", number, left, station, ok)
+		}
+	}
+}

@@ -28,7 +28,8 @@ type point struct {
 	bandNumber uint32
 	holds      bool
 
-	reports uint32
+	reports    uint32
+	reportedAt int64
 	// A probe wants the samples from probeFrom on, once probeThrough has been taken. The station has those through told.
 	probeFrom, probeThrough, told int64
 	// urgent lasts until a band answers the latest report, and pushes until a report leaves.
@@ -191,7 +192,8 @@ func (p *point) report(index uint8, offset int64) sensorwire.Report {
 	return r
 }
 
-func (p *point) reported() {
+func (p *point) reported(now int64) {
+	p.reportedAt = now
 	p.stretchTo(*p.at(p.next - 1)) // The servers narrow an excursion to its latest value.
 	p.bandNumber = 2*p.reports + 1 // If this report is lost, signals show that no band for the last one will be taken.
 	if p.reports, p.pushes, p.holds = p.reports+1, false, false; p.probeThrough < p.next {

@@ -112,7 +112,7 @@ func TestAuditTrailOutlivesTheLeader(t *testing.T) {
 	s.run(s.admin, second, "member", "remove", fmt.Sprint(leader+1))
 
 	want := []string{
-		"--inventory@ site level 1>2", "admin@127.0.0.1 op9 budget >0", "op9@127.0.0.1 t1 feeder 17>18", "admin@127.0.0.1 t2 feeder 18>19",
+		"--inventory@ site level 1>3", "admin@127.0.0.1 op9 budget >0", "op9@127.0.0.1 t1 feeder 17>18", "admin@127.0.0.1 t2 feeder 18>19",
 		"op9@127.0.0.1 t1 out_of_service >mine is bracket_***", fmt.Sprintf("admin@127.0.0.1 %d address %s>", leader+1, s.address(leader, 2)),
 	}
 	expect := func(what string, got []string, which ...int) {

@@ -25,6 +25,9 @@ type Outputs interface {
 
 // Gateway is not safe for concurrent use.
 type Gateway struct {
+	// Level, unless it is nil, gives the level in force.
+	Level func() uint32
+
 	self    int
 	machine uint64
 	out     Outputs
@@ -52,7 +55,8 @@ type Gateway struct {
 	hellos   []hello
 	ahead    claim
 	// unlisted is the stations that have asked for sensors, but that the inventory does not name.
-	unlisted map[string]*link
+	unlisted  map[string]*link
+	toldFacts map[int32]toldFacts
 	// moved says that some process has come to this server since the last flush.
 	moved                       map[*evidence.Process]bool
 	needs                       []vouchNeed
@@ -101,7 +105,7 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 	for _, l := range g.outbox.links {
 		l.orders = nil
 	}
-	g.offering = offering{}
+	g.offering, g.toldFacts = offering{}, map[int32]toldFacts{}
 	g.departures, g.unacknowledged = nil, map[int32]*wire.Report{}
 	g.store, g.needs, g.outbox = store, make([]vouchNeed, store.NumSampleGroups()), outbox{slots: make([]int32, store.NumStations())}
 	for sampleGroup, was := range from {

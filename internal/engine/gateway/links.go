@@ -33,7 +33,7 @@ type link struct {
 	servedIn uint64
 	// used says that its process may be using it.
 	greeted, used, pinged, closed bool
-	toldDistant                   bool
+	toldDistant, toldLocal        bool
 	// It has been told that it is terse, and in its last message to keep a gap.
 	terse, toldGap bool
 	held           heldAcks

@@ -149,8 +149,11 @@ func (g *Gateway) mendStations(now clock.Time) {
 	if asking && g.site != nil {
 		g.missedAt = now
 	}
+	factsWait := g.Level != nil && g.Level() < wire.Level2
 	for i := range int32(g.store.NumStations()) {
-		g.store.GiveUpOnLost(now, i)
+		if g.store.GiveUpOnLost(now, i); factsWait {
+			g.tellFacts(i)
+		}
 		switch s := g.store.Station(i); {
 		case s.Process == nil:
 		case now >= s.Process.OverdueAt():

@@ -166,6 +166,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
 	n.copiedAt, n.startedAt, n.siteBegan = -clock.Never, now, now
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
+	n.gateway.Level = config.Level
 	if config.ManyLinks > 0 {
 		n.gateway.SetManyLinks(config.ManyLinks)
 	}

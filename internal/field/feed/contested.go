@@ -3,14 +3,18 @@ package feed
 import "halden.example/bracket/internal/model/clock"
 
 // A value that was dropped for its date may be the newest after all, if the clock has stood still and nothing has proven that yet.
-// So the turns that would have had to show it wait until a server has checked the clock. Those that came later leave a turn alone,
+// So the turns that would have had to show it wait until a server has bounded the stop. Those that came later leave a turn alone,
 // or a program that keeps sending late copies would never be sampled.
 
 // sampleContested is for a value that was not in doubt at its turn, but has had another dropped.
 func (s *Sampler) sampleContested(now clock.Time, c *channel) {
 	v := &c.point.newest
-	switch ran, asked := s.Host.CheckClock(now, c.station, v.earliest, min(v.lastDrop, c.turn.Add(-Prompt))); {
+	to := min(v.lastDrop, c.turn.Add(-Prompt))
+	switch ran, asked := s.Host.CheckClock(now, c.station, v.earliest, to, c.turn, v.lead()); {
 	case ran:
+		if to == v.lastDrop {
+			v.forgetDropped()
+		}
 		s.takeSample(now, c, v)
 	case asked:
 		if c.awaitsCheck = true; !c.inChecking {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -31,7 +32,10 @@ func TestSampleAfterADroppedValueWaitsForACheckOfTheClock(t *testing.T) {
 		"a check":       {func(y *yard) { y.checked = y.now }, 2, 0, 1},
 		"a proven stop": {func(y *yard) { y.checked, y.stops = y.now, 1 }, 1, 1, 1},
 		"a new server":  {func(y *yard) { y.noWitness = true }, 1, 1, 1},
-		"a newer value": {func(y *yard) { y.write(`{"key":"a","value":3}`) }, 2, 0, 3},
+		"a check that could miss a stop too short to matter": {func(y *yard) { y.checked, y.unseen = y.now, 39*time.Second }, 2, 0, 1},
+		"a check that could miss a longer one":               {func(y *yard) { y.checked, y.unseen = y.now, 41*time.Second }, 1, 1, 1},
+		"a repeat with its age":                              {func(y *yard) { y.noWitness = true; y.write(`{"key":"a","value":1,"age_ms":3200}`) }, 2, 0, 1},
+		"a newer value":                                      {func(y *yard) { y.write(`{"key":"a","value":3}`) }, 2, 0, 3},
 	} {
 		y := newContestedYard()
 		y.pass(3 * time.Second)
@@ -51,4 +55,23 @@ func TestLateCopiesDoNotPutATurnOff(t *testing.T) {
 		y.write(lateCopy)
 	}
 	y.expect(t, 5, 1)
+}
+
+func TestCheckThatHasPassedIsNotNeededAgain(t *testing.T) {
+	y := newContestedYard()
+	y.checked = clock.Never
+	y.pass(time.Second)
+	y.noWitness = true
+	y.pass(3 * time.Second)
+	y.expect(t, 5, 1)
+}
+
+func TestProgramsWithNoAgesNeedNoCheck(t *testing.T) {
+	y := newYard(specs(wire.Periodic, "a?heartbeat_ms=60000"))
+	y.noWitness = true
+	y.pass(5 * time.Second)
+	y.write(`{"key":"a","value":1}`)
+	y.sampler.Put(y.now, "feed://a", &Value{Number: 2, After: y.now.Add(-LookEvery), By: y.now - 1, Sender: 2})
+	y.pass(3 * time.Second)
+	y.expect(t, 4, 1)
 }

@@ -19,9 +19,7 @@
 //     paused between the two, or keeps its own queue for over a second after a stall, makes a value seem newer than it is.
 //   - Two values of a key that were measured within Prompt of each other may count in either order, unless they come
 //     over one connection and the second is no older by its age_ms.
-//   - Values in a row whose margins agree to within Prompt are padded alike, so their ages order them. A missing margin is the whole age.
-//   - A value that is repeated in answer to resend is its feeder's newest.
-//   - If a source states in_order, so are the lines of each connection.
+//   - If a source states in_order, each connection's lines are in the order in which they were measured.
 //   - While two processes host one station, both are given every value.
 //
 // # Samples
@@ -32,7 +30,7 @@
 //
 // If the station's clock stands still, as in a paused virtual machine, the servers notice and add that time to the values' ages, unless
 // their clocks stood still too. That includes values from the second after the stop, which may be a backlog.
-// A stop can also make a newer value seem older. So once one has been dropped, the next sample waits for a server to check the clock.
+// A stop can also make a newer value seem older. So once one has been dropped, the next sample waits for a server to bound the stop.
 //
 // # Taking a sensor up
 //

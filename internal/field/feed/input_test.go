@@ -15,19 +15,28 @@ type meter struct {
 	*Input
 	now    clock.Time
 	margin string
+	// It answers resend with the newest value of k, which it measured at newest.
+	newest clock.Time
+	asked  bool
 }
 
 const exact = `, "margin_ms": 0`
 
 func (m *meter) restart() {
-	m.Input = NewInput(m.now, func(string) error { return nil }, func([]byte) {})
+	m.Input = NewInput(m.now, func(string) error { return nil }, func([]byte) { m.asked = true })
 }
 
 func (m *meter) write(key string, age time.Duration) {
 	m.now = m.now.Add(10 * ms)
 	m.Take(Event{Kind: Empty, At: m.now})
 	line := fmt.Appendf(nil, `{"key": %q, "value": %d, "age_ms": %d%s}`+"\n", key, (m.now.Sub(0) - age).Milliseconds(), age.Milliseconds(), m.margin)
-	m.Take(Event{Kind: Wrote, At: m.now, Data: line})
+	if m.Take(Event{Kind: Wrote, At: m.now, Data: line}); key == "k" {
+		m.newest = max(m.newest, m.now.Add(-age))
+	}
+	if m.asked {
+		m.asked = false
+		m.write("k", m.now.Sub(m.newest)+10*ms)
+	}
 }
 
 func TestInputNeverGoesBackAcrossRestartsAndSessions(t *testing.T) {
@@ -125,5 +134,40 @@ func TestInputGivesEachValueOutsideThatMayBeTheNewest(t *testing.T) {
 		if min(first, second) != c.want[0] || max(first, second) != c.want[1] || age < 1000*time.Hour {
 			t.Errorf("%q gave %v and %v, with an age of %v", c.steps, first, second, age)
 		}
+	}
+}
+
+// Nothing tells a device whether its clock has stood still, so a value that seems older may be the newest.
+func TestDeviceGivesNoValuePastADroppedOneUnlessItsOrderIsStated(t *testing.T) {
+	for inOrder, want := range map[bool]float64{false: math.NaN(), true: 90} {
+		asked := 0
+		in := NewInput(0, func(string) error { return nil }, func([]byte) { asked++ })
+		in.InOrder = inOrder
+		writeEachSecond(in, `10`, `90,"age_ms":1500` + exact)
+		if got, _ := in.Value(clock.Time(11*time.Second), "k"); fmt.Sprint(got) != fmt.Sprint(want) || (asked == 0) != inOrder {
+			t.Errorf("with the order stated (%v), it gave %v and asked %d times", inOrder, got, asked)
+		}
+	}
+}
+
+func TestDeviceTakesALateCopyForOlderOnceAStopIsRuledOut(t *testing.T) {
+	for unseen, want := range map[time.Duration]float64{time.Second: 90, 3 * time.Second: math.NaN()} {
+		in := NewInput(0, func(string) error { return nil }, func([]byte) {})
+		in.Ran = func(_, _ clock.Time, bearable time.Duration) bool { return unseen <= bearable }
+		writeEachSecond(in, `90`, `10,"age_ms":3000` + exact)
+		if got, _ := in.Value(clock.Time(11*time.Second), "k"); fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("if %v can be unseen, it gave %v", unseen, got)
+		}
+	}
+}
+
+// writeEachSecond begins at 9 s.
+func writeEachSecond(in *Input, values ...string) {
+	at := clock.Time(0)
+	for i, value := range values {
+		for ; at < clock.Time(9+i)*clock.Time(time.Second); at = at.Add(LookEvery) {
+			in.Take(Event{Kind: Empty, At: at})
+		}
+		in.Take(Event{Kind: Wrote, At: at, Data: []byte(`{"key":"k","value":` + value + "}\n")})
 	}
 }

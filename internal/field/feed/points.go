@@ -1,10 +1,6 @@
 package feed
 
-import (
-	"slices"
-
-	"halden.example/bracket/internal/model/inventory/source"
-)
+import "slices"
 
 const (
 	// maxUnlistedBytes bounds the points that no sensor reads. Each counts as its texts and pointBytes more.
@@ -29,7 +25,6 @@ func newPoints() points { return points{listed: map[string]*point{}, unlisted: m
 
 func (all *points) take(address string, v *Value) *point {
 	if p := all.listed[address]; p != nil {
-		v.inOrder = len(p.channels) > 0 && !slices.ContainsFunc(p.channels, func(c *channel) bool { return !c.states(source.InOrder) })
 		p.take(v)
 		return p
 	}

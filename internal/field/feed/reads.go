@@ -39,7 +39,6 @@ func (s *Sampler) read(now clock.Time, c *channel) {
 		return
 	}
 	s.lastRead++
-	p.answer.askedAgain = p.answer.inDoubt
 	p.open = append(p.open[max(0, len(p.open)+1-maxOpenReads):], read{s.lastRead, now})
 	s.Ask(c.source, s.lastRead)
 }
@@ -70,11 +69,12 @@ func (s *Sampler) Answer(now clock.Time, address string, number uint64, v Value)
 		return false
 	}
 	asked := p.open[i].asked
-	v.After = max(v.After, asked)
-	if p.answer.take(&v); !p.answer.is(&v) {
-		return true // It would take the servers backwards. Another feeder may yet do better.
+	v.After, v.inOrder = max(v.After, asked), s.isInOrder(p)
+	with := p.answer
+	if with.take(&v); !with.is(&v) {
+		return true // It might take the servers backwards. Nobody sees it, so the next need not follow it.
 	}
-	p.open, v.After = p.open[i+1:], asked
+	p.answer, p.open, v.After = with, p.open[i+1:], asked
 	for _, c := range p.channels {
 		if c.onDemand != nil && !c.resting {
 			s.report(now, c, &v)

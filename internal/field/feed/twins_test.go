@@ -63,7 +63,7 @@ func TestTwoNamesAtOneAddressAreOneBrokerUnlessShownOrStatedOtherwise(t *testing
 		"one that has given no value":   {other: Identity{"here:2", "here:", false}, silent: true, want: true},
 		"one at another address":        {other: Identity{"there:1", "there:", false}, want: true},
 	} {
-		s := NewSampler(Config{Stations: 2})
+		s := NewSampler(Config{Stations: 2, Host: new(yard)})
 		s.Enrol(0, 0, []wire.Spec{{ID: "a", Max: 500, Period: time.Second, Source: "mqtt://a:1/yard"}}, []int{-1})
 		s.Enrol(0, 1, []wire.Spec{{ID: "b", Max: 500, Period: time.Second, Source: "mqtt://b:1/yard", Assume: c.facts}}, []int{-1})
 		s.Identified(source.Broker{Address: "a:1"}, Identity{"here:1", "here:", true})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -18,17 +19,19 @@ func TestValueIsDroppedOnlyIfItIsSurelyOlder(t *testing.T) {
 		stops         int
 		want          float64
 	}{
-		"a padded age":                {``, `,"age_ms":2000`, 0, doubt},
-		"a stated margin":             {``, `,"age_ms":2000,"margin_ms":1500`, 0, doubt},
-		"a margin too small to count": {``, `,"age_ms":2000,"margin_ms":500`, 0, 1},
-		"an age that spans a stop":    {``, `,"age_ms":2000,"margin_ms":0`, 1, doubt},
-		"a late value after a padded": {`,"age_ms":2000`, `,"age_ms":1500,"margin_ms":0`, 0, doubt},
-		"a steady lag":                {`,"age_ms":2000`, `,"age_ms":2050`, 0, 2},
-		"an age that falls":           {`,"age_ms":3000`, `,"age_ms":2000`, 0, doubt},
-		"an age that rises":           {`,"age_ms":2000`, `,"age_ms":2300`, 0, doubt},
-		"exact ages":                  {`,"age_ms":3000,"margin_ms":0`, `,"age_ms":2000,"margin_ms":0`, 0, 2},
-		"a steady margin":             {`,"age_ms":2000,"margin_ms":2000`, `,"age_ms":2010,"margin_ms":2000`, 0, 2},
-		"a new value after a stop":    {``, ``, 1, 2},
+		"a padded age":                 {``, `,"age_ms":2000`, 0, doubt},
+		"a stated margin":              {``, `,"age_ms":2000,"margin_ms":1500`, 0, doubt},
+		"a margin too small to count":  {``, `,"age_ms":2000,"margin_ms":500`, 0, 1},
+		"an age that spans a stop":     {``, `,"age_ms":2000,"margin_ms":0`, 1, doubt},
+		"a late value after a padded":  {`,"age_ms":2000`, `,"age_ms":1500,"margin_ms":0`, 0, doubt},
+		"a steady lag":                 {`,"age_ms":2000`, `,"age_ms":2050`, 0, doubt},
+		"a steady lag with exact ages": {`,"age_ms":2000,"margin_ms":0`, `,"age_ms":2050,"margin_ms":0`, 0, 2},
+		"a lag within the gap":         {`,"age_ms":900`, `,"age_ms":900`, 0, 2},
+		"an age that falls":            {`,"age_ms":3000`, `,"age_ms":2000`, 0, doubt},
+		"an age that rises":            {`,"age_ms":2000`, `,"age_ms":2300`, 0, doubt},
+		"exact ages":                   {`,"age_ms":3000,"margin_ms":0`, `,"age_ms":2000,"margin_ms":0`, 0, 2},
+		"a steady margin":              {`,"age_ms":2000,"margin_ms":2000`, `,"age_ms":2010,"margin_ms":2000`, 0, doubt},
+		"a new value after a stop":     {``, ``, 1, 2},
 	} {
 		y := newYard(specs(wire.Periodic, "a?heartbeat_ms=60000"))
 		y.sampler.AskAgain = y.AskAgain
@@ -93,14 +96,14 @@ func TestValueWhoseAgeFallsDoesNotReplaceOneThatMayBePadded(t *testing.T) {
 }
 
 // Each program writes in order, with true ages. It says when its line k is measured and written, in milliseconds.
-// Only one whose values never overlap, or whose lag is steady, can do without both a margin and the fact.
+// Only one whose values never overlap can do without both a margin and the fact.
 func TestLaggingProgramsAreNotDoubted(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, c := range map[string]struct {
 		line         func(k int) (measured, written int)
 		needsNothing bool
 	}{
-		"a steady lag":        {func(k int) (int, int) { return 200 * k, 200*k + 1000 + random.IntN(80) }, true},
+		"a steady lag":        {func(k int) (int, int) { return 200 * k, 200*k + 1000 + random.IntN(80) }, false},
 		"batches":             {func(k int) (int, int) { return 1000 * k, k/5*5000 + 5000 }, false},
 		"quick batches":       {func(k int) (int, int) { return 20 * k, k/50*1000 + 1500 + k%50 }, false},
 		"a polled cache":      {func(k int) (int, int) { return k / 5 * 1000, 200*k + 1300 }, false},
@@ -125,37 +128,82 @@ func TestLaggingProgramsAreNotDoubted(t *testing.T) {
 }
 
 func TestOlderValueDoesNotReplaceOneThatWasPaddedOnce(t *testing.T) {
-	for facts, want := range map[string]float64{"": 90, "in_order": 10} {
+	for _, c := range []struct {
+		inForce string
+		waiting source.Facts
+		want    float64
+	}{{"", 0, 90}, {"in_order", 0, 10}, {"", source.InOrder, 10}} {
 		list := specs(wire.Periodic, "a?heartbeat_ms=60000")
-		list[0].Assume = facts
+		list[0].Assume = c.inForce
 		y := newYard(list)
+		y.stated = c.waiting
 		y.pass(5 * time.Second)
 		y.write(`{"key":"a","value":90,"age_ms":3000}`)
 		y.pass(time.Second)
 		y.write(`{"key":"a","value":10,"age_ms":2000}`)
-		if y.pass(3 * time.Second); y.latest[0] != want {
-			t.Errorf("with %q, the last sample is %v", facts, y.latest[0])
+		if y.pass(3 * time.Second); y.latest[0] != c.want {
+			t.Errorf("with %+v, the last sample is %v", c, y.latest[0])
 		}
 	}
 }
 
-func TestAnswerToResendEndsADoubtAboutPadding(t *testing.T) {
+// A program may ignore resend and write a line twice, so a repeat proves only what its date does.
+func TestRepeatEndsADoubtOnlyIfItIsSurelyNewerThanItsRivals(t *testing.T) {
 	y := newYard(specs(wire.Periodic, "a?heartbeat_ms=60000"))
 	y.sampler.AskAgain = y.AskAgain
 	y.pass(5 * time.Second)
-	for value := range 2 {
-		y.write(fmt.Sprintf(`{"key":"a","value":%d,"age_ms":3000}`, value))
+	y.write(`{"key":"a","value":90,"age_ms":3000}`)
+	for second := 1; second <= 5; second++ {
 		y.pass(time.Second)
+		y.write(`{"key":"a","value":30,"age_ms":3000}`)
+		if (y.latest[0] == 30) != (second >= 3) {
+			t.Errorf("after %d s the last sample is %v", second, y.latest[0])
+		}
 	}
-	for range 2 {
-		y.write(`{"key":"a","value":30,"age_ms":2000}`)
+}
+
+func TestProgramThatStatesItsOrderComesBackAfterANewConnection(t *testing.T) {
+	var n newest
+	for k := range 20 {
+		at := clock.Time(k) * clock.Time(time.Second)
+		v := Value{Number: float64(k), After: at, By: at, Age: 3 * time.Second, Margin: 3 * time.Second, Sender: uint64(1 + k/10), inOrder: true}
+		if n.take(&v); n.is(&v) != (k < 10 || k >= 12) {
+			t.Errorf("line %d counts as %v", k, n.is(&v))
+		}
 	}
-	if y.pass(2 * time.Second); y.latest[0] == 30 {
-		t.Error("a line that only came twice was believed")
+}
+
+// Programs write true ages and margins in any order, and the clock stops unseen. Each number is when it was measured.
+func TestValueThatIsNeitherDoubtedNorContestedIsTheNewest(t *testing.T) {
+	sure := 0
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		some := func(most int) time.Duration { return time.Duration(random.IntN(2)*random.IntN(most)) * ms }
+		var n newest
+		var now, lost, last time.Duration
+		var measured time.Duration
+		pad := some(4000)
+		for range 30 {
+			stop := some(3000) * time.Duration(random.IntN(4)/3)
+			if now, lost = now+stop+some(2000), lost+stop; random.IntN(4) > 0 {
+				measured = max(0, now-some(4000))
+			}
+			at, age := clock.Time(now-lost), now-measured
+			v := Value{Number: float64(measured), After: at, By: at, Age: max(age, pad), Margin: pad, Sender: 1 + seed%2*random.Uint64N(2)}
+			if seed%3 == 0 {
+				v.Margin = v.Age
+			}
+			n.take(&v)
+			if last = max(last, measured); n.isInDoubt(clock.Never) {
+				continue
+			}
+			if sure++; time.Duration(n.number) < last-Prompt {
+				t.Fatalf("seed %d: the value of %v is taken for the newest, after that of %v", seed, time.Duration(n.number), last)
+			}
+		}
 	}
-	y.write(`{"key":"a","value":30,"age_ms":4030}`)
-	if y.pass(time.Second); y.latest[0] != 30 {
-		t.Errorf("the answer to resend gave %v", y.latest[0])
+	if sure < 30_000 {
+		t.Errorf("only %d values were sure", sure)
 	}
 }
 

@@ -26,6 +26,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 	if list := o.SensorList; list != nil {
 		doubted = doubted || len(s.members) > 0 && wire.RosterCount(list.Roster) > wire.RosterCount(s.roster)+1
 		kept := s.enrol(list, sampling, true)
+		s.stated = nil
 		s.recallSilences()
 		if s.idle = s.idle || !s.welcomed && s.readsDevices(); !s.idle {
 			h.Driver.Enrol(index, list.Sensors, kept)

@@ -2,22 +2,27 @@ package station
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
 
-// CheckClock reports whether a server has shown that this clock ran from one reading until after another, which is past.
-// If none has but the station's own server still can, that is asked. Any acknowledgement will do, so it takes only an empty frame.
-func (h *Host) CheckClock(now clock.Time, station int, from, to clock.Time) (ran, asked bool) {
+// CheckClock reports whether a server on another machine has shown that this clock lost no more than is bearable between two past readings.
+// If none has, the station's own server is asked, unless it cannot tell, or has already answered since the sensor's turn.
+// Any acknowledgement will do, so that takes only an empty frame.
+func (h *Host) CheckClock(now clock.Time, station int, from, to, turn clock.Time, bearable time.Duration) (ran, asked bool) {
 	own := h.routeOf[station]
 	for _, r := range h.routes {
 		for i := range r.links {
-			until, steady := r.links[i].stops.RanUntil(from)
-			if steady && until > to {
+			lost, until, ok := r.links[i].stops.Unseen.Since(from)
+			if !ok || r.links[i].local {
+				continue
+			}
+			if until > to && lost <= bearable {
 				return true, false
 			}
-			asked = asked || steady && r == own && i == r.inUse
+			asked = asked || r == own && i == r.inUse && until <= turn.Add(-2*wire.Tick)
 		}
 	}
 	s, sampling := &h.stations[station], h.Driver.Sampling(station, now)

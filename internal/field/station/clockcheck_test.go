@@ -11,13 +11,13 @@ func TestCheckOfTheClockTakesOneFrameThatIsAcknowledgedAtOnce(t *testing.T) {
 	const ms = time.Millisecond
 	for _, vouches := range []bool{false, true} {
 		y := newYard()
-		to := y.now.Add(-100 * ms)
+		from, to := y.now.Add(-200*ms), y.now.Add(-100*ms)
 		for i := uint16(0); i < 2 && vouches; i++ {
 			y.Signal(y.now, 0, i, wire.Signal{Sample: 1, Promise: firstPromise})
 			y.order(wire.Order{VouchNow: true})
 		}
 		for range 3 {
-			if ran, asked := y.CheckClock(y.now, 0, 0, to); ran || !asked {
+			if ran, asked := y.CheckClock(y.now, 0, from, to, to, 100*ms); ran || !asked {
 				t.Fatalf("before any answer, ran is %v and asked is %v", ran, asked)
 			}
 			y.pass(5 * ms)
@@ -29,10 +29,10 @@ func TestCheckOfTheClockTakesOneFrameThatIsAcknowledgedAtOnce(t *testing.T) {
 		down := status(y.inUse)
 		down.Sent, down.Orders = y.now.Add(-5*ms), []wire.Order{{Station: "s", Ack: y.stations[0].sent}}
 		y.Receive(y.now, y.inUse, down)
-		if ran, _ := y.CheckClock(y.now, 0, 0, to); !ran {
+		if ran, _ := y.CheckClock(y.now, 0, from, to, to, 100*ms); !ran {
 			t.Error("the acknowledgement did not count")
 		}
-		if ran, asked := y.CheckClock(y.now, 0, -1, to); ran || asked {
+		if ran, asked := y.CheckClock(y.now, 0, -1, to, to, 100*ms); ran || asked {
 			t.Error("a server was believed about a time before it knew the clock")
 		}
 	}

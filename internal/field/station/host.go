@@ -182,7 +182,7 @@ func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
 		return
 	}
 	// A frame may echo any message, and a server that finds a stop by that counts on the station having found it too.
-	if r.compareClocks(now, r.links[link].stopsSeenBy(down.Server), down); down.AskClock {
+	if r.compareClocks(now, r.links[link].stopsSeenBy(down), down); down.AskClock {
 		r.tellTheTime(now, link, down)
 		return
 	}
@@ -241,6 +241,9 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 		}
 		if s.isLate(o.Ack, sampling) {
 			h.routeOf[index].lateAt = now
+		}
+		if o.Stated != nil {
+			s.stated = o.Stated
 		}
 		h.noteTurns(index, sampling)
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })

@@ -33,7 +33,9 @@ type link struct {
 	// That begins again from zero when the server does, which can only hide a stop.
 	stops   clock.Stops
 	witness int
-	terse   bool
+	// local says that the witness has said that it is on this machine.
+	local bool
+	terse bool
 }
 
 // route is a host's choice of link for one partition. A wrong move costs a resend, and nothing else.
@@ -124,13 +126,14 @@ func (r *route) sendAt() clock.Time {
 
 func (r *route) forget(index int) {
 	l := &r.links[index]
-	*l = link{pingedAt: clock.Never, stops: l.stops, witness: l.witness}
+	*l = link{pingedAt: clock.Never, stops: l.stops, witness: l.witness, local: l.local}
 }
 
-func (l *link) stopsSeenBy(server int) *clock.Stops {
-	if server != l.witness {
-		l.stops, l.witness = clock.Stops{}, server
+func (l *link) stopsSeenBy(down *wire.Down) *clock.Stops {
+	if l.witness != down.Server {
+		l.stops, l.witness, l.local = clock.Stops{}, down.Server, false
 	}
+	l.local = l.local || down.Local
 	return &l.stops
 }
 

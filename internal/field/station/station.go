@@ -31,9 +31,11 @@ type station struct {
 	spent          bool
 	digest, roster uint64
 	sensorList     []wire.Spec
-	members        []member
-	excursions     excursions
-	trails         trails
+	// stated is the last that an order gave since that list came.
+	stated     *wire.SensorList
+	members    []member
+	excursions excursions
+	trails     trails
 	// silences is since when the devices of members that were dropped have not answered, until it has members again.
 	silences map[breach.Key]clock.Time
 	// periods is those of the periodic members. onDemand says that there are others.

@@ -2,9 +2,6 @@ package clock
 
 import "time"
 
-// linkNoise is how far a link's delay may move without casting doubt on a clock.
-const linkNoise = 100 * time.Millisecond
-
 // Stops is the times that another machine's messages prove our clock to have stood still. The zero Stops has heard nothing.
 //
 // Witnesses allows for any stop that may have happened, since that only widens. This is for an excuse, which a slow link must not give.
@@ -23,11 +20,8 @@ type Stops struct {
 	// The other machine last said that its clock had lost told, if it hasTold. Of that, shared was lost since it first said so.
 	told, shared time.Duration
 	hasTold      bool
-	// No message since steadyFrom has hinted at a stop. One of ours that left at checked was answered no slower than usual.
-	steadyFrom, checked Time
-	// usual is a round trip from before the last answered message left. The next such is timed, which ended at timedAt.
-	usual, timed time.Duration
-	timedAt      Time
+	// Unseen also bounds the stops that are too short to prove.
+	Unseen Unseen
 }
 
 // Proven counts the messages that have proved a stop.
@@ -36,30 +30,13 @@ func (s *Stops) Proven() int { return s.proven }
 // Spans reports whether the other clock was known by a time, as it must be to prove a stop just after.
 func (s *Stops) Spans(t Time) bool { return s.known && s.firstAsked <= t }
 
-// RanUntil is until when our clock is shown to have run, from a time. It reports false if no later message can show that.
-// A stop can still hide in the noise of the link, or in two slow round trips in a row.
-func (s *Stops) RanUntil(from Time) (until Time, steady bool) {
-	return s.checked, s.known && s.steadyFrom <= from
-}
-
 // Answered says that the other machine has heard a message that left at a time.
 func (s *Stops) Answered(now, left Time) {
 	if !s.known {
-		s.firstAsked, s.steadyFrom, s.checked = left, now, left
+		s.firstAsked = left
 	}
 	if !s.known || left > s.asked {
-		s.check(now, left)
 		s.asked, s.known, s.trip = left, true, now.Sub(left)
-	}
-}
-
-// check passes over an answer that comes late, which can hide a stop of as long. So can all that waited with it.
-func (s *Stops) check(now, left Time) {
-	if left >= s.timedAt {
-		s.usual, s.timed, s.timedAt = s.timed, now.Sub(left), now
-	}
-	if now.Sub(left) <= s.usual+linkNoise {
-		s.checked = left
 	}
 }
 
@@ -79,10 +56,12 @@ func (s *Stops) Hear(now, sent Time) {
 	sent = sent.Add(s.shared)
 	least, _ := s.theirs.Theirs(now)
 	gained := s.theirs.Observe(s.asked, now, sent)
-	// Drift since the last answer can leave a stop unproven, but it still shows as a message that is too quick.
-	if gained != 0 || sent.Sub(least) > linkNoise {
-		s.steadyFrom = now
+	if gained < 0 {
+		s.Unseen = Unseen{} // The other clock has begun anew, or stood still itself.
 	}
+	soonest, _ := s.theirs.Theirs(now)
+	s.Unseen.AtLeast(now, soonest)
+	s.Unseen.AtMost(s.asked, sent)
 	if gained > 0 {
 		s.provenAt, s.measuring, s.proven = now, true, s.proven+1
 	}

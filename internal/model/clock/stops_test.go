@@ -1,37 +1,58 @@
 package clock
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
 
-func TestClockCountsAsHavingRunOnlyIfAStopWouldHaveShown(t *testing.T) {
+// exchange is one round trip that begins when our clock reads now, and theirs is ahead.
+func exchange(s *Stops, now Time, ahead, up, down time.Duration) Time {
+	back := now.Add(up + down)
+	s.Answered(back, now)
+	s.Hear(back, now.Add(ahead+up))
+	return back
+}
+
+func TestUnseenBoundsEveryStopOnAnyLink(t *testing.T) {
 	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		idle, lost, delay time.Duration
-		ran, steady       bool
-	}{
-		"no stop":                   {time.Hour, 0, 0, true, true},
-		"a proven stop":             {time.Second, time.Second, 0, false, false},
-		"a stop within the drift":   {time.Hour, time.Second, 0, false, false},
-		"a stop behind a stall":     {time.Second, time.Second, 2 * time.Second, false, true},
-		"a witness that began anew": {time.Minute, -time.Minute, 0, false, false},
-	} {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		some := func(most int) time.Duration { return time.Duration(random.IntN(2)*random.IntN(most)) * ms }
 		var s Stops
-		now := Time(10 * ms)
-		s.Answered(now, 0)
-		s.Hear(now, now.Add(-5*ms))
-		from := now
-		for ; now.Sub(from) < c.idle; now = now.Add(time.Second) {
-			s.Hear(now, now.Add(-5*ms))
+		var times []Time
+		var losses []time.Duration
+		now, lost := exchange(&s, 0, 0, ms, ms), time.Duration(0)
+		for range 100 {
+			times, losses = append(times, now), append(losses, lost)
+			lost += some(1000) * time.Duration(random.IntN(5)/4)
+			left := now.Add(some(60_000) + 1)
+			now = exchange(&s, left, lost, some(700), some(700))
+			i := random.IntN(len(times))
+			if most, until, ok := s.Unseen.Since(times[i]); !ok || until != left || most < lost-losses[i] {
+				t.Fatalf("seed %d: %v was lost, and the bound is %v (%v) until %v of %v", seed, lost-losses[i], most, ok, until, left)
+			}
 		}
-		left := now
-		now = now.Add(10*ms + c.delay)
-		s.Answered(now, left-1)
-		s.Answered(now, left)
-		s.Hear(now, left.Add(5*ms+c.lost))
-		if until, steady := s.RanUntil(from); steady != c.steady || (steady && until == left) != c.ran {
-			t.Errorf("with %s, it ran until %v of %v, and steady is %v", name, until, left, steady)
+	}
+}
+
+func TestUnseenIsARoundTripAndTheDriftOnAClockThatRan(t *testing.T) {
+	const ms = time.Millisecond
+	var s Stops
+	now := Time(0)
+	for now < Time(24*time.Hour) {
+		now = exchange(&s, now.Add(3*time.Second), 0, 5*ms, 5*ms)
+	}
+	for _, ago := range []time.Duration{time.Second, time.Minute, time.Hour} {
+		if most, _, ok := s.Unseen.Since(now.Add(-ago)); !ok || most > 20*ms+ago/400 {
+			t.Errorf("%v may have been lost in %v", most, ago)
 		}
+	}
+	if _, _, ok := s.Unseen.Since(0); ok {
+		t.Error("a witness was believed about a time before it knew the clock")
+	}
+	exchange(&s, now.Add(time.Second), -time.Hour, 5*ms, 5*ms)
+	if _, _, ok := s.Unseen.Since(now); ok {
+		t.Error("a witness that began anew was believed")
 	}
 }

@@ -9,6 +9,7 @@ import (
 // WaitingFacts is the label that holds the cells of assume while a site is at level 1. A server of that level cannot read
 // the field, but stores, copies and exports a label faithfully. No label reaches a station, so every server gives
 // the field the same sensors, and the sources keep their guards until the raise puts the facts in force.
+// Only a feed's in_order counts sooner: see wire.Order.Stated.
 const WaitingFacts = "bracket_assume"
 
 // UsualFields is those that every stored inventory and every export has.

@@ -9,9 +9,9 @@ import "slices"
 // smaller, such as a Report, is an addition to the frame or order that holds it.
 var (
 	upAdditions    = additions[Up]{upPartition}
-	downAdditions  = additions[Down]{downPartition, terseness, sharedClock}
+	downAdditions  = additions[Down]{downPartition, terseness, sharedClock, localServer}
 	frameAdditions = additions[Frame]{excusedJumps, measuredTimes, readMargins}
-	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes, vouchPhase}
+	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes, vouchPhase, statedFacts}
 )
 
 var sharedClock = addition[Down]{
@@ -19,6 +19,22 @@ var sharedClock = addition[Down]{
 	code: func(c *coder, d Down) Down {
 		d.SharesClock, d.Lost = c.bit(d.SharesClock), c.duration(d.Lost)
 		return d
+	},
+}
+
+var localServer = addition[Down]{
+	isIn: func(d Down) bool { return d.Local },
+	code: func(c *coder, d Down) Down {
+		d.Local = c.bit(d.Local)
+		return d
+	},
+}
+
+var statedFacts = addition[Order]{
+	isIn: func(o Order) bool { return o.Stated != nil },
+	code: func(c *coder, o Order) Order {
+		o.Stated = c.sensorList(o.Stated)
+		return o
 	},
 }
 

@@ -18,6 +18,9 @@ func (o *Order) entries() int {
 	if o.SensorList != nil {
 		return 1 + len(o.SensorList.Sensors)
 	}
+	if o.Stated != nil {
+		return 1 + len(o.Commands) + len(o.Stated.Sensors)
+	}
 	return 1 + len(o.Commands)
 }
 

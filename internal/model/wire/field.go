@@ -83,6 +83,8 @@ type Down struct {
 	// Lost is then all the time that it has been proved to have lost since it started.
 	SharesClock bool
 	Lost        time.Duration
+	// Local says, once for each connection, that the server is on the process's machine, and so cannot see its clock stand still.
+	Local bool
 }
 
 // Absence answers a ping for a partition that the server does not hold.
@@ -226,6 +228,8 @@ type Order struct {
 	// Patience is how long after a sample a vouch may wait for missing signals.
 	Patience time.Duration
 	Commands []Command
+	// Stated, unless it is nil, has the Digest of the station's list, and only the Assume of each sensor. At level 1 the list itself has none.
+	Stated *SensorList
 }
 
 // SensorList is a station's sensors, in the order that frames number them.

@@ -44,13 +44,19 @@ func (c *Codec) order(o *Order) {
 	if rejects {
 		o.Rejected = c.uint(o.Rejected)
 	}
-	if sensorList && c.reading {
-		o.SensorList = c.inflate(c.bytes(nil))
-	} else if sensorList {
-		c.bytes(deflate(o.SensorList))
+	if sensorList {
+		o.SensorList = c.sensorList(o.SensorList)
 	}
 	o.Commands = list(&c.coder, commands, o.Commands, func(command *Command) { c.command(command, s) })
 	orderAdditions.code(&c.coder, added, o)
+}
+
+func (c *coder) sensorList(l *SensorList) *SensorList {
+	if c.reading {
+		return c.inflate(c.bytes(nil))
+	}
+	c.bytes(deflate(l))
+	return l
 }
 
 // A compressor takes a megabyte, so they are shared.

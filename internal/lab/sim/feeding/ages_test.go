@@ -2,6 +2,7 @@ package feeding
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,80 @@ func newWorldOfPaddedAges(seed uint64) *world {
 		f.pad, f.punctual, f.tells = w.between(200*ms, 3*time.Second), true, seed%2 == 0
 	}
 	return w
+}
+
+func TestEqualAgesAndMarginsOrderNothing(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newWorldOfPaddedAges(seed)
+		for _, f := range w.feeders {
+			f.punctual, f.rounds = false, true
+		}
+		return w
+	})
+}
+
+// A value is dropped for its date only if no stop that the station could have missed would make it the newer.
+func TestStopThatNoServerCanProveLeavesNoOlderValue(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		slowDown, stop, age time.Duration
+		machine             uint64
+		want                string
+	}{
+		"a slow link":                       {600 * ms, 500 * ms, 1300 * ms, 0, "neither"},
+		"a late copy on a slow link":        {600 * ms, 0, 3 * time.Second, 0, "the first"},
+		"a late copy beside its own server": {0, 0, 3 * time.Second, 1, "neither"},
+	} {
+		w, q, program := newWorldOfOneKey("", func(w *world) { w.sharedMachine = c.machine })
+		w.slowDown = c.slowDown
+		for range 8 {
+			program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v}`+"\n", w.number(q, w.now))
+			w.ask(api.Request{Query: "max(level)", Accuracy: api.Within(0), DeadlineMs: 2000})
+			w.pass(time.Second)
+		}
+		first, began := w.number(q, w.now), w.now
+		program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v}`+"\n", first)
+		w.pass(100 * ms)
+		w.machine.stoppedUntil = w.now.Add(c.stop)
+		w.pass(c.stop + time.Second)
+		if measured := w.now.Add(-c.age); (measured > began) != (c.stop > 0) {
+			t.Fatalf("%s is not set up as it says", name)
+		}
+		second := w.number(q, w.now.Add(-c.age))
+		program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v,"age_ms":%d,"margin_ms":0}`+"\n", second, c.age.Milliseconds())
+		w.pass(5 * time.Second)
+		if got := w.answerAmong(first, second, ""); got != c.want {
+			t.Errorf("with %s, the answer is %q and not %q", name, got, c.want)
+		}
+	}
+}
+
+func TestInOrderCountsAtLevel1AsSoonAsItIsStatedAndNoLongerOnceItIsNot(t *testing.T) {
+	t.Parallel()
+	w, q, program := newWorldOfOneKey("", func(w *world) { w.factsWait = true })
+	for _, assume := range []string{"", "in_order", ""} {
+		q.assume = assume
+		w.node.Built(w.now, w.nextGrid())
+		var last float64
+		for range 10 {
+			last = w.number(q, w.now)
+			program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v,"age_ms":2000}`+"\n", last)
+			w.pass(500 * ms)
+		}
+		if got := w.answerAmong(last, math.NaN(), ""); (got == "the first") != (assume != "") {
+			t.Errorf("with %q, the answer is %q", assume, got)
+		}
+	}
+}
+
+// answerAmong says which of two values an exact query gets.
+func (w *world) answerAmong(first, second float64, sampledAfter string) string {
+	deadline := 500*ms + 2*w.slowDown
+	a := w.ask(api.Request{Query: "max(level)", Accuracy: api.Within(0), DeadlineMs: int(deadline.Milliseconds()), SampledAfter: sampledAfter})
+	if w.pass(2 * deadline); a.wasRefused() {
+		return "neither"
+	}
+	return map[float64]string{first: "the first", second: "the second"}[a.reply.Low]
 }
 
 // A stop makes a newer value seem older, so it is dropped. An idle station must not sample the other until it has asked a server.
@@ -55,20 +130,18 @@ func TestIdleStationAnswersNoOlderValueAfterAStop(t *testing.T) {
 		w.pass(c.stop)
 		program.up = fmt.Appendf(program.up, `{"key":"k0","value":%v%s}`+"\n", second, c.dating)
 		w.pass(c.idle)
-		a := w.ask(api.Request{Query: "max(level)", Accuracy: api.Within(0), DeadlineMs: 500, SampledAfter: c.sampledAfter})
-		got := "neither"
-		if w.pass(time.Second); !a.wasRefused() {
-			got = map[float64]string{first: "the first", second: "the second"}[a.reply.Low]
-		}
-		if got != c.want {
+		if got := w.answerAmong(first, second, c.sampledAfter); got != c.want {
 			t.Errorf("with %s, the answer is %q and not %q", name, got, c.want)
 		}
 	}
 }
 
 // newWorldOfOneKey has no feeder, so the test writes to the pipe.
-func newWorldOfOneKey(assume string) (*world, *quantity, *pipe) {
+func newWorldOfOneKey(assume string, settings ...func(*world)) (*world, *quantity, *pipe) {
 	w := newWorld(1)
+	for _, set := range settings {
+		set(w)
+	}
 	w.quantities, w.feeders = w.quantities[:1], nil
 	q := w.quantities[0]
 	q.period, q.heartbeat, q.deadband, q.rate, q.rated, q.onDemand, q.assume = 200*ms, time.Minute, 0, 5, false, false, assume

@@ -24,6 +24,8 @@ type feeder struct {
 	// pad, unless it is zero, is added to some ages. A punctual feeder writes each value at once, and one that tells gives margin_ms.
 	pad             time.Duration
 	punctual, tells bool
+	// One that rounds gives pad in place of any lower age, and as every margin.
+	rounds bool
 }
 
 type message struct {
@@ -117,7 +119,9 @@ func (f *feeder) turn() {
 
 func (f *feeder) dating(age time.Duration) (fields string) {
 	var pad time.Duration
-	if f.pad > 0 && !f.healed {
+	if f.rounds && !f.healed {
+		age, pad = max(0, age-f.pad), f.pad
+	} else if f.pad > 0 && !f.healed {
 		pad = oneOf(f.world, 0, f.pad)
 	}
 	if age+pad > 0 {

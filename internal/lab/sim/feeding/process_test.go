@@ -72,7 +72,7 @@ func (w *world) startProcess() {
 	}
 	w.link++
 	p := &process{world: w, link: w.link}
-	p.host = station.NewHost(station.Config{Stations: stations[:], Servers: 1, Driver: p, Uplink: p, Seed: w.Uint64()})
+	p.host = station.NewHost(station.Config{Stations: stations[:], Servers: 1, Driver: p, Uplink: p, Seed: w.Uint64(), Machine: w.sharedMachine})
 	p.sampler = feed.NewSampler(feed.Config{Stations: len(stations), Host: tap{p.host, p}, Wait: time.Second, Seed: w.Uint64()})
 	p.hub = hub.New(hub.Config{Stations: len(stations), Host: p.host, Seed: w.link, Warn: func(cause error) { w.tracef("%v", cause) }})
 	p.host.First = p.sampler.First

@@ -88,6 +88,11 @@ func (q *quantity) at(t clock.Time) float64 {
 
 // world has one server. Its clock tells the true time.
 type world struct {
+	// slowDown is added to the delay towards the station. sharedMachine is the Machine of both ends.
+	slowDown      time.Duration
+	sharedMachine uint64
+	// factsWait keeps them in a label, as level 1 does.
+	factsWait bool
 	// maxAgeMs is given to the queries under faults that can take one.
 	maxAgeMs int
 	*rand.Rand
@@ -179,7 +184,7 @@ func (w *world) startServer() {
 		w.quantities[i].unwitnessed = w.machine.stoppedUntil
 	}
 	w.grid = node.Prepare(w.grid.Catalog, w.version, nil)
-	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Grid: w.grid, Out: w, Level: w.level}))
+	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Machine: w.sharedMachine, Grid: w.grid, Out: w, Level: w.level}))
 	self, list := replica.Identity{Server: 1, Start: w.starts}, replica.List{Index: 1, Servers: []int{1}}
 	if w.now > 0 {
 		list.Index = w.starts // Only a site that is founded on empty disks begins at the log's first entry.
@@ -225,7 +230,11 @@ func (w *world) nextGrid() *node.Grid {
 		}
 	}
 	w.version++
-	w.grid = node.Prepare(query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(csv.String())))), w.version, w.grid)
+	rows := testtool.MustGet(sheet.Read(strings.NewReader(csv.String())))
+	if w.factsWait {
+		rows = testtool.MustGet(rows.WithFactsWaiting())
+	}
+	w.grid = node.Prepare(query.NewCatalog(rows), w.version, w.grid)
 	return w.grid
 }
 
@@ -278,7 +287,7 @@ func (w *world) Reply(ticket uint64, reply *api.Reply) {
 
 func (w *world) ToField(link uint64, down *wire.Down) {
 	if p := w.process; link == p.link {
-		w.after(linkDelay, func() {
+		w.after(linkDelay+w.slowDown, func() {
 			if link == p.link {
 				p.inbox = append(p.inbox, down)
 			}

@@ -1,0 +1,13 @@
+package station
+
+import "halden.example/bracket/internal/model/inventory/source"
+
+// Stated is the facts that a sensor's row has, but that a site of level 1 leaves out of its Spec.
+func (h *Host) Stated(station int, sensor uint16) source.Facts {
+	s := &h.stations[station]
+	if s.stated == nil || s.stated.Digest != s.digest || len(s.stated.Sensors) != len(s.sensorList) {
+		return 0
+	}
+	facts, _ := source.ParseFacts(s.stated.Sensors[sensor].Assume, s.sensorList[sensor].Source)
+	return facts
+}
