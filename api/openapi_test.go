@@ -98,7 +98,7 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 400, "PUT /v1/healing/hold", `{"for_ms": 60000, "reason": " "}`)
 	d.call(t, 200, "DELETE /v1/healing/hold", "")
 	d.call(t, 200, "GET /v1/level", "")
-	d.call(t, 200, "PUT /v1/level", `{"level": 2}`)
+	d.call(t, 200, "PUT /v1/level", `{"level": 3}`)
 	d.call(t, 400, "PUT /v1/servers/4", `{"address": "no port"}`)
 	d.call(t, 200, "DELETE /v1/servers/3", "")
 	if len(d.untried) > 0 {

@@ -51,3 +51,4 @@ These tests were replaced, since they demanded the guesses:
 | `TestClockCountsAsHavingRunOnlyIfAStopWouldHaveShown` | the two tests of `Unseen` |
 | "a steady lag" and "a steady margin" were answered with no fact | They are doubts. The same lags with exact ages, or with the fact, must be answered. |
 | The device's meter ignored `resend`. | It answers, and must be shown as often as before. |
+| `TestKnownBugLostReadAfterAStallIsRepeatedLate` ran one seed, whose run changed. None of 3,000 others showed that bug. | It scripts the stall and the lost read, with a control. |

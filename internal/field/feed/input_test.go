@@ -143,7 +143,7 @@ func TestDeviceGivesNoValuePastADroppedOneUnlessItsOrderIsStated(t *testing.T) {
 		asked := 0
 		in := NewInput(0, func(string) error { return nil }, func([]byte) { asked++ })
 		in.InOrder = inOrder
-		writeEachSecond(in, `10`, `90,"age_ms":1500` + exact)
+		writeEachSecond(in, `10`, `90,"age_ms":1500`+exact)
 		if got, _ := in.Value(clock.Time(11*time.Second), "k"); fmt.Sprint(got) != fmt.Sprint(want) || (asked == 0) != inOrder {
 			t.Errorf("with the order stated (%v), it gave %v and asked %d times", inOrder, got, asked)
 		}
@@ -154,7 +154,7 @@ func TestDeviceTakesALateCopyForOlderOnceAStopIsRuledOut(t *testing.T) {
 	for unseen, want := range map[time.Duration]float64{time.Second: 90, 3 * time.Second: math.NaN()} {
 		in := NewInput(0, func(string) error { return nil }, func([]byte) {})
 		in.Ran = func(_, _ clock.Time, bearable time.Duration) bool { return unseen <= bearable }
-		writeEachSecond(in, `90`, `10,"age_ms":3000` + exact)
+		writeEachSecond(in, `90`, `10,"age_ms":3000`+exact)
 		if got, _ := in.Value(clock.Time(11*time.Second), "k"); fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Errorf("if %v can be unseen, it gave %v", unseen, got)
 		}
