@@ -32,8 +32,7 @@ func (s *server) repeatQuestions(ctx context.Context) {
 			return
 		case <-ticks.C:
 		}
-		s.standing.Use(func() []api.Standing { return s.registry.State().Questions })
-		s.standing.UseGroups(func() uint64 { return s.registry.State().GroupsVersion })
+		s.standing.Use(s.registry.Listing)
 		s.standing.NoteClocks(s.clocks)
 		began, lead := clock.Now(), leads.least(wallLead())
 		condition := s.condition()
@@ -70,7 +69,7 @@ func (s *server) tradeAlarms() func(*alarms.Amendment, standing.Condition) {
 		for _, server := range c.Others {
 			post(server, a)
 		}
-		if c.LogsAlarms {
+		if c.LogsAlarms && len(a.Counted)+len(a.Forgotten) > 0 {
 			go s.cluster.ProposeAside(registry.EncodeAlarms(a))
 		}
 	}
@@ -119,7 +118,7 @@ func (s *server) others() (servers []int) {
 func (s *server) condition() standing.Condition {
 	c := standing.Condition{Ready: s.handler.Serving(), Sure: s.cluster.Ready()}
 	state, applied := s.registry.State(), s.cluster.Applied()
-	c.Alarms, c.LogsAlarms = state.Alarms, state.LevelInForce() >= wire.Level2
+	c.LogsAlarms = state.LevelInForce() >= wire.Level2
 	for _, member := range applied.Servers {
 		if member.Server != s.engine.self && member.Votes {
 			c.Others = append(c.Others, member.Server)

@@ -227,6 +227,9 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return s.recall(c, replay)
 	}
 	s.registry.OnLevel(s.enforceLevel)
+	s.standing = standing.NewScheduler(c.ID, rand.Uint64())
+	s.loadHolds(c.holdsPath())
+	s.registry.OnQuestionRemoved(func() { s.standing.Use(s.registry.Listing) })
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry, Restate: s.registry.Restate, NeedsPermit: c.Credentials != "",
 		Preview: preview, BeforeLeaving: s.recalled.keepLog, BeforeDoingWithout: s.recalled.keepForgone,
@@ -240,8 +243,6 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.hub.OnWitness(s.witnessJudge(guards))
 
-	s.standing = standing.NewScheduler(c.ID, rand.Uint64())
-	s.loadHolds(c.holdsPath())
 	if s.record, err = record.Open(filepath.Join(c.Data, "replies"), int64(c.RecordMiB)<<20); err != nil {
 		return err
 	}

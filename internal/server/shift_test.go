@@ -176,3 +176,40 @@ func TestAPageNamesItsSensorAndHasItsQuestionsLabels(t *testing.T) {
 	const onlyC = `bracket_question_acknowledged{part="c"} == 1 and on () bracket_question_acknowledged{part="b"} == 0 and on () count(ALERTS{question="busy"}) == 2`
 	testtool.Eventually(t, "Prometheus has "+onlyC, func() bool { return hasSeries(prometheus, onlyC) })
 }
+
+func TestWhatEachEditDoesToAnAcknowledgedAlarm(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, true)
+	s.startFieldWith(9)
+	put := func(query, severity string) {
+		s.do(1, "PUT /v1/questions/q", fmt.Sprintf(`{"query": %q, "every_ms": 200, "clear_margin": 2, "severity": %q}`, query, severity), nil)
+	}
+	put("max(load) > 8", "info")
+	for _, edit := range []struct {
+		query, severity string
+		keeps           bool
+	}{
+		{"max(load) > 7", "info", true}, {"max(load) > 7", "", false}, {"max(load) > 7", "warning", true},
+		{"sum(load) > 7", "warning", false}, {`sum(load{feeder="2"}) > 7`, "warning", false},
+	} {
+		seen := fmt.Sprintf(`{"holds": [%d]}`, s.awaitPart(s.status(1).Leader, "q", "", api.StateHolds).Hold)
+		s.do(1, "POST /v1/questions/q/acknowledge", seen, nil)
+		put(edit.query, edit.severity)
+		for n := range s.configs {
+			var status api.StandingStatus
+			if s.do(n, "GET /v1/questions/q", "", &status); status.Parts[0].Hold == 0 || (status.Acknowledged != nil) != edit.keeps {
+				t.Errorf("after %+v, server %d has %+v", edit, n, status.Parts)
+			}
+		}
+		if err := s.callServer(s.admin, 1, "POST /v1/questions/q/acknowledge", seen, nil); (err == nil) != edit.keeps {
+			t.Errorf("after %+v, acknowledging what was seen before it: %v", edit, err)
+		}
+	}
+	s.do(1, "DELETE /v1/questions/q", "", nil)
+	put("max(load) > 9.5", "")
+	for n := range s.configs {
+		if part := s.awaitPart(n, "q", "", api.StateNo); part.Hold != 0 {
+			t.Errorf("server %d has the removed question's hold: %+v", n, part)
+		}
+	}
+}

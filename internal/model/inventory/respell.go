@@ -37,6 +37,20 @@ func (s *Site) GroupsIn(next *Site) (Groups, error) {
 	return all, nil
 }
 
+// Respelled gives one value of a label that the next site spells anew, if the label becomes a number or stops being one.
+func (s *Site) Respelled(next *Site, label string) (was string, found bool) {
+	respell, column := s.spellingIn(next, label), s.groupColumn(label)
+	if respell == nil || column == nil {
+		return "", false
+	}
+	found = column.Any(func(value string) bool {
+		is, err := respell(value)
+		was = value
+		return value != "" && (err != nil || is != value)
+	})
+	return was, found
+}
+
 // groupColumn takes a label before a number of the same name, as a query does.
 func (s *Site) groupColumn(label string) *SiteColumn {
 	if column := s.Column(label); column != nil {

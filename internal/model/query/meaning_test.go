@@ -57,6 +57,19 @@ func TestScopeKeepsItsSensorsWhenALabelBecomesANumber(t *testing.T) {
 	}
 }
 
+func TestNoGroupOfADecisionIsSpelledAnewWhenALabelBecomesANumber(t *testing.T) {
+	after := siteWith(map[string][]string{"number:rating": {"1", "1"}, "number:kv": {"11", "33"}})
+	for _, c := range []struct {
+		was, query string
+		kept       bool
+	}{{"11.0", "sum(load) by (kv) > 5", false}, {"11", "sum(load) by (kv) > 5", true}, {"11.0", "sum(load) by (kv)", true}, {"11.0", "sum(load) > 5", true}} {
+		before := siteWith(map[string][]string{"number:rating": {"1", "1"}, "kv": {c.was, "33"}})
+		if err := Propose(before, after, NewSiteCatalog(before, 1, nil)).CheckQuestion(c.query, false); (err == nil) != c.kept {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
 func TestSensorWhoseThresholdsOverlapAlwaysCounts(t *testing.T) {
 	for _, catalog := range ratedCatalogs() {
 		if got := mustResolve(t, catalog, "count(load > rating or < capacity)").Limits[0]; got.Lo != 2 {

@@ -36,6 +36,11 @@ func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
 			return err
 		}
 	}
+	for _, label := range st.by { // An alarm is known by its group's value, so it could never end.
+		if value, found := p.before.Respelled(p.after, label); found && st.decision != nil {
+			return fmt.Errorf("the group %s=%.80s would be spelled anew, and be parted from its alarm", label, value)
+		}
+	}
 	if _, err := p.resolve(p.after, text, skipOutOfService); spoils(err) {
 		if _, earlier := p.resolve(p.before, text, skipOutOfService); !spoils(earlier) {
 			return err

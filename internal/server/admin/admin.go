@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/standing"
 )
 
 // Cluster is the part of cluster.Server that administration needs.
@@ -42,6 +43,8 @@ type Parts struct {
 	OwnLevels func(context.Context) (*ServerLevels, error)
 	// StandingStatus gives a question as this server shows it.
 	StandingStatus func(name string) (api.StandingStatus, bool)
+	// Scheduler, unless it is nil, gives this server's, with the registry's latest questions.
+	Scheduler func() *standing.Scheduler
 	// FirstLevel, unless it is nil, gives the level at which a new site starts.
 	FirstLevel func() uint32
 	// ServersLevel, unless it is nil, gives the highest level that shuts out no server which this one has met.

@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/standing/alarms"
 )
 
 // AcknowledgedAlarms is the result of an acknowledgement.
@@ -32,6 +33,26 @@ func needLevel2(state *registry.State, what string) error {
 
 func hasAlarmFields(q *api.Standing) bool {
 	return q.ClearMargin != 0 || q.Severity != "" || len(q.Labels) > 0 || q.Each
+}
+
+// changeQuestion puts into the same entry what a change does to the question's alarms. wanted is nil for a removal.
+func (a *Admin) changeQuestion(ctx context.Context, call *rpc.Call, wanted *api.Standing, prepare func(*registry.State) (*registry.Change, error)) (Changed, error) {
+	var unlogged alarms.Amendment
+	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+		change, err := prepare(state)
+		if unlogged.Counted = nil; err != nil || change == nil || a.Scheduler == nil {
+			return change, err
+		}
+		had, _ := state.Question(call.Name)
+		if change.Alarms = a.Scheduler().AlarmsAfter(call.Name, had, wanted, time.Now().UnixMilli()); state.LevelInForce() < wire.Level2 {
+			unlogged.Counted, change.Alarms = change.Alarms, nil
+		}
+		return change, nil
+	})
+	if err == nil && unlogged.Counted != nil {
+		a.Scheduler().HearAlarms(clock.Now(), &unlogged)
+	}
+	return changed, err
 }
 
 func (a *Admin) acknowledge(ctx context.Context, call *rpc.Call) (any, error) {

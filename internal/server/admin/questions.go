@@ -33,7 +33,7 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 	if err := a.checkStanding(&wanted); err != nil {
 		return nil, err
 	}
-	return a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+	return a.changeQuestion(ctx, call, &wanted, func(state *registry.State) (*registry.Change, error) {
 		if err := claimQuestion(operatorOf(call, state), state, &wanted); err != nil {
 			return nil, err
 		}
@@ -83,7 +83,7 @@ func (a *Admin) checkStanding(wanted *api.Standing) error {
 
 func (a *Admin) removeQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 	var found bool
-	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+	changed, err := a.changeQuestion(ctx, call, nil, func(state *registry.State) (*registry.Change, error) {
 		if _, found = state.Question(call.Name); !found {
 			return nil, nil
 		}

@@ -233,7 +233,9 @@ func (s *alarmSite) reply() *api.Reply {
 
 func (s *alarmSite) tick(m *alarmServer) {
 	others := slices.DeleteFunc([]int{1, 2, 3}[:len(s.servers)], func(id int) bool { return id == m.id })
-	m.Use(func() []api.Standing { return s.questions })
+	m.Use(func() (clock.Time, standing.Listing) {
+		return s.now, standing.Listing{Questions: s.questions, Alarms: s.ledger}
+	})
 	m.NoteClocks(func() (clock.Time, standing.Clocks) {
 		clocks := standing.Clocks{Watch: clock.Watch{Vacant: true, Since: -clock.Never, Until: clock.Instant{At: -clock.Never}}}
 		if s.hearsField {
@@ -241,7 +243,7 @@ func (s *alarmSite) tick(m *alarmServer) {
 		}
 		return s.now, clocks
 	})
-	work := m.Tick(s.now, standing.Condition{Ready: true, Sure: true, Others: others, Alarms: s.ledger, LogsAlarms: s.logs})
+	work := m.Tick(s.now, standing.Condition{Ready: true, Sure: true, Others: others, LogsAlarms: s.logs})
 	if work.Alarms != nil && s.logs && m == s.leader() {
 		s.proposed = append(s.proposed, work.Alarms)
 	}

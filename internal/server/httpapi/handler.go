@@ -104,7 +104,7 @@ func New(c Config) *Handler {
 	h := &Handler{Config: c, mux: http.NewServeMux(), bulk: share.ForThisMachine(), turnstile: share.TurnstileForThisMachine(func() { time.Sleep(time.Millisecond) }), connections: newConnections()}
 	h.metrics, h.denials.to = newMetrics(h), slog.Default()
 	h.Queries = newQueries(&h.Config, h.metrics)
-	h.StandingStatus = h.questionStatus
+	h.StandingStatus, h.Scheduler = h.questionStatus, h.scheduler
 	h.Admin = admin.New(&h.Parts, adminHost{h})
 	history := newHistorian(&h.Config, h.Admin.Peers)
 

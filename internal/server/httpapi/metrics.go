@@ -66,8 +66,9 @@ func newMetrics(h *Handler) *metrics {
 	return m
 }
 
-// scrape shows the results that the scheduler has. It asks nothing.
-func (h *Handler) scrape(w http.ResponseWriter, _ *http.Request, _ *registry.Token) error {
+// scrape shows the results that the scheduler has. It asks no question.
+func (h *Handler) scrape(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+	keptUp := h.keptUp(r.Context()) == nil
 	families, err := h.metrics.all.Gather()
 	if err != nil {
 		return err
@@ -79,7 +80,7 @@ func (h *Handler) scrape(w http.ResponseWriter, _ *http.Request, _ *registry.Tok
 		_, _ = expfmt.MetricFamilyToText(page, family) // A failed write fails all that follow.
 	}
 	// The alerts take a question that a ready server lacks for removed, and end its alarm.
-	if (saidReady || !h.doubtsTokens()) && writeQuestionMetrics(page, h.questionStatuses(), h.alarmReport()) != nil || page.Flush() != nil {
+	if (saidReady || !h.doubtsTokens()) && h.scrapeQuestions(page, keptUp) != nil || page.Flush() != nil {
 		panic(http.ErrAbortHandler) // A cut-off page must not look whole.
 	}
 	return nil

@@ -88,6 +88,25 @@ func questionMetric(page *bufio.Writer, name, help string) func(labels, question
 	}
 }
 
+// scrapeQuestions gives only counts as true unless this server has kept up, since the greatest count wins.
+// One that knows of newer questions leaves the rest to the servers that have them.
+func (h *Handler) scrapeQuestions(page *bufio.Writer, keptUp bool) error {
+	statuses, report := h.questionStatuses(), h.alarmReport()
+	if h.Standing.Lags() {
+		statuses, keptUp = nil, false
+	}
+	if !keptUp {
+		report = standing.AlarmReport{News: report.News}
+		for i := range statuses {
+			statuses[i].Reply = nil
+			for j, part := range statuses[i].Parts {
+				statuses[i].Parts[j] = api.Part{Group: part.Group, Sensor: part.Sensor, State: api.StateUnknown, TimesHeld: part.TimesHeld}
+			}
+		}
+	}
+	return writeQuestionMetrics(page, statuses, report)
+}
+
 // writeQuestionMetrics takes statuses that are sorted by name.
 func writeQuestionMetrics(page *bufio.Writer, statuses []api.StandingStatus, report standing.AlarmReport) error {
 	writeAlarms(page, report)

@@ -28,9 +28,14 @@ func (h *Handler) AskRound(ctx context.Context, round *standing.Round) (reply *a
 			}
 		})
 	}
-	reply, record, err = h.Queries.AskStanding(ctx, &round.Question)
+	question := round.Question
+	question.List = question.List || question.Each // A sensor that makes it say yes has its alarm, whatever the side queries see.
+	reply, record, err = h.Queries.AskStanding(ctx, &question)
 	asking.Wait()
-	round.Weigh(reply, sides)
+	if round.Weigh(reply, sides); reply != nil && question.List != round.Question.List {
+		reply = new(*reply)
+		reply.Certain, reply.Possible, reply.Listed = nil, nil, nil
+	}
 	return reply, record, err
 }
 

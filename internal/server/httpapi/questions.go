@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 
 	"halden.example/bracket/api"
@@ -23,8 +24,7 @@ func (h *Handler) Serving() bool { return h.unready() == nil }
 
 // scheduler has the registry's latest questions and limits, so that a change shows as soon as it is confirmed.
 func (h *Handler) scheduler() *standing.Scheduler {
-	h.Standing.Use(func() []api.Standing { return h.Registry.State().Questions })
-	h.Standing.UseGroups(func() uint64 { return h.Registry.State().GroupsVersion })
+	h.Standing.Use(h.Registry.Listing)
 	return h.Standing
 }
 
@@ -55,13 +55,17 @@ func (h *Handler) awaitHolds() {
 	}
 }
 
-// keepUp fails unless this server has every question as a majority has it, or the request allows a stale one.
-func (h *Handler) keepUp(r *http.Request) error {
-	unready := h.unready()
-	if unready == nil { // Its readiness may be from before a pause.
-		unready = h.Admin.Peers.KeepUp(r.Context())
+// keptUp fails unless this server has every question as a majority has it.
+func (h *Handler) keptUp(ctx context.Context) error {
+	if err := h.unready(); err != nil {
+		return err
 	}
-	_, err := h.stateUnless(r, unready)
+	return h.Admin.Peers.KeepUp(ctx) // Its readiness may be from before a pause.
+}
+
+// keepUp is keptUp, unless the request allows a stale list.
+func (h *Handler) keepUp(r *http.Request) error {
+	_, err := h.stateUnless(r, h.keptUp(r.Context()))
 	return err
 }
 

@@ -1,6 +1,10 @@
 package registry
 
-import "halden.example/bracket/internal/server/standing/alarms"
+import (
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/server/standing/alarms"
+)
 
 // alarmsFormat is the first byte of an entry that counts alarms' transitions, from level 2. Like an amendment of the breaches, that is no new revision.
 const alarmsFormat = 0x90 | format
@@ -15,7 +19,23 @@ func (s *State) counted(data []byte) (State, error) {
 	next := *s
 	var a alarms.Amendment
 	_, err := a.UnmarshalMsg(data)
-	next.Alarms = s.Alarms.Amended(&a)
-	next.Acknowledgements = next.acknowledgementsInForce()
+	next.count(&a)
 	return next, err
 }
+
+// count changes a state that nobody has seen yet.
+func (s *State) count(a *alarms.Amendment) {
+	if len(a.Counted)+len(a.Forgotten) > 0 {
+		s.Alarms = s.Alarms.Amended(a)
+		s.Acknowledgements = s.acknowledgementsInForce()
+	}
+}
+
+// Listing is for standing.Scheduler.Use.
+func (r *Registry) Listing() (clock.Time, standing.Listing) {
+	s := r.State()
+	return clock.Now(), standing.Listing{Revision: s.Revision, Questions: s.Questions, GroupsVersion: s.GroupsVersion, Alarms: s.Alarms}
+}
+
+// OnQuestionRemoved has unlist called once State shows a removal, and before the next change. Call it before the registry is used.
+func (r *Registry) OnQuestionRemoved(unlist func()) { r.unlist = unlist }

@@ -10,12 +10,12 @@ import (
 	"unicode"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/server/standing"
 )
 
 const maxAlertLabels, maxAlertLabelBytes = 16, 200
 
 var (
-	severities     = []string{"critical", "warning", "info"}
 	alertLabelName = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9_]{0,63}$`)
 	// ownLabels are set by Bracket, by its alert rules, or by the programs that run those.
 	ownLabels = []string{"question", "group", "part", "sensor", "severity", "site", "job", "instance", "alertname", "alertstate", "alertgroup"}
@@ -23,7 +23,7 @@ var (
 
 func checkAlert(q *api.Standing) error {
 	switch {
-	case q.Severity != "" && !slices.Contains(severities, q.Severity):
+	case q.Severity != "" && !slices.Contains(standing.Severities, q.Severity):
 		return fmt.Errorf("severity must be critical, warning or info, not %.40q", q.Severity)
 	case q.ClearMargin < 0:
 		return errors.New("clear_margin must not be negative: it is a distance inside the limit, on whichever side that is")

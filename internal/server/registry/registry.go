@@ -134,6 +134,7 @@ type Change struct {
 	PutQuestions   []api.Standing
 	RemoveQuestion string
 	Acknowledge    []Acknowledgement
+	Alarms         []alarms.Alarm // The counts that go with a change of a question, from level 2.
 	Removal        *Removal
 	Restore        *Restore
 	Level          uint32
@@ -222,6 +223,7 @@ type Registry struct {
 	enforce func(level uint32)
 	tell    func(asked *trail.Head, revision uint64)
 	expect  func(*breach.Ledger)
+	unlist  func()
 	// encoded is the latest state as a snapshot, or nil. Every server that rejoins needs one, and making a large one
 	// can hold up a garbage collection, and with it the heartbeats, for long enough to cause an election.
 	encoded []byte
@@ -331,7 +333,9 @@ func (r *Registry) publish(next State, err error) {
 		r.tell(next.asked, next.Revision)
 	}
 	next.asked = nil
-	r.state.Store(&next)
+	if before := r.state.Swap(&next); r.unlist != nil && len(next.Questions) < len(before.Questions) {
+		r.unlist()
+	}
 }
 
 func (s *State) after(data []byte) (State, error) {
@@ -388,6 +392,7 @@ func (s *State) settingsAfter(c *Change) State {
 	next.Level = max(s.Level, c.Level)
 	next.Questions, next.PartitionSize = s.questionsAfter(c), cmp.Or(c.PartitionSize, s.PartitionSize)
 	next.Acknowledgements = s.acknowledgementsAfter(c)
+	next.count(&alarms.Amendment{Counted: c.Alarms})
 	if c.Removal != nil {
 		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
 	}

@@ -33,7 +33,7 @@ func TestRunDoesNotCountFromAnAssumedNo(t *testing.T) {
 func TestAssumedNoIsLaterThanAnyThatEarlierMembersAgreedOn(t *testing.T) {
 	const began = clock.Time(time.Minute)
 	b, moved := NewScheduler(1, 1), began.Add(2*time.Second)
-	b.Use(func() []api.Standing { return []api.Standing{{Name: "q"}} })
+	b.Use(listing(0, []api.Standing{{Name: "q"}}))
 	for now := began; !b.briefed; now = now.Add(TickEvery) {
 		at := int64(now)
 		post := Update{Serial: 1, Sent: at, Heard: at, YourStart: b.start, YourClock: at, YourSent: at, Hears: []int{1}, Servers: []int{1, 2}}
@@ -63,7 +63,7 @@ func TestNoVoteOutlastsAChangeOfMembers(t *testing.T) {
 		"two new votes":         {briefed: true, votesAmong: after, shown: true},
 	} {
 		b := NewScheduler(1, 1)
-		b.Use(func() []api.Standing { return []api.Standing{{Name: "q"}} })
+		b.Use(listing(0, []api.Standing{{Name: "q"}}))
 		vote := func(among []int) {
 			told := Result{Question: b.list, Outcome: Outcome{Server: 2, Reply: yes, Holders: []int{2}}}
 			b.Receive(now, 2, &Update{Serial: 1, YourStart: b.start, YourClock: int64(now), YourSent: int64(now), Servers: among, Results: []Result{told}})

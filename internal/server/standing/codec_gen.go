@@ -90,6 +90,68 @@ func (z *Finding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Hold) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint64(o, z.After)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.After, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Hold) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Names) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -164,8 +226,8 @@ func (z *Names) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt(o, z.Server)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendInt64(o, z.Asked)
@@ -223,6 +285,22 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Beyond.Listed)))
 	for za0008 := range z.Beyond.Listed {
 		o = msgp.AppendString(o, z.Beyond.Listed[za0008])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.On)))
+	for za0009 := range z.On {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.On[za0009].Name)
+		o = msgp.AppendUint64(o, z.On[za0009].Number)
+		o = msgp.AppendUint64(o, z.On[za0009].After)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Raised)))
+	for za0010 := range z.Raised {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Raised[za0010].Name)
+		o = msgp.AppendUint64(o, z.Raised[za0010].Number)
+		o = msgp.AppendUint64(o, z.Raised[za0010].After)
 	}
 	return
 }
@@ -538,6 +616,116 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "On")
+			return
+		}
+		if cap(z.On) >= int(zb0012) {
+			z.On = (z.On)[:zb0012]
+		} else {
+			z.On = make([]Hold, zb0012)
+		}
+		for za0009 := range z.On {
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "On", za0009)
+				return
+			}
+			for zb0013 > 0 {
+				z.On[za0009].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "On", za0009, "Name")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				z.On[za0009].Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "On", za0009, "Number")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				z.On[za0009].After, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "On", za0009, "After")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				for ; zb0013 > 0; zb0013-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Raised")
+			return
+		}
+		if cap(z.Raised) >= int(zb0014) {
+			z.Raised = (z.Raised)[:zb0014]
+		} else {
+			z.Raised = make([]Hold, zb0014)
+		}
+		for za0010 := range z.Raised {
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Raised", za0010)
+				return
+			}
+			for zb0015 > 0 {
+				z.Raised[za0010].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Raised", za0010, "Name")
+					return
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				z.Raised[za0010].Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Raised", za0010, "Number")
+					return
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				z.Raised[za0010].After, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Raised", za0010, "After")
+					return
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				for ; zb0015 > 0; zb0015-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -586,6 +774,14 @@ func (z *Outcome) Msgsize() (s int) {
 	s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0008 := range z.Beyond.Listed {
 		s += msgp.StringPrefixSize + len(z.Beyond.Listed[za0008])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.On {
+		s += 1 + msgp.StringPrefixSize + len(z.On[za0009].Name) + msgp.Uint64Size + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0010 := range z.Raised {
+		s += 1 + msgp.StringPrefixSize + len(z.Raised[za0010].Name) + msgp.Uint64Size + msgp.Uint64Size
 	}
 	return
 }
@@ -800,8 +996,8 @@ func (z *Trip) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint64(o, z.Edition)
@@ -849,6 +1045,7 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Revision)
 	return
 }
 
@@ -1107,6 +1304,14 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1129,5 +1334,6 @@ func (z *Update) Msgsize() (s int) {
 	for za0006 := range z.Trips {
 		s += z.Trips[za0006].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing/alarms"
 )
@@ -31,42 +32,50 @@ func newCounting() counting {
 	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, map[string]clock.Time{}}
 }
 
-// countTransitions takes a result that is being shown.
+// countTransitions takes a result that is being shown. Only an agreed one changes a count, so a figure's never does.
 func (b *Scheduler) countTransitions(e *entry, r *result) {
+	if !e.isDecision() || b.lags {
+		return
+	}
 	round := alarms.Round{Question: e.question.Name, Query: e.subject(), Asked: r.asked}
-	if !e.isDecision() {
-		b.book.Review(round, func(string) (saysNo, present bool) { return true, false })
-		return
+	b.book.Review(round, e.verdictsIn(r))
+	for _, on := range r.On {
+		b.book.Copy(max(b.tickedAt, r.askedBy), alarms.Alarm{Question: round.Question, Group: on.Name, Transitions: on.Number, Query: round.Query})
 	}
-	if r.Reply == nil || r.Reply.Unbounded() { // It does not say which groups there are.
-		return
+	for group := range r.Runs {
+		if e.holds(r, group) {
+			b.book.Hold(round, group, b.numberOf(e, r, group))
+		}
 	}
+}
+
+// verdictsIn tells what a result says of each alarm.
+func (e *entry) verdictsIn(r *result) func(group string) alarms.Verdict {
 	var ends map[string]bool
-	b.book.Review(round, func(group string) (saysNo, present bool) {
+	return func(group string) alarms.Verdict {
+		if r.Reply == nil || r.Reply.Unbounded() { // It does not say which groups there are.
+			return alarms.Untold
+		}
 		if ends == nil {
 			ends = map[string]bool{}
 			for _, part := range e.parts(r) {
 				ends[part.Value] = e.ends(r, part)
 			}
 		}
-		saysNo, present = ends[group]
-		return saysNo, present || e.question.Each // The next round judges a sensor that this one's server did not know to be on.
-	})
-	for group, run := range r.Runs {
-		if !e.holds(r, group) {
-			continue
+		switch ended, present := ends[group]; {
+		case ended:
+			return alarms.Ended
+		case present || e.question.Each: // The next round judges a sensor that this one's server did not know to be on.
+			return alarms.Present
+		case r.Reply.Status != api.Answer && len(r.Reply.Groups) == 0:
+			return alarms.Untold
 		}
-		beganMs := r.Reply.InstantMs
-		if has(r.Uncleared, group) { // A server that missed its beginning must not outcount those that saw it.
-			beganMs -= (run + 2*e.deadline() + grace).Milliseconds()
-		}
-		b.book.Hold(round, group, beganMs)
+		return alarms.Absent
 	}
 }
 
 // tendAlarms is a tick's part in them.
 func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
-	b.book.Use(now, c.Alarms)
 	if !c.Ready {
 		return
 	}
@@ -77,10 +86,10 @@ func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
 	if now < b.tellAt {
 		return
 	}
-	if c.Sure { // Another server may tell of an alarm just before its question reaches this one.
-		b.book.EndUnlisted(now.Add(-grace), func(name string) bool { return b.byName[name] != nil })
+	if c.Sure && b.revision >= b.awaited { // Another server may tell of an alarm just before its question reaches this one.
+		b.book.EndUnlisted(now.Add(-grace), func(name string) bool { return b.byName[name] != nil && b.byName[name].isDecision() })
 	}
-	if work.Alarms = b.book.Untold(c.LogsAlarms); work.Alarms == nil && now >= b.forgetAt {
+	if work.Alarms = b.book.Untold(c.LogsAlarms, !c.Sure || b.lags); work.Alarms == nil && now >= b.forgetAt {
 		b.forgetAt, work.Alarms = now.Add(forgetEvery), b.book.Forget()
 		maps.DeleteFunc(b.removed, func(_ string, at clock.Time) bool { return now.Sub(at) > removalLasts })
 	}

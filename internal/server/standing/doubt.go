@@ -22,12 +22,12 @@ type prior struct {
 // noPrior is for a server that may have voted for holds which it has forgotten.
 var noPrior = prior{at: -clock.Never}
 
-// priorAfter takes the entry that a new one replaces, if there is one.
-func (b *Scheduler) priorAfter(old *entry) prior {
+// priorAfter takes a new entry, and the one that it replaces if there is one.
+func (b *Scheduler) priorAfter(e, old *entry) prior {
 	switch {
 	case !b.listWasSure || old != nil && !b.briefed:
 		return noPrior
-	case old == nil:
+	case old == nil || !SharesAlarms(&old.question, &e.question):
 		return prior{allBut(nil), -clock.Never}
 	}
 	off := allBut(nil)
@@ -36,7 +36,7 @@ func (b *Scheduler) priorAfter(old *entry) prior {
 	}
 	for _, r := range []*result{old.shown, old.latest} {
 		if r != nil {
-			off = off.and(old.offIn(r))
+			off = off.and(b.offIn(old, r))
 		}
 	}
 	return prior{off, b.tickedAt}
@@ -46,25 +46,22 @@ func (b *Scheduler) priorAfter(old *entry) prior {
 func (e *entry) needsPrior() bool { return e.shown == nil || e.shown.askedBy < e.prior.at }
 
 // offIn is also for a question with no margin, since an edit may give it one.
-func (e *entry) offIn(r *result) Names {
-	if !e.isDecision() {
-		return allBut(nil)
-	}
+// Its alarms are off unless they are known to be on, or cannot be told and may have held before this server began to watch.
+func (b *Scheduler) offIn(e *entry, r *result) Names {
 	if e.question.ClearMargin > 0 {
 		return r.Off
 	}
-	var noes, rest []string
+	doubted := only(union(e.alarmsOn(r), b.book.On(e.question.Name)))
+	if r.Reply == nil || r.Reply.Unbounded() {
+		return e.prior.off.and(doubted.not())
+	}
+	var untold []string
 	for _, part := range e.parts(r) {
-		if part.Verdict == api.No {
-			noes = append(noes, part.Value)
-		} else {
-			rest = append(rest, part.Value)
+		if part.Verdict != api.No && !e.prior.off.has(part.Value) {
+			untold = append(untold, part.Value)
 		}
 	}
-	if e.question.Each && slices.Contains(noes, "") {
-		return allBut(union(rest, nil))
-	}
-	return only(union(noes, nil))
+	return doubted.or(only(union(untold, nil))).not()
 }
 
 // claimOff comes once a new result has its runs.

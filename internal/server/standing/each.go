@@ -111,11 +111,25 @@ func (r *Round) choose(count *api.Reply) map[string]bool {
 	return chosen
 }
 
-func (r *Round) weighSensors(sides []Side) {
+// withPassing adds to a count the sensors that the decision saw pass, which may have been at another instant. Their values are not known.
+func withPassing(count, decision *api.Reply) (_ *api.Reply, added []string) {
+	certain := union(count.Certain, nil)
+	if added = slices.DeleteFunc(union(decision.Certain, nil), func(id string) bool { return has(certain, id) }); len(added) == 0 {
+		return count, nil
+	}
+	both := *count
+	both.Certain = slices.Concat(count.Certain, added)
+	both.Possible = slices.DeleteFunc(slices.Clone(count.Possible), func(id string) bool { return has(added, id) })
+	both.High += float64(len(added) - len(count.Possible) + len(both.Possible))
+	both.Listed = count.Listed[:min(len(count.Listed), len(count.Certain))]
+	return &both, added
+}
+
+func (r *Round) weighSensors(decision *api.Reply, sides []Side) {
 	if len(sides) == 0 || !sides[0].isBounded() {
 		return
 	}
-	count := sides[0].Reply
+	count, passed := withPassing(sides[0].Reply, decision)
 	verdicts := verdictsOf(count, maps.Keys(r.choose(count)))
 	beyond, values := verdicts, map[string]api.Listed{}
 	if r.Question.ClearMargin > 0 {
@@ -134,7 +148,7 @@ func (r *Round) weighSensors(sides []Side) {
 	waiting := false
 	for _, id := range slices.Sorted(maps.Keys(verdicts)) {
 		f := Finding{Sensor: id, Verdict: string(verdicts[id]), Low: math.Inf(-1), High: math.Inf(1), Sensors: 1}
-		if value, listed := values[id]; listed {
+		if value, listed := values[id]; listed && !has(passed, id) {
 			f.Low, f.High = value.Low, value.High
 		}
 		switch r.findings = append(r.findings, f); {

@@ -21,7 +21,7 @@ type loneServer struct {
 func newLoneServer(q api.Standing) *loneServer {
 	q.Name, q.EveryMs, q.DeadlineMs = "q", 1000, 200
 	s := &loneServer{Scheduler: NewScheduler(1, 1)}
-	s.Use(func() []api.Standing { return []api.Standing{q} })
+	s.Use(listing(0, []api.Standing{q}))
 	return s
 }
 
@@ -106,5 +106,23 @@ func BenchmarkARoundWithEach(b *testing.B) {
 				s.run(time.Second, answer)
 			}
 		})
+	}
+}
+
+func TestASensorThatMakesTheDecisionSayYesHasItsAlarm(t *testing.T) {
+	s := newLoneServer(api.Standing{Request: api.Request{Query: "count(oil > 95) > 0"}, Each: true})
+	for _, later := range []*api.Reply{
+		{Status: api.Answer, Sensors: 3, Listed: []api.Listed{{ID: "t000001", Low: 80, High: 80}}},
+		{Status: api.Refusal, Sensors: 3, High: 1, Possible: []string{"t000001"}},
+	} {
+		parts := s.run(3*time.Second, func(r api.Request) *api.Reply {
+			if r.Client == "" {
+				return passing(1, 2, 3)(r)
+			}
+			return later
+		})
+		if len(parts) != 2 || parts[0].Sensor != "t000001" || parts[0].State != api.StateHolds || parts[0].High != nil || parts[1].State != api.StateNo {
+			t.Errorf("the parts are %+v", parts)
+		}
 	}
 }

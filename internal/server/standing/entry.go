@@ -38,9 +38,10 @@ type entry struct {
 	// timesHeld counts, for each group, the holds that this server has shown, up to the result counted.
 	timesHeld map[string]int
 	counted   *result
-	// inherited is the alarms that were on before an edit which kept the query.
-	inherited []string
 	prior     prior
+	// raisedBy is the latest that one of its alarms can have been raised, if it has an age. wantsFresh says that the next round is to have none.
+	raisedBy   clock.Time
+	wantsFresh bool
 	// noesShown has, for each other server, the Asked of its last noes that were shown here, and may yet be unrecorded.
 	noesShown  map[int][]int64
 	unrecorded []unrecorded
@@ -51,14 +52,7 @@ func newEntry(q api.Standing) *entry {
 	whole, _ := json.Marshal(q)
 	return &entry{
 		question: q, digest: xxhash.Sum64(whole), hash: xxhash.Sum64String(q.Query), namedLimit: query.HasNamedLimit(q.Query),
-		newestAt: -clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{},
-	}
-}
-
-// succeed takes over the alarms of the question that this one replaces.
-func (e *entry) succeed(old *entry) {
-	if e.subject() == old.subject() && e.isDecision() {
-		e.inherited = old.alarmsOn(old.latest)
+		newestAt: -clock.Never, raisedBy: clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{},
 	}
 }
 
@@ -74,7 +68,7 @@ func (e *entry) subject() uint64 {
 func (e *entry) restoreReply(bare *result) bool {
 	for _, r := range append([]*result{e.latest, e.shown}, e.passedOver...) {
 		if bare.sameRound(r) {
-			bare.Reply, bare.Uncleared, bare.Cleared, bare.Findings, bare.Beyond = r.Reply, r.Uncleared, r.Cleared, r.Findings, r.Beyond
+			bare.Reply, bare.Uncleared, bare.Cleared, bare.Findings, bare.Beyond, bare.On = r.Reply, r.Uncleared, r.Cleared, r.Findings, r.Beyond, r.On
 			return true
 		}
 	}

@@ -103,7 +103,7 @@ func (b *Scheduler) updates(now clock.Time, c Condition) map[int]*Update {
 		posts[server] = &Update{
 			Start: b.start, Edition: b.edition, Sent: int64(now), Hears: hears, Askers: b.heardAsking,
 			List: b.list, Sure: c.Sure, Briefed: b.briefed, Asking: slices.Contains(b.asking, b.self),
-			Servers: b.servers, Among: b.among, Intact: b.intact,
+			Servers: b.servers, Among: b.among, Intact: b.intact, Revision: b.revision,
 		}
 	}
 	for server, p := range b.peers {
@@ -141,7 +141,7 @@ func (b *Scheduler) resultsFor(now clock.Time, server int, p *peer) (results []R
 	add := func(e *entry, r *result, bare bool) {
 		posted := Result{e.digest, r.Outcome, now.Sub(r.askedBy), now.Sub(r.asked), bare, r.sameRound(e.shown) && b.current(now, e), e.noesShown[server]}
 		if bare {
-			posted.Reply, posted.Uncleared, posted.Cleared, posted.Findings, posted.Beyond = nil, nil, nil, nil, Names{}
+			posted.Reply, posted.Uncleared, posted.Cleared, posted.Findings, posted.Beyond, posted.On = nil, nil, nil, nil, Names{}, nil
 		}
 		results = append(results, posted)
 	}

@@ -72,7 +72,7 @@ func TestOnlyALongLossOfQuorumEndsARun(t *testing.T) {
 func TestResultThatCouldNotBeHeldIsShownOnceOthersAgreeOnIt(t *testing.T) {
 	const now = clock.Time(time.Minute)
 	b := NewScheduler(1, 1)
-	b.Use(func() []api.Standing { return []api.Standing{{Name: "q"}} })
+	b.Use(listing(0, []api.Standing{{Name: "q"}}))
 	b.Tick(now.Add(-TickEvery), Condition{Ready: true, Others: []int{2, 3, 4}})
 	b.briefed = true
 	tell := func(o Outcome) {

@@ -29,7 +29,8 @@ func (b *Scheduler) take(e *entry, told *result, from int) {
 }
 
 func differs(before, after *result) bool {
-	return before != after && (!after.sameRound(before) || before.Recorded != after.Recorded || !maps.Equal(before.Runs, after.Runs))
+	return before != after && (!after.sameRound(before) || before.Recorded != after.Recorded || !maps.Equal(before.Runs, after.Runs) ||
+		!slices.Equal(before.Raised, after.Raised))
 }
 
 func (b *Scheduler) hold(e *entry, r *result) {
@@ -37,11 +38,13 @@ func (b *Scheduler) hold(e *entry, r *result) {
 		if r.Holders = union(r.Holders, []int{b.self}); e.needsPrior() {
 			r.Off = r.offAfter(e.prior.off)
 		}
+		b.putNumbersBack(e, r)
 	}
 	r.Agreed = r.Agreed || b.isMajority(r.Holders)
 	r.Recorded = r.Recorded || r.Server == b.self && e.mayShow(r)
 	if !r.sameRound(e.latest) {
 		e.takenAt, e.askedAt = b.tickedAt, r.asked
+		e.noteRaising(r)
 	}
 	b.groups += r.groups() - e.latest.groups()
 	e.latest, e.askedAt = r, max(e.askedAt, r.asked)

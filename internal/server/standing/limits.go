@@ -1,12 +1,5 @@
 package standing
 
-// UseGroups takes the version of the inventory that last changed a group's number. It is fetched under the lock, as for Use.
-func (b *Scheduler) UseGroups(version func() uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.groupsVersion = version()
-}
-
 // hasOldLimits reports whether a result may have been judged by a number that has since changed.
 // Such a result is no longer shown, and its question is asked again at once. Its alarms and its runs of yes go on until then.
 func (b *Scheduler) hasOldLimits(e *entry, r *result) bool {

@@ -19,7 +19,8 @@ func TestResultIsNotShownOnceAGroupsNumberHasChanged(t *testing.T) {
 	expect := func(want api.State) {
 		t.Helper()
 		for server, b := range r.schedulers {
-			b.UseGroups(func() uint64 { return 2 })
+			r.groupsVersion = 2
+			r.list(server)
 			if all := b.Statuses(r.clock(server)); all[0].Parts[0].State != want || all[1].Parts[0].State != api.StateNo {
 				t.Fatalf("server %d has %+v, want %s", server, all, want)
 			}

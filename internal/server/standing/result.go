@@ -77,7 +77,10 @@ func (r *result) with(same *result) *result {
 	both := r.cutTo(same, 0, math.MaxInt64)
 	both.Holders, both.asked, both.askedBy = union(r.Holders, same.Holders), max(r.asked, same.asked), min(r.askedBy, same.askedBy)
 	both.Recorded, both.Agreed, both.Clear = r.Recorded || same.Recorded, r.Agreed || same.Agreed, min(r.Clear, same.Clear)
-	both.Off = r.offWith(same)
+	both.Off, both.Raised = r.offWith(same), r.raisedWith(same)
+	if both.On == nil { // An older release passes a result on without them.
+		both.On = same.On
+	}
 	return both
 }
 

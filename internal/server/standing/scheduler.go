@@ -66,8 +66,7 @@ type Condition struct {
 	Newcomer bool
 	// TimesAlone counts the lists of members in which only this server had one. Such a list may not last until a tick.
 	TimesAlone int
-	// Alarms is those in its registry, and LogsAlarms says that the site's level lets the log take them.
-	Alarms     alarms.Ledger
+	// LogsAlarms says that the site's level lets the log take alarms.
 	LogsAlarms bool
 }
 
@@ -92,11 +91,13 @@ type Scheduler struct {
 	// start names one unbroken stretch of this server's clock.
 	start         uint64
 	edition, list uint64
-	groupsVersion uint64
-	questions     []api.Standing
-	entries       []*entry // in the order of questions
-	byName        map[string]*entry
-	byDigest      map[uint64]*entry
+	// revision and groupsVersion are those of its registry.
+	revision, groupsVersion uint64
+	lag
+	questions []api.Standing
+	entries   []*entry // in the order of questions
+	byName    map[string]*entry
+	byDigest  map[uint64]*entry
 	// wasSure says that this start has been Sure, and listWasSure that it had been before it fetched questions.
 	// No earlier start can then have known a question that comes later.
 	wasSure, listWasSure bool
@@ -135,41 +136,6 @@ func NewScheduler(self int, start uint64) *Scheduler {
 	}
 }
 
-// Use takes the registry's list, which is never changed. A question that is as it was keeps its result.
-// The list is fetched under the scheduler's lock, so that a slow caller cannot bring back an older one.
-func (b *Scheduler) Use(latest func() []api.Standing) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	questions := latest()
-	defer func() { b.listWasSure = b.wasSure }()
-	if len(questions) == len(b.questions) && (len(questions) == 0 || &questions[0] == &b.questions[0]) {
-		return
-	}
-	before := b.byName
-	b.edition, b.list, b.groups = b.edition+1, 0, 0
-	b.questions, b.entries = questions, make([]*entry, len(questions))
-	b.byName, b.byDigest = make(map[string]*entry, len(questions)), make(map[uint64]*entry, len(questions))
-	for i, q := range questions {
-		e := before[q.Name]
-		if e == nil || !e.question.Equal(q) {
-			e = newEntry(q)
-			e.own, e.prior = first(e.hash, b.asking) == b.self, b.priorAfter(before[q.Name])
-			if old := before[q.Name]; old != nil {
-				e.succeed(old)
-			}
-			delete(b.removed, q.Name)
-		}
-		b.entries[i], b.byName[q.Name], b.byDigest[e.digest] = e, e, e
-		b.list += e.digest
-		b.groups += e.latest.groups()
-	}
-	for name, old := range before {
-		if b.byName[name] == nil && old.isDecision() {
-			b.removed[name] = b.tickedAt
-		}
-	}
-}
-
 // Tick begins the rounds that are due. A server that has no questions is silent. The others send it everything once it speaks.
 func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	b.mu.Lock()
@@ -188,13 +154,14 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	if c.Ready {
 		b.noteReady(now)
 	}
+	b.noteLag(now)
 	b.tendAlarms(now, c, &work)
 	b.checkBriefing(now, c)
 	b.share(now)
 	for _, e := range b.entries {
-		if e.own && now >= b.askFrom && !e.begun && !e.awaitsHolders(now, b.asking) && (e.due(now) || e.newestAt < b.backAt || b.hasOldLimits(e, e.latest)) {
+		if e.own && now >= b.askFrom && !e.begun && !e.awaitsHolders(now, b.asking) && (e.due(now) || e.wantsFresh || e.newestAt < b.backAt || b.hasOldLimits(e, e.latest)) {
 			e.begun, e.begunAt = true, now
-			work.Rounds = append(work.Rounds, Round{e.question, clock.Never, e, now, b.start, b.resumedAt, b.beginWeighing(e)})
+			work.Rounds = append(work.Rounds, Round{e.asked(), clock.Never, e, now, b.start, b.resumedAt, b.beginWeighing(e)})
 		}
 	}
 	if len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
@@ -225,7 +192,7 @@ func (b *Scheduler) noteReady(now clock.Time) {
 
 // current reports whether an entry's result may be shown.
 func (b *Scheduler) current(now clock.Time, e *entry) bool {
-	return e.fresh(now, e.shown) && now.Sub(b.readyAt) <= lostAfter && e.newestAt >= b.backAt && (b.gap == nil || !b.gap.amongStrangers)
+	return !b.lags && e.fresh(now, e.shown) && now.Sub(b.readyAt) <= lostAfter && e.newestAt >= b.backAt && (b.gap == nil || !b.gap.amongStrangers)
 }
 
 // Finish takes a round's reply with the function that records it or, if there is no reply, the reason.
@@ -253,6 +220,9 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	if b.byName[e.question.Name] != e || r.start != b.start || reply != nil && reply.Reason == api.NoQuorum || !made.isAfter(e.latest) {
 		return
 	}
+	if e.wantsFresh = b.goesBack(r, made); e.wantsFresh {
+		return
+	}
 	if made.groups() > 0 && b.groups-e.latest.groups()+made.groups() > maxKept {
 		made.Reply, problem = nil, errTooManyGroups
 	}
@@ -270,6 +240,7 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	made.Clear = made.Window // Each holder cuts that, as it does the runs.
 	made.countOn(e, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took)
 	made.claimOff(e)
+	b.numberHolds(e, made, r.wallMs(reply))
 	b.take(e, made, b.self)
 }
 

@@ -16,15 +16,16 @@ import (
 
 // room is three schedulers in virtual time. Their clocks differ by hours.
 type room struct {
-	t          *testing.T
-	now        clock.Time
-	questions  []api.Standing
-	schedulers map[int]*Scheduler
-	unready    map[int]bool
-	starts     uint64
-	reply      *api.Reply
-	rounds     map[int]int
-	lost       [4]time.Duration
+	t             *testing.T
+	now           clock.Time
+	questions     []api.Standing
+	schedulers    map[int]*Scheduler
+	unready       map[int]bool
+	starts        uint64
+	groupsVersion uint64
+	reply         *api.Reply
+	rounds        map[int]int
+	lost          [4]time.Duration
 	// cut, unless it is nil, picks the links whose posts wait in delayed until it no longer does.
 	cut     func(from, to int) bool
 	delayed map[[2]int][]*Update
@@ -35,6 +36,10 @@ var (
 	no     = &api.Reply{Status: api.Answer, Verdict: api.No}
 	unsure = &api.Reply{Status: api.Refusal, Verdict: api.Unknown}
 )
+
+func listing(now clock.Time, questions []api.Standing) func() (clock.Time, Listing) {
+	return func() (clock.Time, Listing) { return now, Listing{Questions: questions} }
+}
 
 func newRoom(t *testing.T, questions int) *room {
 	r := &room{t: t, schedulers: map[int]*Scheduler{}, unready: map[int]bool{}, reply: yes, delayed: map[[2]int][]*Update{}}
@@ -72,9 +77,15 @@ func (r *room) run(d time.Duration, checks ...func()) {
 	}
 }
 
+func (r *room) list(server int) {
+	r.schedulers[server].Use(func() (clock.Time, Listing) {
+		return r.clock(server), Listing{Questions: r.questions, GroupsVersion: r.groupsVersion}
+	})
+}
+
 func (r *room) tick(server int) {
 	b := r.schedulers[server]
-	b.Use(func() []api.Standing { return r.questions })
+	r.list(server)
 	work := b.Tick(r.clock(server), Condition{Ready: !r.unready[server], Sure: true, Others: []int{server%3 + 1, (server+1)%3 + 1}})
 	posts := work.Posts
 	for _, round := range work.Rounds {

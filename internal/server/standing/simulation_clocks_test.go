@@ -112,7 +112,7 @@ func TestLoneServerEndsARunOnlyAtALongStopOfItsClock(t *testing.T) {
 	for stop, want := range map[time.Duration]api.State{time.Second: api.StateHolds, 3 * time.Second: api.StatePending} {
 		r := newRoom(t, 1)
 		b := r.schedulers[1]
-		b.Use(func() []api.Standing { return r.questions })
+		b.Use(listing(0, r.questions))
 		run := func(d time.Duration) {
 			for end := r.now.Add(d); r.now < end; r.now = r.now.Add(TickEvery) {
 				for _, round := range b.Tick(r.clock(1), Condition{Ready: true}).Rounds {
@@ -131,7 +131,7 @@ func TestLoneServerEndsARunOnlyAtALongStopOfItsClock(t *testing.T) {
 func TestRoundThatLayThroughAStopIsOld(t *testing.T) {
 	r := newRoom(t, 1)
 	b := r.schedulers[1]
-	b.Use(func() []api.Standing { return r.questions })
+	b.Use(listing(0, r.questions))
 	var rounds []Round
 	for ; rounds == nil; r.now = r.now.Add(TickEvery) {
 		rounds = b.Tick(r.clock(1), Condition{Ready: true}).Rounds

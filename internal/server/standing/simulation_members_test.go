@@ -132,7 +132,7 @@ func playQuickChanges(t *testing.T, first, count uint64) {
 
 // Nothing is asked while servers brief each other, so a run that follows a no begins late.
 func TestKnownBugQuickChangesOfMembersDelayAnAlarm(t *testing.T) {
-	if err := newWorld(91021, troubles{members: true}).play(); err == nil || !strings.Contains(err.Error(), "has dropped the alarm") {
+	if err := newWorld(98023, troubles{members: true}).play(); err == nil || !strings.Contains(err.Error(), "has dropped the alarm") {
 		t.Errorf("the seed no longer shows the bug: %v", err)
 	}
 }

@@ -36,6 +36,8 @@ type shift struct {
 	greatest map[[2]string]uint64
 	// held is the latest hold that any server has shown.
 	held map[[2]string]shownHold
+	// office, unless it is nil, has the log.
+	office *office
 }
 
 type shownHold struct {
@@ -83,7 +85,23 @@ func (s *shift) reply(request api.Request) *api.Reply {
 	return r
 }
 
+// list gives a server its registry, and reports whether that seems up to date.
+func (s *shift) list(m *machine) bool {
+	if s.office != nil {
+		return s.office.apply(m)
+	}
+	listing, replayed := Listing{Questions: s.w.questions}, s.w.now >= s.replayedAt
+	if replayed {
+		listing.Alarms = s.ledger
+	}
+	m.Use(func() (clock.Time, Listing) { return s.w.clock(m), listing })
+	return replayed
+}
+
 func (s *shift) ask(round *Round) *api.Reply {
+	if s.office != nil {
+		s.office.noteRound(&round.Question)
+	}
 	limits := Limits{ByGroup: map[string]query.Comparison{}}
 	for _, id := range plant {
 		limits.ByGroup[id] = query.Comparison{Limit: 95}
@@ -105,7 +123,9 @@ func (s *shift) tell(from *machine, told *alarms.Amendment) {
 			m.HearAlarms(w.clock(m), told)
 		}
 	}
-	if w.IntN(4) > 0 && !s.leaderless && w.now >= s.replayedAt {
+	if s.office != nil {
+		s.office.propose(from, told)
+	} else if w.IntN(4) > 0 && !s.leaderless && w.now >= s.replayedAt {
 		s.ledger = s.ledger.Amended(told)
 	}
 }

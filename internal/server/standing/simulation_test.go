@@ -251,17 +251,16 @@ func (w *world) step() {
 
 // tick lets a server that is cut off go on answering, which is worse than the truth.
 func (w *world) tick(m *machine) {
-	m.Use(func() []api.Standing { return w.questions })
+	replayed := true
+	if w.shift != nil {
+		replayed = w.shift.list(m)
+	} else {
+		m.Use(listing(w.clock(m), w.questions))
+	}
 	w.noteClocks(m)
 	listed := slices.Contains(w.lists[m.list], m.id)
 	c := Condition{Ready: listed && w.now >= m.readyFrom, Sure: listed && !w.unsure, Others: m.others, Newcomer: m.newcomer, TimesAlone: m.timesAlone}
-	if w.shift != nil {
-		if c.LogsAlarms = true; w.now >= w.shift.replayedAt {
-			c.Alarms = w.shift.ledger
-		} else {
-			c.Sure = false
-		}
-	}
+	c.Sure, c.LogsAlarms = c.Sure && replayed, w.shift != nil
 	work := m.Tick(w.clock(m), c)
 	if work.Alarms != nil && w.shift != nil {
 		w.shift.tell(m, work.Alarms)

@@ -129,7 +129,7 @@ func (e *entry) lasted(run time.Duration) time.Duration {
 // alarmsOn gives a new, sorted list of the groups that have held, in this round or before, and not said no since.
 func (e *entry) alarmsOn(r *result) []string {
 	if r == nil {
-		return slices.Clone(e.inherited)
+		return nil
 	}
 	return union(r.Uncleared, slices.DeleteFunc(slices.Collect(maps.Keys(r.Runs)), func(group string) bool { return !e.holds(r, group) }))
 }

@@ -139,8 +139,8 @@ func (b *Scheduler) startAfresh(now clock.Time) {
 	b.forgetPeers()
 	for _, e := range b.entries {
 		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
-		e.inherited, e.prior = nil, noPrior
+		e.prior = noPrior
+		b.book.Relearn(now, e.question.Name)
 	}
-	b.book.Relearn(now)
 	b.endGap(b.tickedAt)
 }

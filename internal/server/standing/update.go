@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file update.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Update Trip Result Outcome Finding Names
+//msgp:vartuple Update Trip Result Outcome Finding Names Hold
 //msgp:shim api.Reply as:string using:toJSON/fromJSON[api.Reply] mode:convert
 
 // Update is what one server posts to another. It may be lost.
@@ -38,6 +38,8 @@ type Update struct {
 	YourSent, Heard int64
 	// Trips is with the servers that the sender hears and the receiver does not, so that they can still be the receiver's witnesses.
 	Trips []Trip
+	// Revision is that of the sender's registry.
+	Revision uint64
 }
 
 // Trip is the latest round trip to one start of a server. Heard and Spoke are on that server's clock.
@@ -95,6 +97,18 @@ type Outcome struct {
 	Off Names
 	// Beyond is the sensors that are clear of the margin, in a round with each that began with nearly all in doubt.
 	Beyond Names
+	// On is the holds that the asker had counted, and that this round does not end.
+	On []Hold
+	// Raised is the others of this round. Like Runs, it includes the word of Holders. Both are sorted by name.
+	Raised []Hold
+}
+
+// Hold gives the hold of one alarm its number.
+type Hold struct {
+	Name   string
+	Number uint64
+	// After is the count of the alarm's last end that is known, if the hold is in Outcome.Raised.
+	After uint64
 }
 
 // Names is a set of groups or sensors: those that are listed, in order, or else all but those.

@@ -13,7 +13,7 @@ func TestTimeThatTheFirstYesTookIsNoPartOfTheWait(t *testing.T) {
 	for _, wait := range []time.Duration{0, 3 * time.Second} {
 		questions := []api.Standing{{Name: "q", Request: api.Request{DeadlineMs: 5000}, EveryMs: 100, ForMs: int(wait.Milliseconds())}}
 		b, firstEnds := NewScheduler(1, 1), clock.Time(5*time.Second)
-		b.Use(func() []api.Standing { return questions })
+		b.Use(listing(0, questions))
 		var rounds []Round
 		for now := clock.Time(0); now < 2*firstEnds; now = now.Add(TickEvery) {
 			for rounds = append(rounds, b.Tick(now, Condition{Ready: true}).Rounds...); len(rounds) > 0 && now >= firstEnds; rounds = rounds[1:] {

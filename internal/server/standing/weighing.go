@@ -52,6 +52,8 @@ type weighing struct {
 	cleared  []string
 	findings []Finding
 	beyond   Names
+	// sideAgeMs is the greatest age of the side queries' instants, and sideWallMs the latest that one was answered.
+	sideAgeMs, sideWallMs int64
 }
 
 // latches reports whether an alarm may outlast a no. Only Outcome.Cleared then ends one.
@@ -119,10 +121,15 @@ func (r *Round) side(purpose, text string) Side {
 
 // Weigh takes all the replies, before Scheduler.Finish.
 func (r *Round) Weigh(reply *api.Reply, sides []Side) {
+	for _, side := range sides {
+		if side.Reply != nil {
+			r.sideAgeMs, r.sideWallMs = max(r.sideAgeMs, side.Reply.InstantAgeMs), max(r.sideWallMs, answeredAtMs(side.Reply))
+		}
+	}
 	switch {
 	case r.weighing == nil || reply == nil || reply.Unbounded():
 	case r.Question.Each:
-		r.weighSensors(sides)
+		r.weighSensors(reply, sides)
 	case reply.InventoryVersion == r.limits.InventoryVersion:
 		r.weighGroups(reply, sides)
 	}
@@ -160,5 +167,11 @@ func has(sorted []string, name string) bool {
 
 // ends reports whether a part of a result ends its alarm.
 func (e *entry) ends(r *result, part api.Group) bool {
-	return part.Verdict == api.No && (!e.latches() || has(r.Cleared, part.Value))
+	return part.Verdict == api.No && (!e.latches() || has(r.Cleared, part.Value) || r.hasEnded(part.Value))
+}
+
+// hasEnded is for a server that missed the one round that cleared a margin.
+func (r *result) hasEnded(name string) bool {
+	_, counted := findHold(r.On, name)
+	return r.Agreed && r.Off.has(name) && !counted
 }

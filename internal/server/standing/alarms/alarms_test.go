@@ -14,9 +14,9 @@ import (
 
 func round(asked clock.Time) Round { return Round{Question: "q", Query: 1, Asked: asked} }
 
-func saysNo(string) (no, present bool) { return true, true }
+func saysNo(string) Verdict { return Ended }
 
-func lacks(string) (no, present bool) { return false, false }
+func lacks(string) Verdict { return Absent }
 
 func news(b *Book) []Alarm {
 	all, _ := b.Report(-clock.Never)
@@ -46,10 +46,10 @@ func TestLedgerKeepsTheGreatestCountWhateverTheOrder(t *testing.T) {
 func TestChatterIsToldAsOneCount(t *testing.T) {
 	b := NewBook()
 	for asked := range clock.Time(100) {
-		b.Hold(round(asked), "a", 0)
+		b.Hold(round(asked), "a", uint64(2*asked+1))
 		b.Review(round(asked), saysNo)
 	}
-	if told := b.Untold(true); len(told.Counted) != 1 || told.Counted[0].Transitions != 200 || b.Untold(true) != nil {
+	if told := b.Untold(true, false); len(told.Counted) != 1 || told.Counted[0].Transitions != 200 || b.Untold(true, false) != nil {
 		t.Errorf("it told %+v", told)
 	}
 }
@@ -61,7 +61,7 @@ func TestAStormIsLoggedInEntriesOfBoundedSize(t *testing.T) {
 		b.Hold(round(1), fmt.Sprint("transformer-", i), 1)
 	}
 	var ledger Ledger
-	for told := b.Untold(true); told != nil; told = b.Untold(true) {
+	for told := b.Untold(true, false); told != nil; told = b.Untold(true, false) {
 		if size := len(testtool.MustGet(told.MarshalMsg(nil))); size > MaxAmendment {
 			t.Fatalf("an entry takes %d bytes", size)
 		}
@@ -86,7 +86,7 @@ func TestANoFromBeforeALearnedHoldDoesNotEndIt(t *testing.T) {
 
 func TestOnlyAnotherQueryEndsTheAlarmOfAGroupWithNoSensors(t *testing.T) {
 	b := NewBook()
-	b.Hold(round(1), "a", 0)
+	b.Hold(round(1), "a", 1)
 	if b.Review(round(2), lacks); len(b.On("q")) != 1 {
 		t.Error("losing its sensors ended it")
 	}
@@ -105,11 +105,11 @@ func TestAnEndIsNewsAndThenKeptForADayAndThenForgotten(t *testing.T) {
 				b.Use(0, ledger)
 			}
 		}
-		b.Hold(round(1), "ended", 0)
+		b.Hold(round(1), "ended", 1)
 		b.Review(round(2), saysNo)
-		b.Hold(round(3), "on", 0)
+		b.Hold(round(3), "on", 1)
 		for i, step := range []time.Duration{newsLasts - 1, 1, endLasts - newsLasts - 1, 1} {
-			log(b.Untold(logs))
+			log(b.Untold(logs, false))
 			b.Serve(step)
 			log(b.Forget())
 			if news, ended := b.Report(-clock.Never); len(news) != []int{2, 1, 1, 1}[i] || len(ended) != []int{0, 1, 1, 0}[i] {
@@ -122,7 +122,7 @@ func TestAnEndIsNewsAndThenKeptForADayAndThenForgotten(t *testing.T) {
 func TestEndedAlarmsDoNotPileUp(t *testing.T) {
 	b := NewBook()
 	for i := range crowded + 1000 {
-		b.Hold(round(1), fmt.Sprint(i), 0)
+		b.Hold(round(1), fmt.Sprint(i), 1)
 	}
 	b.Review(round(2), saysNo)
 	b.Serve(newsLasts)
@@ -133,9 +133,9 @@ func TestEndedAlarmsDoNotPileUp(t *testing.T) {
 
 func TestWhatTheLogLacksOutlastsARestart(t *testing.T) {
 	b, next, wall := NewBook(), NewBook(), time.Unix(1_800_000_000, 0)
-	b.Hold(round(1), "ended", wall.UnixMilli())
+	b.Hold(round(1), "ended", CountAt(wall.UnixMilli()))
 	b.Review(round(2), saysNo)
-	b.Hold(round(3), "on", wall.UnixMilli())
+	b.Hold(round(3), "on", CountAt(wall.UnixMilli()))
 	if next.Load(0, wall, b.Save(wall)); len(news(b)) != 2 || !slices.Equal(news(next), news(b)) {
 		t.Errorf("%v came back as %v", news(b), news(next))
 	}
@@ -145,7 +145,7 @@ func TestAHoldThatTheLogHasLostIsToldAgain(t *testing.T) {
 	b, on := NewBook(), Alarm{"q", "a", 7, 1}
 	b.Use(0, Ledger{on})
 	b.Use(1, nil)
-	if told := b.Untold(true); told == nil || !slices.Equal(told.Counted, []Alarm{on}) {
+	if told := b.Untold(true, false); told == nil || !slices.Equal(told.Counted, []Alarm{on}) {
 		t.Errorf("it told %+v", told)
 	}
 }

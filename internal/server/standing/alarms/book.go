@@ -1,6 +1,7 @@
 package alarms
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -17,8 +18,10 @@ type Book struct {
 	byQuestion map[string]map[string]*page
 	// unlogged is the alarms of which the log has an earlier word, or none.
 	unlogged map[*page]bool
-	ledger   Ledger
-	size     int
+	// owed is those of which another server has told an earlier count.
+	owed   map[*page]bool
+	ledger Ledger
+	size   int
 	// served is how long this server has been ready. An outage must not use up the time that monitoring has to learn of an end.
 	served  time.Duration
 	unsaved chan struct{}
@@ -34,8 +37,6 @@ type page struct {
 	heldAt clock.Time
 	// These are times of Book.served.
 	changedAt, tellAt time.Duration
-	// owed says that another server has told of an earlier count.
-	owed bool
 }
 
 // Round is the asking whose reply is being shown.
@@ -48,7 +49,7 @@ type Round struct {
 
 // NewBook returns an empty one.
 func NewBook() *Book {
-	return &Book{byQuestion: map[string]map[string]*page{}, unlogged: map[*page]bool{}, unsaved: make(chan struct{}, 1)}
+	return &Book{byQuestion: map[string]map[string]*page{}, unlogged: map[*page]bool{}, owed: map[*page]bool{}, unsaved: make(chan struct{}, 1)}
 }
 
 func (b *Book) open(question, group string) *page {
@@ -65,6 +66,7 @@ func (b *Book) open(question, group string) *page {
 }
 
 func (b *Book) drop(p *page) {
+	delete(b.owed, p)
 	delete(b.unlogged, p)
 	if delete(b.byQuestion[p.Question], p.Group); len(b.byQuestion[p.Question]) == 0 {
 		delete(b.byQuestion, p.Question)
@@ -105,27 +107,38 @@ func (b *Book) learn(now clock.Time, told Alarm) *page {
 	return p
 }
 
-// Relearn is for a server that has forgotten which rounds it has shown, and so may show an older one. As after Load, no round from before now changes a count.
-func (b *Book) Relearn(now clock.Time) {
-	for _, pages := range b.byQuestion {
-		for _, p := range pages {
-			p.learnedAt = now
+// Relearn is for a server that has forgotten which rounds of a question it has shown, and so may show an older one.
+// As after Load, no round from before now ends an alarm.
+func (b *Book) Relearn(now clock.Time, question string) {
+	for _, p := range b.byQuestion[question] {
+		p.learnedAt = now
+	}
+}
+
+// Hold takes the number that a round gives a hold. One that is known to be over stays so.
+func (b *Book) Hold(r Round, group string, number uint64) {
+	p := b.open(r.Question, group)
+	if number > p.Transitions {
+		b.write(p, number, r.Query)
+	}
+	if number == p.Transitions {
+		p.heldAt = r.Asked
+	}
+}
+
+// Of gives the alarms of a question, in no order.
+func (b *Book) Of(question string) iter.Seq[Alarm] {
+	return func(yield func(Alarm) bool) {
+		for _, p := range b.byQuestion[question] {
+			if !yield(p.Alarm) {
+				return
+			}
 		}
 	}
 }
 
-// Hold turns an alarm on, unless it is. The time is on the wall clock.
-func (b *Book) Hold(r Round, group string, beganMs int64) {
-	p := b.open(r.Question, group)
-	if r.Asked <= p.learnedAt {
-		return
-	}
-	if p.heldAt = r.Asked; !p.IsOn() {
-		b.write(p, max(p.Transitions+1, countAt(beganMs)), r.Query)
-	}
-}
-
-func countAt(wallMs int64) uint64 { return 2*uint64(max(0, wallMs)/countEveryMs) + 1 }
+// CountAt is the number of a hold that begins at a time of the wall clock.
+func CountAt(wallMs int64) uint64 { return 2*uint64(max(0, wallMs)/countEveryMs) + 1 }
 
 // RaisedAtMs is when the alarm's latest hold began, on the wall clock, which its count tells. It needs a count above zero.
 func (a Alarm) RaisedAtMs() int64 { return int64((a.Transitions-1)/2) * countEveryMs }
@@ -138,29 +151,44 @@ func (b *Book) Find(question, group string) Alarm {
 	return Alarm{}
 }
 
-// Review ends the alarms whose groups say no, and those that a reply lacks if another query raised them.
-// A group that has only lost its sensors stays on, since that is no all-clear.
-func (b *Book) Review(r Round, verdict func(group string) (saysNo, present bool)) {
+// Verdict is what a round says of one alarm.
+type Verdict int
+
+// A round that does not say which groups there are leaves each Untold.
+const (
+	Untold Verdict = iota
+	Absent
+	Present
+	Ended
+)
+
+// EndsAt reports whether a round of some query ends an alarm. A group that has only lost its sensors stays on, since that is no all-clear.
+func (a Alarm) EndsAt(v Verdict, query uint64) bool {
+	return v == Ended || v == Absent && a.Query != query
+}
+
+// Review ends the alarms that a round does.
+func (b *Book) Review(r Round, verdict func(group string) Verdict) {
 	for group, p := range b.byQuestion[r.Question] {
 		if !p.IsOn() || r.Asked <= p.learnedAt {
 			continue
 		}
-		if saysNo, present := verdict(group); saysNo || !present && p.Query != r.Query {
+		if v := verdict(group); p.EndsAt(v, r.Query) {
 			b.write(p, p.Transitions+1, p.Query)
-		} else {
+		} else if v == Present {
 			b.write(p, p.Transitions, r.Query)
 		}
 	}
 }
 
-// EndUnlisted ends the alarms of removed questions, apart from any that are news since the list was sure to be whole.
+// EndUnlisted ends the alarms that have no decision, apart from any that are news since the list was sure to be whole.
 func (b *Book) EndUnlisted(wholeAt clock.Time, isListed func(question string) bool) {
 	for question, pages := range b.byQuestion {
 		if isListed(question) {
 			continue
 		}
 		for _, p := range pages {
-			if p.IsOn() && p.learnedAt < wholeAt {
+			if p.IsOn() && max(p.learnedAt, p.heldAt) < wholeAt {
 				b.write(p, p.Transitions+1, p.Query)
 			}
 		}

@@ -80,8 +80,8 @@ func (z *Alarm) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Amendment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Counted)))
 	for za0001 := range z.Counted {
 		o, err = z.Counted[za0001].MarshalMsg(o)
@@ -95,6 +95,14 @@ func (z *Amendment) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Forgotten[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Forgotten", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Doubted)))
+	for za0003 := range z.Doubted {
+		o, err = z.Doubted[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubted", za0003)
 			return
 		}
 	}
@@ -152,6 +160,27 @@ func (z *Amendment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubted")
+			return
+		}
+		if cap(z.Doubted) >= int(zb0004) {
+			z.Doubted = (z.Doubted)[:zb0004]
+		} else {
+			z.Doubted = make([]Alarm, zb0004)
+		}
+		for za0003 := range z.Doubted {
+			bts, err = z.Doubted[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubted", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -173,6 +202,10 @@ func (z *Amendment) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Forgotten {
 		s += z.Forgotten[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Doubted {
+		s += z.Doubted[za0003].Msgsize()
 	}
 	return
 }

@@ -36,6 +36,8 @@ type Amendment struct {
 	Counted []Alarm
 	// Forgotten is alarms that ended long ago.
 	Forgotten []Alarm
+	// Doubted is alarms that are on at a server which lacks the latest log. Whoever has a later count is to tell it.
+	Doubted []Alarm
 }
 
 // Ledger is the alarms in the log, sorted by question and group. It is never changed.

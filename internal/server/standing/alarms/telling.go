@@ -27,29 +27,58 @@ func (b *Book) isNews(p *page) bool { return p.IsOn() || b.served-p.changedAt < 
 
 // Untold gives the transitions that are due to be told, or nil. They are repeated until the log has them.
 // Where the log takes none, they are repeated while they are news.
-func (b *Book) Untold(logs bool) *Amendment {
+// A server that lacks the latest log also asks about the alarms that are on.
+func (b *Book) Untold(logs, lacksLog bool) *Amendment {
 	a, room := new(Amendment), MaxAmendment
+	tell := func(list *[]Alarm, p *page) {
+		if room > 0 && p.tellAt <= b.served {
+			*list, room, p.tellAt = append(*list, p.Alarm), room-p.Msgsize(), b.served+repeatAfter
+			delete(b.owed, p)
+		}
+	}
 	for _, repeats := range []bool{false, true} { // A repeat must not hold up what has never been told.
 		for p := range b.unlogged {
-			if room > 0 && p.tellAt <= b.served && (logs || p.owed || b.isNews(p)) && repeats == (p.tellAt > p.changedAt) {
-				a.Counted, room = append(a.Counted, p.Alarm), room-p.Msgsize()
-				p.tellAt, p.owed = b.served+repeatAfter, false
+			if (logs || b.isNews(p)) && repeats == (p.tellAt > p.changedAt) {
+				tell(&a.Counted, p)
 			}
 		}
 	}
-	if a.Counted == nil {
+	for p := range b.owed {
+		tell(&a.Counted, p)
+	}
+	if lacksLog {
+		for _, pages := range b.byQuestion {
+			for _, p := range pages {
+				if p.IsOn() {
+					tell(&a.Doubted, p)
+				}
+			}
+		}
+	}
+	if a.Counted == nil && a.Doubted == nil {
 		return nil
 	}
 	return a
 }
 
-// Hear takes another server's amendment. If that is behind, it will be told the later count.
+// Hear takes another server's amendment.
 func (b *Book) Hear(now clock.Time, a *Amendment) {
 	for _, told := range a.Counted {
 		if told.Transitions > 0 {
-			p := b.learn(now, told)
-			p.owed = p.owed || p.Transitions > told.Transitions
+			b.Copy(now, told)
 		}
+	}
+	for _, doubted := range a.Doubted {
+		if p := b.byQuestion[doubted.Question][doubted.Group]; p != nil && p.Transitions > doubted.Transitions {
+			b.owed[p] = true
+		}
+	}
+}
+
+// Copy takes another server's count. If that is behind, it will be told the later one.
+func (b *Book) Copy(now clock.Time, told Alarm) {
+	if p := b.learn(now, told); p.Transitions > told.Transitions {
+		b.owed[p] = true
 	}
 }
 

@@ -1,0 +1,26 @@
+package standing
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+func TestAMarginThatAnEditAddsPutsNoGroupInDoubt(t *testing.T) {
+	r := newRoom(t, 0)
+	r.run(3 * time.Second)
+	r.questions = newRoom(t, 1).questions
+	r.reply = &api.Reply{Status: api.Refusal, Groups: []api.Group{{Value: "a", Status: api.Refusal, Verdict: api.Unknown}}}
+	r.run(3 * time.Second)
+	r.questions = []api.Standing{r.questions[0]}
+	r.questions[0].ClearMargin = 20
+	r.run(3 * time.Second)
+	r.reply = groupsSaying(0, 0, api.No, api.No)
+	r.run(3 * time.Second)
+	for server, b := range r.schedulers {
+		if parts := b.Statuses(r.clock(server))[0].Parts; parts[0].State != api.StateNo || parts[1].State != api.StateNo {
+			t.Errorf("server %d has %+v", server, parts)
+		}
+	}
+}

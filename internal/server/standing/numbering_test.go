@@ -1,0 +1,70 @@
+package standing
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+func groupsSaying(instantMs, ageMs int64, a, b api.Verdict) *api.Reply {
+	groups := []api.Group{{Value: "a", Status: api.Answer, Verdict: a}, {Value: "b", Status: api.Answer, Verdict: b}}
+	return &api.Reply{Status: api.Answer, InstantMs: instantMs, InstantAgeMs: ageMs, Groups: groups}
+}
+
+func TestHoldsOfTwoRoundsNeverShareANumber(t *testing.T) {
+	for _, laterAgeMs := range []int64{0, 3000} {
+		r := newRoom(t, 1)
+		r.questions[0].ForMs = 0
+		r.reply = groupsSaying(100_000, 0, api.Yes, api.No)
+		r.run(3 * time.Second)
+		r.reply = groupsSaying(100_000, laterAgeMs, api.Yes, api.Yes)
+		r.run(3 * time.Second)
+		for server, b := range r.schedulers {
+			parts := b.Statuses(r.clock(server))[0].Parts
+			if parts[0].Hold == 0 || parts[1].Hold <= parts[0].Hold || parts[1].RaisedAtMs < 100_000+laterAgeMs {
+				t.Errorf("server %d has %+v", server, parts)
+			}
+		}
+	}
+}
+
+// Its run of yes began after the hold did, and nobody tells it of the count.
+func TestAReturningServerTakesTheNumberOfAHoldThatItMissed(t *testing.T) {
+	r := newRoom(t, 6)
+	for i := range r.questions {
+		r.questions[i].ForMs = 0
+	}
+	r.reply = no
+	r.run(3 * time.Second)
+	away := r.schedulers[3]
+	delete(r.schedulers, 3)
+	for i, reply := range []*api.Reply{yes, unsure, yes} {
+		r.reply = new(*reply)
+		r.reply.InstantMs = int64(i+1) * 100_000
+		r.run(3 * time.Second)
+	}
+	r.schedulers[3] = away
+	r.run(5 * time.Second)
+	for server, b := range r.schedulers {
+		for _, s := range b.Statuses(r.clock(server)) {
+			if s.Parts[0].RaisedAtMs != 100_000 {
+				t.Errorf("server %d has %+v", server, s.Parts)
+			}
+		}
+	}
+}
+
+func TestAVoterPutsBackTheNumberThatAnAskerLacks(t *testing.T) {
+	for _, c := range []struct{ asked, known, want Hold }{
+		{Hold{Number: 21}, Hold{Number: 11, After: 10}, Hold{Number: 11, After: 10}},
+		{Hold{Number: 21, After: 12}, Hold{Number: 11, After: 10}, Hold{Number: 21, After: 12}},
+		{Hold{Number: 21}, Hold{Number: 12, After: 12}, Hold{Number: 21, After: 12}},
+		{Hold{Number: 21}, Hold{Number: 31, After: 30}, Hold{Number: 31, After: 30}},
+		{Hold{Number: 21}, Hold{Number: 32, After: 32}, Hold{Number: 33, After: 32}},
+	} {
+		if got := c.asked.or(c.known); got != c.want || c.known.or(c.asked) != c.want {
+			t.Errorf("%+v gives %+v", c, got)
+		}
+	}
+}
