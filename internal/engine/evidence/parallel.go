@@ -123,8 +123,15 @@ func (s *Store) isRoutine(now clock.Time, c *Cursor, r *received) bool {
 }
 
 func (s *Store) tellsOfNothingWrong(first int32, f *wire.Frame) bool {
+	anySlowed := false // A sensor may be in one frame twice.
 	for _, h := range f.Health {
 		sensor := &s.sensors[first+int32(h.Sensor)]
+		_, wasSlow := s.symptomOf(first+int32(h.Sensor), clock.Never, sensor.Lag)
+		_, isSlow := s.symptomOf(first+int32(h.Sensor), clock.Never, h.Lag)
+		if !isSlow && (wasSlow || anySlowed) { // Its return would count towards the store's recovery.
+			return false
+		}
+		anySlowed = anySlowed || isSlow
 		if h.Lag <= 0 || h != (wire.Health{Sensor: h.Sensor, Lag: h.Lag}) || sensor.rateDoubted || sensor.jumpExcused || sensor.SilentSince != clock.Never {
 			return false
 		}
