@@ -53,8 +53,8 @@ func (c *Call) parse(data []byte) (headBytes, bodyBytes int, ok bool) {
 		return 0, 0, false
 	}
 	end := bytes.Index(data, []byte("\r\n\r\n"))
-	if end < 0 {
-		return 0, 0, true
+	if end < 0 { // net/http also ends a line, and so perhaps the head, at a bare newline.
+		return 0, 0, bytes.Count(data, []byte("\n")) == bytes.Count(data, []byte("\r\n"))
 	}
 	text := data[:end+len("\r\n\r\n")]
 	source := bytes.NewReader(text)

@@ -351,3 +351,13 @@ func TestCloseEndsEveryConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadWithABareNewlineGoesBackAtOnce(t *testing.T) {
+	c := &Call{loop: &loop{server: &Server{line: []byte("POST /q HTTP/1.1\r\n")}}}
+	head, _, _ := strings.Cut(post("hello"), "\r\n\r\n")
+	for end, waits := range map[string]bool{"": true, "\r\n\r": true, "\r\n\n": false, "\n\r\n": false, "\n\n": false} {
+		if _, _, ok := c.parse([]byte(head + end)); ok != waits {
+			t.Errorf("after %q, it waits for more: %v", end, ok)
+		}
+	}
+}
