@@ -133,7 +133,7 @@ func (f *Front) Ask(ticket uint64, ask node.Ask) bool {
 func newQuery(now clock.Time, site *siteState, ticket uint64, ask node.Ask) *span.Query {
 	q := &span.Query{
 		Ticket: ticket, Request: ask.Request, Caller: deal.Caller{Client: ask.Client, Name: ask.Request.Client, Priority: ask.Priority, Budget: ask.Budget},
-		Arrived: now, Deadline: waiting.In(now, ask.Left, ask.Overtime), Met: site.Vantage, Floor: clock.Never,
+		Arrived: now, Deadline: waiting.In(now, ask.Left, ask.Overtime), Met: site.Vantage, Floor: clock.Never, Gone: ask.Gone,
 	}
 	q.Request.AgeMs += int(ask.Waited.Milliseconds())
 	if id := ask.Request.SampledAfter; id != "" {

@@ -19,6 +19,10 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 }
 
 func (n outputs) Reply(ticket uint64, r *api.Reply, instant clock.Time) {
+	if r == nil {
+		n.Out.Reply(ticket, nil)
+		return
+	}
 	if instant == clock.Never {
 		r = r.WithoutBounds() // What may be said without evidence is for the desk to decide.
 	}

@@ -34,7 +34,7 @@ const (
 
 // Outputs is where a node's work goes. Nothing that is handed over is changed afterwards.
 type Outputs interface {
-	// Reply comes at most once for a ticket, and may never come.
+	// Reply comes at most once for a ticket, and may never come. It is nil if the query was dropped because its caller had gone.
 	Reply(ticket uint64, r *api.Reply)
 	// Fallback is the refusal to send if Reply does not come in time. A later one replaces it.
 	Fallback(ticket uint64, r *api.Reply)

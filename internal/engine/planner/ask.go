@@ -30,6 +30,7 @@ type Ask struct {
 	Gathers bool
 	// Recurs says that its question is gathered at each still.
 	Recurs bool
+	Gone   waiting.Gone
 
 	question *query.Question
 	catalog  *query.Catalog

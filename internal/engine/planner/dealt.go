@@ -57,6 +57,8 @@ func (p *Planner) Take(now clock.Time, m Letter) {
 		m.Answer(&deal.Message{Roll: p.missing(m.Message)})
 	case w == nil && m.Open != nil:
 		p.openDealt(now, m)
+	case m.Close != nil && p.wholes[m.Round] != nil:
+		p.wholes[m.Round].close()
 	case w == nil: // It has overtaken its Open.
 	case m.Close != nil:
 		p.closeDealt(now, w, m.Close)

@@ -255,7 +255,7 @@ func (p *Planner) forgetIdle(now clock.Time) {
 	})
 	maps.DeleteFunc(p.opened, func(_ deal.Round, w *waiter) bool { return now.Sub(w.LastBy) > endedLife })
 	maps.DeleteFunc(p.pins, func(_ pinName, first pin) bool { return now.Sub(first.instant.Latest) > evidence.Memory })
-	maps.DeleteFunc(p.wholes, func(_ deal.Round, until clock.Time) bool { return now > until })
+	maps.DeleteFunc(p.wholes, func(_ deal.Round, w *whole) bool { return now > w.until })
 	p.reader.forgetIdle(now)
 	p.Ahead.ForgetIdle(now)
 	p.shares.fade(now)

@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/engine/planner/ondemand"
 	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/query"
@@ -129,13 +130,14 @@ type Planner struct {
 	// opened is the coordinators' rounds. One that has ended is kept a while, so that a repeated message does not begin it again.
 	opened map[deal.Round]*waiter
 	pins   map[pinName]pin
-	// wholes says until when each query is in hand that came whole in a Letter.
-	wholes map[deal.Round]clock.Time
+	// wholes is the queries in hand that came whole in a Letter.
+	wholes map[deal.Round]*whole
 	// unfound is the waiters whose sensors are being found elsewhere.
 	unfound     []*waiter
 	findingLeft time.Duration
 	shares      shares
 	cleanups    clock.Time
+	sweep       waiting.Sweep
 
 	reader    *reader
 	mover     *mover
@@ -167,7 +169,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		shared: s, reader: rd, mover: tg.mover, notes: tg.notes, Budgets: new(budget.Accounts), tightener: tg, Prober: prober, Ahead: ondemand.NewAhead(tg),
 		Config: config, catalog: catalog, findingLeft: findingTime, checked: evidence.Instant{At: clock.Never},
 		cleanups: -clock.Never, backlog: backlog{screenAllAt: -clock.Never}, edit: edit{at: -clock.Never},
-		lanes: map[laneKey]*lane{}, longest: map[string]*lane{}, opened: map[deal.Round]*waiter{}, pins: map[pinName]pin{}, wholes: map[deal.Round]clock.Time{}, shares: shares{used: map[caller]*share{}},
+		lanes: map[laneKey]*lane{}, longest: map[string]*lane{}, opened: map[deal.Round]*waiter{}, pins: map[pinName]pin{}, wholes: map[deal.Round]*whole{}, shares: shares{used: map[caller]*share{}},
 	}
 	s.endPiece, s.pieceSize = p.pauseIfDue, p.piece()
 	return p
@@ -188,6 +190,7 @@ func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clo
 	if p.store != nil && (p.store.ClockLosses != p.clockLosses || confirmed.At == -clock.Never) {
 		p.steadySince, p.clockLosses = now, p.store.ClockLosses
 	}
+	p.dropGone(now)
 	p.takeFound(now)
 	p.weighCrowd(now)
 	p.behind = p.work(now, touchedAt)

@@ -4,15 +4,17 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/stills"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
 // whole is where the replies go of a query that lies within this partition. It is planned like any other.
 type whole struct {
-	inHand map[deal.Round]clock.Time
-	name   deal.Round
-	asked  clock.Time
-	send   func(*deal.Message)
+	inHand       map[deal.Round]*whole
+	name         deal.Round
+	asked, until clock.Time
+	send         func(*deal.Message)
+	gone         chan struct{}
 }
 
 func (p *Planner) askWhole(now clock.Time, m Letter) {
@@ -20,13 +22,22 @@ func (p *Planner) askWhole(now clock.Time, m Letter) {
 		return
 	}
 	ask, floor := m.ask(now, m.Ask.Request, m.Ask.Caller, m.Ask.Left, m.Ask.Overtime), clock.Never
-	if ask.replies = (&whole{p.wholes, m.Round, m.Arrived, m.Answer}); ask.Request.SampledAfter != "" {
+	gone := make(chan struct{})
+	w := &whole{inHand: p.wholes, name: m.Round, asked: m.Arrived, until: now.Add(ask.Left + ask.Overtime), send: m.Answer, gone: gone}
+	if ask.replies, ask.Gone = w, gone; ask.Request.SampledAfter != "" {
 		floor = min(m.Arrived, clock.NoLater(m.Arrived, -m.Ask.Floor))
 	}
 	p.takeStill(m.Arrived, m.Ask.Aged)
 	ask.Recurs, ask.Gathers = m.Ask.Aged.Recurs, stills.Stage(m.Ask.Aged.Stage) == stills.AtStill
-	p.wholes[m.Round] = now.Add(ask.Left + ask.Overtime)
+	p.wholes[m.Round] = w
 	p.Ask(now, 0, ask, floor)
+}
+
+// close says that its caller has gone.
+func (w *whole) close() {
+	if !waiting.Gone(w.gone).Closed() {
+		close(w.gone)
+	}
 }
 
 func (p *Planner) missing(m *deal.Message) *deal.Roll {

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/stills"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -36,6 +37,7 @@ type Coordinator struct {
 	rounds   []*round
 	byName   map[deal.Round]*round
 	cleanup  clock.Time
+	sweep    waiting.Sweep
 	// answered has the instant that last answered each question that is asked with an age.
 	answered map[string]clock.Time
 	// selections lasts until the next cleanup.
@@ -71,6 +73,9 @@ func (c *Coordinator) admit(now clock.Time, q *Query) bool {
 		l = newLane(now, q)
 		c.lanes[key] = l
 	}
+	if q.Floor != clock.Never && q.Stage.Fresh() { // A round that opened before its instant would take no room in the queue until too late.
+		l.nextRound = max(l.nextRound, c.instantFor(now, l, q))
+	}
 	c.makeDue(l)
 	l.waiters, l.used = append(l.waiters, q), now
 	q.fallbacks.Hurry()
@@ -99,6 +104,7 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 		c.site, c.recent = site, append(c.recent, site)
 		c.recent = c.recent[slices.IndexFunc(c.recent, func(v *deal.Vantage) bool { return site.At.Sub(v.At) < datingLife && v.Catalog == site.Catalog }):]
 	}
+	c.dropGone(now)
 	c.arrivals = slices.DeleteFunc(c.arrivals, func(q *Query) bool { return c.admit(now, q) })
 	transit := c.transit()
 	for _, l := range c.due {

@@ -40,6 +40,7 @@ type Query struct {
 	Ticket  uint64
 	Request api.Request
 	Caller  deal.Caller
+	Gone    waiting.Gone
 	// It Arrived when the site stood as Met has it.
 	Arrived clock.Time
 	Met     *deal.Vantage

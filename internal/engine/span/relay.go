@@ -6,6 +6,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -20,13 +21,14 @@ type Relay struct {
 	inHand map[uint64]*relayed
 	lines  []*line
 	// held is those that have a message for which the site's barrier has yet to pass.
-	held []*relayed
+	held  []*relayed
+	sweep waiting.Sweep
 }
 
 type relayed struct {
 	*Query
 	partition, number uint64
-	sentAt            clock.Time
+	sentAt, closeAt   clock.Time
 	// news is nil unless it is held. It left no earlier than leftAt, and its instant was no later than newsAt.
 	news           *deal.Reply
 	newsAt, leftAt clock.Time
@@ -93,7 +95,7 @@ func (r *Relay) Ask(now clock.Time, q *Query) {
 		}
 		return
 	}
-	sent, l := &relayed{Query: q, partition: partition, number: r.last.Number, sentAt: now}, r.lineTo(address{partition, to})
+	sent, l := &relayed{Query: q, partition: partition, number: r.last.Number, sentAt: now, closeAt: now}, r.lineTo(address{partition, to})
 	r.inHand[sent.number], l.queries = sent, append(l.queries, sent)
 	r.server.Confirm(now)
 }
@@ -203,6 +205,7 @@ func (r *Relay) giveUp(now clock.Time, l *line) {
 // Tick does what is due. Call it with each new state of the site.
 func (r *Relay) Tick(now clock.Time, site *deal.Vantage) {
 	r.site = site
+	r.closeGone(now)
 	r.held = slices.DeleteFunc(r.held, func(q *relayed) bool { return r.release(now, q) })
 	for _, l := range r.lines {
 		switch l.queries = slices.DeleteFunc(l.queries, (*relayed).answered); {

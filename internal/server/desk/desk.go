@@ -3,11 +3,11 @@
 //
 // It has no I/O, goroutine or clock, and is told the time. So the simulation runs the same code as a real server.
 // A query goes through Admit, Enter and Begin, is settled, and then goes through Outcome and Finish.
-// Its host passes on what the engine says with Reply, Fallback, StatusChanged and Rested, and calls Look when asked to.
+// Its caller is charged for it all that time. So one whose caller has gone is settled only once the engine has let go of it.
+// The host passes on what the engine says with Reply, Fallback, StatusChanged and Rested, and calls Look when asked to.
 package desk
 
 import (
-	"container/heap"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +16,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/engine/tally"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/desk/timetable"
@@ -62,8 +63,8 @@ type Desk struct {
 	// placed is when each ticket that may still hold a place there went to the engine.
 	placed   []clock.Due[uint64]
 	restedAt clock.Time
-	// looks is when each ticket is next to be advanced, soonest first. A look outlasts a query that is settled sooner.
-	looks clock.Queue[uint64]
+	looks    looks
+	sweep    waiting.Sweep
 	// looking says that Look is about to be called again, so nobody need be woken.
 	looking bool
 }
@@ -104,15 +105,14 @@ func (d *Desk) Begin(now clock.Time, q *Query, question *query.Question) {
 func (d *Desk) Look(now clock.Time) bool {
 	d.mutex.Lock()
 	for len(d.looks) > 0 {
-		first := d.looks[0]
-		q := d.unsettled[first.Value]
-		if q != nil && first.At > now {
-			d.host.WakeAt(first.At)
+		q := d.looks[0]
+		if q.lookAt > now {
+			d.host.WakeAt(q.lookAt)
 			break
 		}
-		if heap.Pop(&d.looks); q != nil && q.stage == awaitsPlace {
+		if d.looks.remove(q); q.stage == awaitsPlace {
 			d.gate.TurnAway(now, &q.place)
-		} else if q != nil {
+		} else {
 			d.looking = true
 			d.advanceAndUnlock(now, q)
 			return true
@@ -123,14 +123,18 @@ func (d *Desk) Look(now clock.Time) bool {
 	return false
 }
 
-func (d *Desk) lookAt(at clock.Time, ticket uint64) {
-	if heap.Push(&d.looks, clock.Due[uint64]{At: at, Value: ticket}); d.looks[0].Value == ticket && !d.looking {
-		d.host.WakeAt(d.looks[0].At)
+func (d *Desk) lookAt(at clock.Time, q *Query) {
+	if d.looks.set(q, at); d.looks[0] == q && !d.looking {
+		d.host.WakeAt(at)
 	}
 }
 
 // advanceAndUnlock takes q through every stage that has ended. It unlocks first where it calls out, since that may take long.
 func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
+	if q.stage != awaitsEngine && q.Gone.Closed() {
+		d.settleAndUnlock(now, q)
+		return
+	}
 	var sooner time.Duration
 	if !q.covered { // One stall would make it late, and the mean hides those.
 		sooner = q.times.Sooner(max(d.host.Lag(), d.host.LongestLag(now)*3/4))
@@ -160,7 +164,7 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 		d.settleAndUnlock(now, q)
 		return
 	}
-	d.lookAt(next, q.ticket)
+	d.lookAt(next, q)
 	ticket, asking := q.ticket, q.stage == awaitsEngine && ask.Left > 0
 	d.mutex.Unlock()
 	if asking && !d.host.Ask(ticket, ask) {
@@ -182,6 +186,7 @@ func (d *Desk) awaitBarrier(now clock.Time, q *Query) (until clock.Time) {
 
 func (d *Desk) settleAndUnlock(now clock.Time, q *Query) {
 	d.gate.Done(now, &q.place, now, backlogTarget)
+	d.looks.remove(q)
 	if delete(d.unsettled, q.ticket); q.reply != nil {
 		d.crowd.Leave(q.FirstSent(), q.times)
 	}
@@ -200,16 +205,33 @@ func (d *Desk) settleAndUnlock(now clock.Time, q *Query) {
 func (d *Desk) StatusChanged(now clock.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.findGone(now)
 	passed := d.host.Status().BarrierAt
 	d.atBarrier = slices.DeleteFunc(d.atBarrier, func(ticket uint64) bool {
 		q := d.unsettled[ticket]
 		if q != nil && passed > q.Received {
-			d.lookAt(now, q.ticket)
+			d.lookAt(now, q)
 		}
 		return q == nil || passed > q.Received
 	})
 	if len(d.atBarrier) > 0 {
 		d.host.WantBarrier()
+	}
+}
+
+// findGone ends the wait of those whose callers have gone before the engine had them.
+func (d *Desk) findGone(now clock.Time) {
+	if !d.sweep.Due(now) {
+		return
+	}
+	var gone []*Query
+	for _, q := range d.looks {
+		if q.stage != awaitsEngine && d.sweep.Finds(q.Gone) {
+			gone = append(gone, q)
+		}
+	}
+	for _, q := range gone {
+		d.lookAt(now, q)
 	}
 }
 
@@ -223,10 +245,14 @@ func (d *Desk) Reply(now clock.Time, ticket uint64, reply *api.Reply) {
 		tally.Defer(reply, reply.Reason == api.TooSlow && d.host.Status().Vague)
 		d.settleAndUnlock(now, q)
 		return
+	case q.stage == awaitsEngine && q.Gone.Closed():
+		d.crowd.Leave(q.FirstSent(), q.times)
+		d.settleAndUnlock(now, q)
+		return
 	case q.stage == awaitsEngine:
 		q.stage = declined
 		d.gate.Wasted(now, &q.place)
-		d.lookAt(q.Received, q.ticket)
+		d.lookAt(q.Received, q)
 	}
 	d.mutex.Unlock()
 }
@@ -239,15 +265,6 @@ func (d *Desk) Fallback(now clock.Time, ticket uint64, refusal *api.Reply) {
 		q.fallback, q.fallbackAt = refusal, now
 		d.gate.Done(now, &q.place, now, backlogTarget)
 	}
-}
-
-// Abandon settles a query whose caller has gone, unless it is settled already.
-func (d *Desk) Abandon(now clock.Time, q *Query) {
-	if d.mutex.Lock(); d.unsettled[q.ticket] == nil {
-		d.mutex.Unlock()
-		return
-	}
-	d.settleAndUnlock(now, q)
 }
 
 // Outcome is the reply to a query that has been settled.

@@ -149,7 +149,7 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 				d.Begin(now, entered[0], question)
 			}
 		}
-		if len(unsettled)+d.Unsettled()+len(d.atBarrier)+len(d.placed)+limiter.Held() > 0 {
+		if len(unsettled)+d.Unsettled()+len(d.looks)+len(d.atBarrier)+len(d.placed)+limiter.Held() > 0 {
 			t.Fatalf("seed %d: %d queries are unsettled, and hold %d", seed, len(unsettled), limiter.Held())
 		}
 	}
@@ -181,7 +181,6 @@ func TestFallbackAgesUntilItIsSent(t *testing.T) {
 		d.Admit(1, q, 1)
 		d.Begin(1, q, question)
 		d.Fallback(clock.Time(100*ms), q.Ticket(), &api.Reply{Status: api.Refusal, Version: 1, SampleAgeMs: ageMs})
-		d.Abandon(1, q)
 		if got := d.Outcome(clock.Time(800*ms), q).SampleAgeMs; got != want {
 			t.Errorf("an age of %d ms was %d ms after 700 more, want %d", ageMs, got, want)
 		}
@@ -271,5 +270,22 @@ func TestInterimRefusalOfALongListIsThatOfAQueryThatWasNotBegun(t *testing.T) {
 	}
 	if !WasShed(got) || got.High != 20_000 || got.Possible != nil {
 		t.Errorf("got %s %s of version %d, up to %g", got.Status, got.Reason, got.Version, got.High)
+	}
+}
+
+func TestQueriesThatAreSettledLeaveNoLookBehindOneThatWaits(t *testing.T) {
+	host, question := soundHost()
+	d := New(host, share.NewLimiter(1, 64))
+	for i := range 1000 {
+		now := clock.Time(1 + i)
+		q := &Query{Request: api.Request{DeadlineMs: 60_000}, Sent: now, Received: now, Settled: func() {}}
+		d.Admit(now, q, 1)
+		if d.Begin(now, q, question); i > 0 {
+			d.Reply(now, q.Ticket(), &api.Reply{Status: api.Answer, Version: 1})
+			d.Finish(now, q)
+		}
+	}
+	if len(d.looks) != 1 {
+		t.Errorf("there are %d looks for one query", len(d.looks))
 	}
 }

@@ -42,6 +42,7 @@ func (d *Desk) Enter(now clock.Time, q *Query, proceed func()) bool {
 	ticket := d.lastTicket
 	d.unsettled[ticket], q.stage, q.waited = q, awaitsPlace, true
 	q.place.Called = func() {
+		d.looks.remove(q)
 		if delete(d.unsettled, ticket); !q.place.Inside() {
 			d.limiter.Release(&q.work)
 			d.shed.Add(1)
@@ -49,7 +50,7 @@ func (d *Desk) Enter(now clock.Time, q *Query, proceed func()) bool {
 		}
 		proceed()
 	}
-	d.lookAt(q.place.Until, ticket)
+	d.lookAt(q.place.Until, q)
 	return false
 }
 

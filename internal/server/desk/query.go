@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/node"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/desk/timetable"
@@ -44,6 +45,8 @@ type Query struct {
 	New    bool
 	// It had surely been sent by Older before Received. Unlike Sent, that is no estimate, so the reply may speak of that instant.
 	Older time.Duration
+	// Once Gone is closed, it is settled as soon as the engine has let go of it.
+	Gone waiting.Gone
 	// Settled is called once, in time for the deadline. It must not wait.
 	Settled func()
 	// Interim, unless it is nil, takes the refusal so far when the deadline is near.
@@ -60,6 +63,9 @@ type Query struct {
 	times    timetable.Timetable
 	ticket   uint64
 	stage    stage
+	// look is its place in the looks, counted from 1, or zero.
+	look   int
+	lookAt clock.Time
 	// covered says that its caller gets an interim refusal, so that a lag cannot make it late.
 	covered bool
 	// waited says that it had to, outside the gate.
@@ -79,6 +85,9 @@ func (q *Query) Caller() share.Caller {
 
 // Admitted is the result of Admit.
 func (q *Query) Admitted() bool { return q.work.Memory > 0 }
+
+// Abandoned reports whether a query that has been settled is to have no Outcome, since nobody waits for one.
+func (q *Query) Abandoned() bool { return q.reply == nil && q.Gone.Closed() }
 
 // Ticket is what the engine knows it by. It is zero before Begin.
 func (q *Query) Ticket() uint64 { return q.ticket }
@@ -125,7 +134,7 @@ func (q *Query) TooLateToEncode(now clock.Time) bool { return q.Due().Sub(now) <
 // ask has overtime for a caller that takes an interim refusal. Any other's reply would risk being late,
 // so it gets a little, and only where the servers stand apart, and the evidence takes longer to come.
 func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
-	ask := node.Ask{Request: q.Request, Left: q.FirstSent().Add(q.times.Engine - sooner).Sub(now), Client: q.Owner, Priority: q.Rank, Budget: q.Budget}
+	ask := node.Ask{Request: q.Request, Left: q.FirstSent().Add(q.times.Engine - sooner).Sub(now), Client: q.Owner, Priority: q.Rank, Budget: q.Budget, Gone: q.Gone}
 	if q.waited { // The evidence about its instant has come meanwhile, which makes its round cheaper.
 		ask.Waited = now.Sub(q.Received)
 	}

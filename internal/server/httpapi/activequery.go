@@ -20,8 +20,6 @@ const recheckAfter = 50 * time.Millisecond
 type activeQuery struct {
 	desk.Query
 	conn *connection
-	// gone is closed when the client no longer waits.
-	gone <-chan struct{}
 	// vet, unless it is nil, may turn the question away before it is asked.
 	vet func(*query.Question, *api.Request) error
 	// revoked, unless it is nil, returns an error if the caller's token has stopped working.
@@ -64,7 +62,7 @@ func (qs *Queries) deliver(q *activeQuery, send func([]byte)) error {
 // await returns nil once q is settled.
 func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 	settled := make(chan struct{})
-	q.gone, q.Settled = ctx.Done(), func() { close(settled) }
+	q.Gone, q.Settled = ctx.Done(), func() { close(settled) }
 	entered := make(chan struct{})
 	if !qs.enter(clock.Now(), q, func() { close(entered) }) {
 		<-entered
@@ -74,13 +72,16 @@ func (qs *Queries) await(ctx context.Context, q *activeQuery) error {
 	}
 	select {
 	case <-settled:
-		return nil
 	case <-ctx.Done():
-		qs.desk.Abandon(clock.Now(), &q.Query)
+	}
+	if ctx.Err() == nil {
+		return nil
+	}
+	go func() { // The engine may have yet to let go of it.
 		<-settled
 		qs.desk.Finish(clock.Now(), &q.Query)
-		return errGone
-	}
+	}()
+	return errGone
 }
 
 // enter admits or sheds a request of its own, and reports whether it may begin at once. Otherwise it is as for Desk.Enter.
@@ -93,6 +94,10 @@ func (qs *Queries) enter(now clock.Time, q *activeQuery, proceed func()) bool {
 
 // begin either returns an error, or sees to it that q is settled.
 func (qs *Queries) begin(q *activeQuery) error {
+	if q.Gone.Closed() { // Even its text is not worth reading.
+		qs.desk.Finish(clock.Now(), &q.Query)
+		return errGone
+	}
 	giveUp := q.Received
 	if q.Admitted() {
 		giveUp = q.ResolveBy()
@@ -148,6 +153,9 @@ func (qs *Queries) conclude(now clock.Time, q *activeQuery) record.Record {
 
 // encode concludes a query and records it.
 func (qs *Queries) encode(now clock.Time, q *activeQuery) ([]byte, error) {
+	if q.Abandoned() {
+		return nil, errGone
+	}
 	made := qs.conclude(now, q)
 	if q.revoked != nil && now.Sub(q.Received) > recheckAfter {
 		if err := q.revoked(); err != nil {
@@ -176,6 +184,7 @@ func unexplained(reply api.Reply) *api.Reply {
 // finish counts a reply that has been written.
 func (qs *Queries) finish(q *activeQuery, late bool) {
 	now := clock.Now()
-	qs.desk.Finish(now, &q.Query)
-	qs.metrics.replied(q.reply, now.Sub(q.FirstSent()), late)
+	if qs.desk.Finish(now, &q.Query); q.reply != nil {
+		qs.metrics.replied(q.reply, now.Sub(q.FirstSent()), late)
+	}
 }

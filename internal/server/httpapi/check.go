@@ -20,7 +20,7 @@ func (qs *Queries) check(q *activeQuery, giveUp, confirmBy clock.Time) (*query.Q
 	if qs.Registry.State().InventoryVersion == 0 { // It may be waiting for a restore, which the query will fit.
 		return nil, errNoInventory
 	}
-	caller := resolver.Caller{Caller: q.Caller(), Gone: q.gone, Shed: giveUp == q.Received}
+	caller := resolver.Caller{Caller: q.Caller(), Gone: q.Gone, Shed: giveUp == q.Received}
 	for {
 		catalog := qs.Engine.Status().Catalog
 		question, err := qs.Resolver.Check(catalog, &q.Request, caller, time.Now().Add(giveUp.Sub(clock.Now())))

@@ -1,10 +1,7 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
-	"sync/atomic"
-	"time"
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/desk/timetable"
@@ -13,9 +10,6 @@ import (
 	"halden.example/bracket/internal/transport/shortcut"
 )
 
-// A query whose caller has gone is abandoned if it has over abandonAbove left. Any other soon ends by itself.
-const abandonAbove = time.Second
-
 // quickPost is a query on the shortcut. It takes the same steps as in Handler.query, but as tasks of a loop that many callers share.
 // So a step that may be long goes to a goroutine.
 type quickPost struct {
@@ -23,9 +17,6 @@ type quickPost struct {
 	h     *Handler
 	call  *shortcut.Call
 	visit share.Visit
-	// unwatch, unless it is nil, ends the watch for its caller's going.
-	unwatch   func() bool
-	abandoned atomic.Bool
 }
 
 // takePost leaves whoever is not plainly allowed, and whatever is not a query, to the ordinary handler.
@@ -43,6 +34,7 @@ func (h *Handler) takePost(call *shortcut.Call) bool {
 	h.active.Add(1)
 	conn.took(now, r)
 	p := &quickPost{h: h, call: call, activeQuery: newQuery(who, conn, request, sentAt(r, call.Began, conn.ageWithin(call.Began, call.Waited)), now)}
+	p.Gone = r.Context().Done()
 	p.visit = h.visitOf(&p.activeQuery, request.Client)
 	p.visit.Proceed = func(shed bool) {
 		p.shed = shed
@@ -68,44 +60,20 @@ func (p *quickPost) enter(now clock.Time) {
 
 func (p *quickPost) begin(now clock.Time) {
 	defer reportPanic()
-	qs, ctx := p.h.Queries, p.call.Request.Context()
-	if p.Due().Sub(now) > abandonAbove {
-		p.unwatch = context.AfterFunc(ctx, p.abandon)
-	}
+	qs := p.h.Queries
 	if !p.New && qs.beginAtOnce(now, &p.activeQuery) {
-		p.abandonIfGone(ctx)
 		return
 	}
-	p.gone = ctx.Done()
 	go func() {
 		if err := qs.begin(&p.activeQuery); err != nil {
 			p.later(func() { p.fail(err) })
-		} else {
-			p.abandonIfGone(ctx)
 		}
 	}()
-}
-
-// abandonIfGone follows Begin, before which the desk has nothing to abandon.
-func (p *quickPost) abandonIfGone(ctx context.Context) {
-	if p.unwatch != nil && ctx.Err() != nil {
-		p.abandon()
-	}
-}
-
-func (p *quickPost) abandon() {
-	p.abandoned.Store(true)
-	p.h.Queries.desk.Abandon(clock.Now(), &p.Query)
 }
 
 func (p *quickPost) settled() {
 	defer reportPanic()
 	qs, now, r := p.h.Queries, clock.Now(), p.call.Request
-	if p.abandoned.Load() {
-		qs.desk.Finish(now, &p.Query)
-		p.fail(errGone)
-		return
-	}
 	// A second check of the token may have to wait, unless this one passes.
 	if now.Sub(p.Received) > recheckAfter && p.h.allowedAtOnce(r, registry.Reader) == nil {
 		p.revoked = p.h.revocationOf(r)
@@ -136,9 +104,6 @@ func (p *quickPost) serve(write func(http.ResponseWriter) error) {
 }
 
 func (p *quickPost) end(now clock.Time) {
-	if p.unwatch != nil {
-		p.unwatch()
-	}
 	p.conn.pauses.Replied(now)
 	p.conn.neededUntil.Store(int64(now)) // Its one query has ended, whatever its deadline.
 	p.h.active.Add(-1)

@@ -39,18 +39,6 @@ func TestEachKindOfQueryEndsOnTheShortcutAndFreesWhatItHeld(t *testing.T) {
 	awaitRest(t, h)
 }
 
-func TestQueryOnTheShortcutIsAbandonedWhenItsCallerGoes(t *testing.T) {
-	h, engine := newHandler(t, nil)
-	dial := listen(t, h)
-	for range 2 {
-		conn := dial()
-		post(conn, patientQuery)
-		<-engine.tickets
-		_ = conn.Close()
-		testtool.Within(t, 30*time.Second, "it is abandoned", func() bool { return !h.Busy() })
-	}
-}
-
 func TestQueryOnTheShortcutGetsNoReplyOnceItsTokenIsRevoked(t *testing.T) {
 	h, engine := newHandler(t, nil)
 	var revoked atomic.Bool

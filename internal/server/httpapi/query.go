@@ -35,7 +35,9 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 	q := newQuery(who, conn, request, sent, received)
 	q.revoked, q.shed = h.revocationOf(r), h.turnstile.Pass(h.visitOf(&q, request.Client))
 	defer func() { conn.pauses.Replied(clock.Now()) }()
-	return h.Queries.ask(r.Context(), &q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
+	ctx, done := shortcut.UntilGone(r)
+	defer done()
+	return h.Queries.ask(ctx, &q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
 }
 
 // sentAt is when a request left its caller, if it was that old when it began to be read.

@@ -11,6 +11,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/transport/shortcut"
 	"halden.example/bracket/internal/transport/socket"
 )
 
@@ -57,9 +58,13 @@ func (relay Relay) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	reply, err := relay(r.Context(), secretOf(r), r.RemoteAddr, request)
+	ctx, done := shortcut.UntilGone(r)
+	defer done()
+	reply, err := relay(ctx, secretOf(r), r.RemoteAddr, request)
 	if err == nil {
 		writeBody(w, http.StatusOK, append(reply, '\n'))
+	} else if ctx.Err() != nil {
+		return errGone
 	}
 	return err
 }

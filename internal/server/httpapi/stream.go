@@ -11,9 +11,11 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/base/mailbox"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/transport/shortcut"
 	"halden.example/bracket/internal/transport/tagged"
 )
 
@@ -41,16 +43,18 @@ type stream struct {
 	conn                             *connection
 	delays                           transit
 	warned, wantsInterim, exactClock bool
-	gone                             <-chan struct{}
+	gone                             waiting.Gone
 	revoked                          func() error
 	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
 	stalledUntil clock.Time
 }
 
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
+	ctx, done := shortcut.UntilGone(r)
+	defer done()
 	s := &stream{
 		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r), revoked: h.revocationOf(r),
-		gone: r.Context().Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
+		gone: ctx.Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 		examining: clock.Rested,
 	}
 	s.wantsInterim, s.exactClock = r.Header[api.InterimHeader] != nil, r.Header[api.ExactClockHeader] != nil
@@ -89,7 +93,7 @@ func (s *stream) read(r *http.Request) error {
 		for s.unwritten.Load() > maxUnwritten {
 			<-s.written
 		}
-		if r.Context().Err() != nil {
+		if s.gone.Closed() {
 			return nil
 		}
 		if err := s.takeChunks(r, c); err != nil {

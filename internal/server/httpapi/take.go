@@ -35,7 +35,7 @@ func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed 
 		return err
 	}
 	q := newQuery(who, s.conn, request, came.sent, came.read)
-	q.gone, q.revoked, q.Older = s.gone, s.revoked, came.older
+	q.Gone, q.revoked, q.Older = s.gone, s.revoked, came.older
 	q.Queued, q.New = came.queued, known == nil && !grounds.Catalog.Remembers(request.Query, request.SkipOutOfService)
 	if s.Queries.desk.Admit(now, &q.Query, 1) || q.New && s.examining.Allow(now, examineEvery, examineBurst) {
 		if shed.count > 0 && now.Sub(shed.since) > shedWait {

@@ -231,7 +231,7 @@ func (g *Gate) Wasted(now clock.Time, p *Place) {
 
 // blame notes a slow query, and returns 1 if the window is to shrink for that, or else 0. One name that fills it is no crowd.
 func (e *entrance) blame(now clock.Time, p *Place) float64 {
-	if now > e.slowAt.Add(slowBreak) && !e.flooded(now) {
+	if p.enteredAt > e.slowAt.Add(slowBreak) && !e.flooded(now) {
 		e.slowSince = now
 	}
 	if e.slowAt = now; e.flooded(now) || p.party != nil && float64(p.party.inside) > e.window/2 {

@@ -29,7 +29,7 @@ const (
 
 // Call is a connection while it is on the shortcut, and each of its requests in turn.
 type Call struct {
-	// Request has no body, and must not be changed. Its context ends when the caller has gone.
+	// Request has no body, and must not be changed. Its context ends when the caller has gone, which takes Patience.
 	Request *http.Request
 	// Body lasts only until Take returns.
 	Body []byte
@@ -128,9 +128,9 @@ func (c *Call) giveBack() {
 }
 
 func (c *Call) stir(hungUp bool) {
-	if c.stirred = true; hungUp {
+	if c.stirred = true; hungUp && !c.hungUp {
 		c.hungUp = true
-		c.cancel()
+		time.AfterFunc(Patience, c.cancel)
 	}
 }
 

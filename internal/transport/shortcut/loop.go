@@ -214,6 +214,7 @@ func (l *loop) close() {
 		if c != nil {
 			_ = c.socket.Close()
 			c.stir(true)
+			c.cancel()
 		}
 	}
 	l.ending = true

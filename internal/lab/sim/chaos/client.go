@@ -10,7 +10,9 @@ import (
 
 // Client is who asks. Its Budget is field cost per second, or zero for no limit.
 type Client struct {
-	Name   string
+	Name string
+	// Owner is its token, if that has other names too.
+	Owner  string
 	Budget float64
 }
 
@@ -29,6 +31,8 @@ type call struct {
 	firstLeft time.Duration
 	// floor is what its reply may not be older than.
 	floor floor
+	// gone is nil unless its client hangs up.
+	gone chan struct{}
 }
 
 // Send asks one server, counted from 1, without waiting. Like a client library it takes an interim refusal, and so gets overtime.

@@ -38,7 +38,7 @@ func TestGreedyClientSpendsOnlyItsBudgetAndStarvesNobody(t *testing.T) {
 				if greedy[0] == 'c' {
 					request.Query = fmt.Sprintf(greedy, 20+i%60)
 				}
-				billed += shared.requestAs(Client{"greedy", budget}, request).Cost
+				billed += shared.requestAs(Client{Name: "greedy", Budget: budget}, request).Cost
 				shared.keepAsking("sum(load)", 300, shared.Now().Seconds()+0.05, api.Answer)
 			}
 			if allowed := float64(budget * (saved + seconds)); billed == 0 || billed > allowed || shared.spent() > alone.spent()+allowed {

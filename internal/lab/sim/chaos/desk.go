@@ -25,7 +25,7 @@ func (l *life) post(c *call, request api.Request, interim, replied func(*api.Rep
 	back := func(take func(*api.Reply)) func(*api.Reply) {
 		return func(reply *api.Reply) { l.cross(c, func() { take(reply) }) }
 	}
-	q := &desk.Query{Request: request, Owner: c.client.Name, Budget: c.client.Budget}
+	q := &desk.Query{Request: request, Owner: cmp.Or(c.client.Owner, c.client.Name), Budget: c.client.Budget, Gone: c.gone}
 	if interim != nil {
 		q.Interim = back(interim)
 	}
@@ -41,7 +41,7 @@ func (l *life) receive(c *call, q *desk.Query, replied func(*api.Reply)) {
 	q.Sent = l.now().Add(-2 * l.world.Centres.fromCaller(c.client.Name, l.number))
 	arrive := func(now clock.Time) {
 		q.Received = now
-		l.cpu.read(c.client.Name, func() { l.admit(c, q, replied) })
+		l.cpu.read(q.Owner, func() { l.admit(c, q, replied) })
 	}
 	if l.running() {
 		arrive(l.now())
@@ -69,9 +69,9 @@ func (l *life) admit(c *call, q *desk.Query, replied func(*api.Reply)) {
 	switch {
 	case !admitted && l.cpu != nil: // A stream makes one refusal for many lines.
 		replied(l.desk.Grounds(now, q.Received).Unread(&q.Request))
-	case !admitted || l.desk.Enter(now, q, func() { l.unread = append(l.unread, func(clock.Time) { l.cpu.search(c.client.Name, begin) }) }):
+	case !admitted || l.desk.Enter(now, q, func() { l.unread = append(l.unread, func(clock.Time) { l.cpu.search(q.Owner, begin) }) }):
 		if q.New {
-			l.cpu.search(c.client.Name, begin)
+			l.cpu.search(q.Owner, begin)
 		} else {
 			begin()
 		}
@@ -79,10 +79,14 @@ func (l *life) admit(c *call, q *desk.Query, replied func(*api.Reply)) {
 }
 
 func (l *life) begin(c *call, q *desk.Query, replied func(*api.Reply)) {
+	if q.Gone.Closed() {
+		l.desk.Finish(l.now(), q)
+		return
+	}
 	// A real server would call it a mistake if it did not fit the inventory here. The checker knows no such reply, so it is refused instead.
 	question, _ := l.Status().Catalog.Resolve(c.request.Query, c.request.SkipOutOfService)
 	question = cmp.Or(question, c.question)
-	q.Settled = func() { l.cpu.write(c.client.Name, func() { replied(l.outcome(c, q, question)) }) }
+	q.Settled = func() { l.cpu.write(q.Owner, func() { replied(l.outcome(c, q, question)) }) }
 	if !l.known[q.Request.Query] {
 		l.cpu.spend(perText)
 	}

@@ -11,6 +11,11 @@
 //
 //	go test ./internal/lab/sim/overload -run Search -first 1000 -seeds 200 -v
 //
+// A flood may also have habits: deadlines of 60 s, waiting for samples, many names under one token, and hanging up.
+// The site must then let go of its queries within half a second too.
+//
+//	go test ./internal/lab/sim/overload -run SearchOfHabits -first-habit 1000 -habits 48 -v
+//
 // A jam is an overload of the field's link, under the same rule. Its cause is one caller's exact questions, a restart of the field,
 // or a squeeze of the link. The link may lose packets, have a bloated buffer, or carry only some of the field.
 //

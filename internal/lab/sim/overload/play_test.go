@@ -3,6 +3,7 @@ package overload
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"halden.example/bracket/api"
@@ -25,6 +26,8 @@ const (
 	// Times count from the first query. The site is calm from calmFrom, until the overload begins.
 	headStart, calmFrom, begins = 2 * time.Second, 7 * time.Second, 10 * time.Second
 	recoverIn, watchFor         = 5 * time.Second, 3 * time.Second
+	// A site has letGoIn to drop the queries of a caller that has hung up.
+	letGoIn = 500 * time.Millisecond
 	// scale gives 5,000 sensors. With slowness, they keep a server as busy as 100,000 would.
 	scale, slowness = 0.05, 20
 	// The ordinary callers ask usualRate queries a second, which are recurring different ones.
@@ -45,6 +48,7 @@ type overload struct {
 	// times is a flood's rate, as a multiple of the capacity. For other kinds it says how hard they strike, from 2 to 10.
 	times float64
 	lasts time.Duration
+	habits
 }
 
 func randomOverload(seed uint64) overload {
@@ -57,7 +61,7 @@ func randomOverload(seed uint64) overload {
 }
 
 func (o overload) String() string {
-	return fmt.Sprintf("%s at %.1f for %v, on %d servers of %d cores, in %d partitions", o.kind, o.times, o.lasts, o.servers, o.cores, o.partitions)
+	return fmt.Sprintf("%s at %.1f for %v, on %d servers of %d cores, in %d partitions, %+v", o.kind, o.times, o.lasts, o.servers, o.cores, o.partitions, o.habits)
 }
 
 func (o overload) isFlood() bool { return capacity[o.kind] > 0 }
@@ -70,11 +74,13 @@ type outcome struct {
 	answers float64
 	// late counts the queries that had no reply in time, while their servers ran.
 	late int
-	err  error
+	// lingering is the queries in hand soon after the flood's caller has hung up on its last.
+	lingering int
+	err       error
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("others %.3f before, %.3f during, %.3f after; %.0f answers a second; %d late; error %v", o.before, o.during, o.after, o.answers, o.late, o.err)
+	return fmt.Sprintf("others %.3f before, %.3f during, %.3f after; %.0f answers a second; %d late; %d linger; error %v", o.before, o.during, o.after, o.answers, o.late, o.lingering, o.err)
 }
 
 func (o overload) play() outcome {
@@ -94,19 +100,37 @@ func (o overload) play() outcome {
 	}
 	world, random := chaos.NewWorld(site), rand.New(rand.NewPCG(o.seed, 1))
 	o.inject(world, random)
-	question, asked, flooded := o.questions(w.Inventory, random), 0, 0
+	question, asked, flooded, lingering := o.questions(w.Inventory, random), 0, 0, 0
 	for world.Now() < recovered+watchFor {
 		world.Step(func() {
 			for ; float64(asked) < usualRate*world.Now().Seconds(); asked++ {
 				world.Ask(usual[asked%recurring].Request)
 			}
 			for ; world.Now() < ends && float64(flooded) < o.times*capacity[o.kind]*float64(o.cores)*(world.Now()-begins).Seconds(); flooded++ {
-				world.SendAs(chaos.Client{Name: flooder}, 1, question())
+				o.flood(world, flooded, question())
 			}
 		})
+		if o.hangUpAfter > 0 && world.Now() <= ends+o.hangUpAfter+letGoIn {
+			charged, planned := world.InHand()
+			lingering = max(charged, planned)
+		}
 	}
-	world.RunUntil(world.Now() + 5*time.Second)
-	return o.judge(world, recovered)
+	world.RunUntil(max(world.Now()+5*time.Second, ends+time.Duration(o.shape(api.Request{}).DeadlineMs)*time.Millisecond))
+	out := o.judge(world, recovered)
+	out.lingering = lingering
+	return out
+}
+
+func (o overload) flood(world *chaos.World, number int, request api.Request) {
+	client := chaos.Client{Name: flooder, Owner: flooder}
+	if o.names > 0 {
+		client.Name += fmt.Sprint(number % o.names)
+	}
+	if o.hangUpAfter > 0 {
+		world.SendAndHangUp(client, 1, o.shape(request), o.hangUpAfter)
+	} else {
+		world.SendAs(client, 1, o.shape(request))
+	}
 }
 
 func (o overload) questions(site *inventory.Inventory, random *rand.Rand) func() api.Request {
@@ -148,7 +172,7 @@ func (o overload) judge(world *chaos.World, recovered time.Duration) (out outcom
 	ends := begins + o.lasts
 	count := func(flood bool, from, until time.Duration) (asked, answered float64) {
 		for _, r := range world.Records {
-			if r.Request.Client == flooder == flood && r.Sent >= from && r.Sent < until {
+			if strings.HasPrefix(r.Request.Client, flooder) == flood && r.Sent >= from && r.Sent < until {
 				if asked++; r.Reply != nil && r.Reply.Status == api.Answer {
 					answered++
 				}
