@@ -11,6 +11,7 @@ import (
 func TestSensorsAreFoundWithWhatTheCallerMayChange(t *testing.T) {
 	s := newSite(t, 3, true)
 	s.do(1, "PATCH /v1/inventory", "id,region\na,north\nb,south\nc,north\n", nil)
+	s.do(1, "PATCH /v1/inventory", "id,station\na,old-yard\nb,old-yard\nc,yard\n", nil)
 	head, ann, wall := operator{s, s.admin}, s.issue(`{"name":"ann","role":"operator","scope":"{region=\"north\"}"}`), s.issue(`{"name":"wall"}`)
 	s.do(1, "PUT /v1/out-of-service/a", `{"reason":"Flooded, like b"}`, nil)
 	s.do(1, "PUT /v1/out-of-service/b", `{"reason":"stolen"}`, nil)
@@ -23,6 +24,7 @@ func TestSensorsAreFoundWithWhatTheCallerMayChange(t *testing.T) {
 		{wall, "out_of_service=true&limit=1", "2: a Flooded, like b false; "},
 		{ann, "find=fLOOD", "1: a Flooded, like b true; "},
 		{ann, "find=b&limit=1&out_of_service=true", "2: b stolen false; "},
+		{ann, "find=Yard&limit=1", "3: c  true; "},
 		{ann, "find=c&out_of_service=true", "0: "},
 	} {
 		var list httpapi.SensorList

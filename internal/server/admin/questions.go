@@ -30,7 +30,8 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 	if wanted.Name != call.Name {
 		return nil, rpc.Mistake("bad_question", "the body names %.70q, and the path %.70q", wanted.Name, call.Name)
 	}
-	if err := a.checkStanding(&wanted); err != nil {
+	judged := a.asJudged(wanted)
+	if err := a.checkStanding(&judged); err != nil {
 		return nil, err
 	}
 	return a.changeQuestion(ctx, call, &wanted, func(state *registry.State) (*registry.Change, error) {
@@ -54,9 +55,19 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, rpc.Mistake("bad_question", "%v", err)
 		}
 		// The inventory may have changed since the question was checked.
-		_, err := a.host.Catalog().For(state.Site).Check(&wanted.Request)
+		_, err := a.host.Catalog().For(state.Site).Check(&judged.Request)
 		return change, err
 	})
+}
+
+// asJudged lets a question be edited while it skips all its sensors, by taking them to be in service.
+func (a *Admin) asJudged(wanted api.Standing) api.Standing {
+	if _, stored := a.Registry.State().Question(wanted.Name); stored && wanted.SkipOutOfService {
+		_, err := a.host.Check(wanted.Request)
+		bad, _ := errors.AsType[*api.Error](err)
+		wanted.SkipOutOfService = bad == nil || bad.Code != query.CodeNoMatch
+	}
+	return wanted
 }
 
 func (a *Admin) checkStanding(wanted *api.Standing) error {

@@ -50,16 +50,11 @@ func (h *Handler) searchSensors(w http.ResponseWriter, r *http.Request, who *reg
 	search.text = strings.ToLower(search.text)
 	state := h.Registry.State()
 	list, mayChange := SensorList{InventoryVersion: state.InventoryVersion, Sensors: []FoundSensor{}}, changeableBy(who, state.Site)
-	add := func(partition uint64, i int32) {
-		s := state.Site.Slices()[partition].At(i)
-		list.Sensors = append(list.Sensors, FoundSensor{s.ID, s.Station, s.Quantity, s.OutOfService, mayChange(partition, i)})
-	}
-	// Someone who types a whole id must get that sensor, however many others contain it.
+	// Someone who types a whole id or station must get that, however many others contain it.
 	exact := r.URL.Query().Get("find")
-	if partition, i, found := state.Site.Find(exact); found && search.matches(state.Site.Slices()[partition], i) {
-		add(partition, i)
-	}
+	var byID, byStation, others []FoundSensor
 	for partition, v := range state.Site.Slices() {
+		stations := v.Column(inventory.FieldStation)
 		for i := range int32(v.Len()) {
 			if i%pauseEvery == 0 && w.(*pacedWriter).pause() != nil {
 				return r.Context().Err()
@@ -67,11 +62,19 @@ func (h *Handler) searchSensors(w http.ResponseWriter, r *http.Request, who *reg
 			if !search.matches(v, i) {
 				continue
 			}
-			if list.Matched++; len(list.Sensors) < search.limit && v.ID(i) != exact {
-				add(uint64(partition), i)
+			into := &others
+			if list.Matched++; v.ID(i) == exact {
+				into = &byID
+			} else if strings.EqualFold(stations.Of(i), exact) {
+				into = &byStation
+			}
+			if len(*into) < search.limit {
+				s := v.At(i)
+				*into = append(*into, FoundSensor{s.ID, s.Station, s.Quantity, s.OutOfService, mayChange(uint64(partition), i)})
 			}
 		}
 	}
+	list.Sensors = append(list.Sensors, slices.Concat(byID, byStation, others)[:min(search.limit, list.Matched)]...)
 	writeJSON(w, list)
 	return nil
 }

@@ -1,5 +1,5 @@
 // The line at the top of every view. A narrow screen has room for only its counts.
-import { blindness, byNeed, isAlarm, partName, since } from "./alarmrows.js";
+import { blindness, byNeed, isAlarm, partName, severityOf, since } from "./alarmrows.js";
 import { find, setText } from "./dom.js";
 import { counted, duration, number, someOf } from "./format.js";
 
@@ -49,8 +49,13 @@ export function summarize(rows) {
  * @param {Row[]} holding
  */
 function holdingNames(holding) {
-  const named = byQuestion(holding).flatMap((own) => (own.length > FEW_HOLDS ? [{ ...own[0], name: `${own[0].question.name} [${number(own.length)} alarms]` }] : own));
-  return named.map((row, i) => (i >= 5 ? "" : [row.part.acknowledged && "✓", row.name, row.question.severity && `(${row.question.severity})`, since(row)].filter(Boolean).join(" ")));
+  const named = byQuestion(holding).flatMap((own) => (own.length > FEW_HOLDS ? [{ ...own[0], raisedAtMs: firstRaised(own), name: `${own[0].question.name} [${number(own.length)} alarms]` }] : own));
+  return named.map((row, i) => (i >= 5 ? "" : [row.part.acknowledged && "✓", row.name, `(${severityOf(row.question)})`, since(row)].filter(Boolean).join(" ")));
+}
+
+/** @param {Row[]} rows */
+function firstRaised(rows) {
+  return rows.reduce((first, { raised, raisedAtMs = Infinity }) => (raised ? Math.min(first, raisedAtMs) : first), Infinity);
 }
 
 /** @param {Row[]} rows */
@@ -70,7 +75,7 @@ function byQuestion(rows) {
 function blindNames(unknown) {
   const likely = (/** @type {Row} */ row) => (row.raised ? 2 : Number(!row.question.each && row.result?.reachable?.verdict === "yes"));
   return byQuestion(unknown.toSorted((a, b) => likely(b) - likely(a))).map((own, i) => {
-    const notes = [["", "yes where reachable", `raised ${since(own[0])}`][likely(own[0])], i === 0 && own.length === 1 && blindness(own[0], true)[0]].filter(Boolean);
+    const notes = [["", "yes where reachable", `raised ${since({ ...own[0], raisedAtMs: firstRaised(own) })}`][likely(own[0])], i === 0 && own.length === 1 && blindness(own[0], true)[0]].filter(Boolean);
     return (own.length > 1 ? `${own[0].question.name} [${someOf(own.map(({ part }) => partName(part)))}]` : own[0].name) + (notes.length > 0 ? ` (${notes.join(". ")})` : "");
   });
 }

@@ -36,22 +36,30 @@ filter.addEventListener("input", () => {
 export async function pollAlarms() {
   for (; ; await sleep(EVERY_MS)) {
     while (document.hidden) await sleep(IDLE_MS);
-    const ageMs = stopwatch();
-    /** @type {{questions: Standing[] | null} | Error} */
-    const found = await getJSON("v1/questions", { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((error) => error);
-    if (found instanceof Error) {
-      withdraw(found instanceof Mistake ? found.message : "This page's server has not given them.");
-      if (found instanceof NoToken) showHistory([]);
-      continue;
-    }
-    const questions = found.questions ?? [];
-    [shownAgeMs, siteHasNone, rows] = [ageMs, questions.length === 0, rowsOf(questions)];
-    summarize(rows);
-    setText("#alarms-note", siteHasNone ? "There are none." : "Pick a name to see its last hours.");
-    showAlarmTable();
-    dateAlarms();
-    showHistory(questions);
+    await renewAlarms();
   }
+}
+
+let [readingsAsked, readingShown] = [0, 0];
+
+export async function renewAlarms() {
+  const [ageMs, reading] = [stopwatch(), ++readingsAsked];
+  /** @type {{questions: Standing[] | null} | Error} */
+  const found = await getJSON("v1/questions", { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((error) => error);
+  if (reading < readingShown) return;
+  readingShown = reading;
+  if (found instanceof Error) {
+    withdraw(found instanceof Mistake ? found.message : "This page's server has not given them.");
+    if (found instanceof NoToken) showHistory([]);
+    return;
+  }
+  const questions = found.questions ?? [];
+  [shownAgeMs, siteHasNone, rows] = [ageMs, questions.length === 0, rowsOf(questions)];
+  summarize(rows);
+  setText("#alarms-note", siteHasNone ? "There are none." : "Pick a name to see its last hours.");
+  showAlarmTable();
+  dateAlarms();
+  showHistory(questions);
 }
 
 let wasSeen = true;

@@ -1,6 +1,7 @@
 // Changes to the site: each is confirmed in a dialog, and ends in a plain word of how it went.
 import { find, findAs, setText, showNotice } from "./dom.js";
-import { getJSON, Mistake, NoToken } from "./http.js";
+import { clockTime } from "./format.js";
+import { getJSON, Mistake, NoToken, serverNow } from "./http.js";
 
 /** A change waits for a leader, and then for every server. */
 const TIMEOUT_MS = 30_000;
@@ -18,12 +19,16 @@ export function change(method, path, body) {
 }
 
 /**
+ * The notice stays while others may change the same thing, so it has a time.
  * @param {string} done what has happened
  * @param {Changed} changed
+ * @param {string} [shortfall] what has not
  */
-export function report(done, { unconfirmed }) {
-  showNotice("#changed", unconfirmed ? `${done} ✕ Server ${unconfirmed.join(", ")} has not confirmed it yet.` : done);
-  find("#changed").dataset.state = unconfirmed ? "unknown" : "quiet";
+export function report(done, { unconfirmed }, shortfall) {
+  const doubts = [shortfall, unconfirmed && `Server ${unconfirmed.join(", ")} has not confirmed it yet.`].filter(Boolean);
+  showNotice("#changed", [`${done} at ${clockTime(serverNow())}.`, ...doubts].join(" ✕ "));
+  find("#changed").dataset.state = doubts.length > 0 ? "unknown" : "quiet";
+  setTimeout(() => find("#changed").scrollIntoView({ block: "nearest" })); // The dialog first closes, and scrolls back to its button.
 }
 
 /**
@@ -36,7 +41,8 @@ export function failureOf(error) {
     return "✕ Refused: the server that leads is of an earlier release, which cannot check for other people's changes. Use the bracket command until it is upgraded.";
   }
   if (error instanceof Mistake || error instanceof NoToken) return `✕ Refused: ${message}`;
-  return `✕ The change may or may not have been made, so look before you try again. The cause: ${message}`;
+  const lost = error instanceof TypeError || error instanceof DOMException; // Each browser has its own words for these.
+  return `✕ The change may or may not have been made, so look before you try again. The cause: ${lost ? "this page's server did not reply." : message}`;
 }
 
 /** A dialog whose form makes one change. It stays open, with what was typed, until that succeeds. */

@@ -71,7 +71,8 @@ async function showChart(question, group, signal) {
     const { steps, wordings, gaps, lacksServer } = await load(question, group, from, until, signal);
     if (signal.aborted) return;
     [chart, ageMs] = [{ steps, wordings, from, until }, sinceAsked];
-    setText("#history-note", [`From ${clockTime(from)} to ${clockTime(until)}: ${summaryOf(steps, question.reply?.unit ?? "")}`, ...changesOf(wordings), ...gaps].join(" "));
+    const whole = question.each ? ["This is the count of all its sensors, since no one sensor's values are recorded."] : [];
+    setText("#history-note", [...whole, `From ${clockTime(from)} to ${clockTime(until)}: ${summaryOf(steps, question.reply?.unit ?? "")}`, ...changesOf(wordings), ...gaps].join(" "));
     draw();
     if (!lacksServer) return;
   } catch (error) {

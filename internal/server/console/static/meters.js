@@ -143,6 +143,6 @@ async function mark({ id, version }, reason) {
   const changed = [".", "..", "/"].includes(id) // No path can end in these.
     ? change("POST", `v1/inventory/set?if_version=${version}`, { where: `{id="${id}"}`, set: { out_of_service: reason } })
     : reason ? change("PUT", path, { reason }) : change("DELETE", path);
-  report(`${id} is ${reason ? "out of" : "in"} service.`, await changed);
+  report(reason ? `Took ${id} out of service` : `Put ${id} back in service`, await changed);
   renew();
 }

@@ -46,6 +46,7 @@ export function onQuestion(ask) {
  */
 function fill(text, width) {
   [query.value, accuracy.value, title.value, suggested] = [text, width, "", false];
+  if (replacing || !text) select(age, 0); // An age is one card's choice.
   replace(undefined);
 }
 

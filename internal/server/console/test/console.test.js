@@ -126,6 +126,7 @@ test("a card with an age asks with it, keeps it in its link, and says how old it
   const asked = page.waitForRequest((request) => request.url().endsWith("/v1/query") && request.postDataJSON().max_age_ms === 6000);
   await ask('sum(load{feeder="5"})', "1000");
   await asked;
+  assert.equal(Number(await page.inputValue("#age")), 0);
   await page.reload();
   await shows(`${CHOSEN} .terms`, /age up to 6 s · as of .* ago/);
   await shows(`.card:not(${CHOSEN}) .terms`, /ms · asked .* ago/);
@@ -471,10 +472,42 @@ test("a storm of one question's alarms hides no other, and the form says all tha
   const hold = { state: "holds", hold: 7, raised_at_ms: Date.now() };
   const parts = [{ ...hold, others: 40 }, ...Array.from({ length: 9 }, (_, i) => ({ ...hold, sensor: `t${i}` }))];
   await serveQuestions([alarm("hot", { each: true, parts }), alarm("sag", { severity: "info", parts: [hold] })]);
-  await shows("#holding", /11 holding: hot \[10 alarms\] since .*, sag \(info\) since/);
+  await shows("#holding", /11 holding: hot \[10 alarms\] \(critical\) since .*, sag \(info\) since/);
   await page.click("nav >> text=Alarms");
   await page.getByLabel("Acknowledge hot [40 other sensors]").click();
   assert.ok(await page.getByLabel("Also the 9 other alarms of hot").isChecked());
+});
+
+test("a storm is as old as its first alarm, and an acknowledgement names those that it skipped", async () => {
+  const first = Date.now() - 3 * 86_400_000;
+  const parts = [1, 2, 3, 4].map((n) => ({ state: "holds", group: `g${n}`, hold: 7, raised_at_ms: n === 2 ? first : Date.now() }));
+  await serveQuestions([alarm("hot", { parts })]);
+  await shows("#holding", `since ${await page.evaluate((ms) => new Date(ms).toLocaleString(), first)}`);
+  await page.route("**/acknowledge?*", (route) => route.fulfill({ json: { alarms: parts.slice(1) } }));
+  await page.click("nav >> text=Alarms");
+  await page.getByLabel("Acknowledge hot [g1]").click();
+  await page.getByLabel("Also the 3 other alarms of hot").check();
+  await page.click("#acknowledge .primary");
+  await shows("#changed", /Acknowledged 3 alarms of hot at .* Skipped, since .*: g1/);
+});
+
+test("an edit leaves the spaces in a label that it does not touch", async () => {
+  await serveQuestions([alarm("a", { labels: { desk: " north " } })]);
+  await page.route("**/v1/questions/a?*", (route) => route.fulfill({ json: {} }));
+  await page.click("nav >> text=Alarms");
+  await page.getByLabel("Edit a").click();
+  const [sent] = await Promise.all([page.waitForRequest("**/v1/questions/a?*"), page.click("#alarm-form .primary")]);
+  assert.deepEqual(sent.postDataJSON().labels, { desk: " north " });
+});
+
+test("a small wall's refusals can be read", async () => {
+  await page.setViewportSize({ width: 1366, height: 768 });
+  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...NO, status: "refusal", reason: "unreachable", verdict: undefined } }));
+  await page.goto(`${home}/#wall?${Array.from({ length: 12 }, (_, i) => `query=${encodeURIComponent(`sum(load) > ${i}`)}`).join("&")}`);
+  await page.locator(".card", { hasText: "REFUSED" }).nth(11).waitFor();
+  const sizes = await page.locator(".card > :is(.meaning, .terms)").evaluateAll((all) => all.map((text) => parseFloat(getComputedStyle(text).fontSize)));
+  assert.ok(Math.min(...sizes) >= 11, `${sizes}`);
+  assert.equal(await page.locator(".card").evaluateAll((all) => all.filter((card) => card.scrollHeight > card.clientHeight + 1).length), 0);
 });
 
 test("a chart's span is in its link", async () => {
@@ -491,7 +524,7 @@ test("a chart's span is in its link", async () => {
 
 test("a plain alarm has only fields that the last release knows, and a change whose reply is lost is not called refused", async () => {
   await page.click("nav >> text=Alarms");
-  await page.route("**/v1/questions/lost", (route) => (route.request().method() === "PUT" ? route.abort() : route.continue()));
+  await page.route("**/v1/questions/lost?*", (route) => route.abort());
   await page.click("#add-alarm");
   await page.fill('#alarm-form [name="name"]', "lost");
   await page.fill('#alarm-form [name="query"]', "sum(load) > 1");

@@ -80,7 +80,14 @@ test("an operator adds an alarm, and is told plainly what is refused", async () 
   await submit(ann, { name: "overload", query: 'sum(laod{id!="dead"}) > 700' });
   await shows(ann, "#alarm-form .notice", /Refused: unknown quantity "laod"/);
   await submit(ann, { query: 'sum(load{id!="dead"}) > 700', every: "0.2" });
-  await shows(ann, "#alarm-form .notice", /Refused: an operator's question needs .* at least 1000/);
+  await shows(ann, "#alarm-form .notice", /Refused: an operator's question needs .*"Ask every" of at least 1 s/);
+  await submit(ann, { every: "120" });
+  await shows(ann, "#alarm-form .notice", '"Ask every" must be from 0.1 s to 60 s, not 120 s');
+  await submit(ann, { query: "sum(load)" });
+  await shows(ann, "#alarm-form .notice", "the question needs a limit");
+  await ann.route("**/v1/questions/*", (route) => route.abort(), { times: 1 });
+  await submit(ann, { query: 'sum(load{id!="dead"}) > 700' });
+  await shows(ann, "#alarm-form .notice", /may or may not have been made.* server did not reply/);
   assert.deepEqual(await stored(), []);
   await submit(ann, { every: "1", for: "1.5" });
   await shows(ann, "#changed", /^Added overload/);
@@ -138,7 +145,7 @@ test("an operator takes out only the meters in its scope, and everyone sees whic
   assert.deepEqual(await offers(ann, "#find-meter"), ["Take out", "Take out"]);
   await ann.getByLabel("Take out middle").click();
   await submit(ann, { reason: MARKUP });
-  await shows(ann, "#changed", /^middle is out of service/);
+  await shows(ann, "#changed", /^Took middle out of service at \d/);
   await bo.fill("#meter-search", "large");
   await bo.getByLabel("Take out large").click();
   await submit(bo, { reason: "=1+1" });
@@ -164,7 +171,7 @@ test("a meter is put back, unless it has meanwhile left the scope", async () => 
   for (const id of ["middle", "large"]) {
     await bo.locator("#out-of-service").getByLabel(`Put back ${id}`).click();
     await submit(bo);
-    await shows(bo, "#changed", `${id} is in service`);
+    await shows(bo, "#changed", `Put ${id} back in service`);
   }
   await shows(ann, "#out-note", "Every sensor is in service");
 });
@@ -174,7 +181,7 @@ test("a meter that someone else has taken out keeps their reason, and stays out"
   await bo.fill("#meter-search", "dead");
   for (const page of [ann, bo]) await page.getByLabel("Take out dead").click();
   await submit(ann, { reason: "repair" });
-  await shows(ann, "#changed", "dead is out of service");
+  await shows(ann, "#changed", "Took dead out of service");
   await submit(bo, { reason: "stolen" });
   await shows(bo, "#take-out .notice", /Refused: .* out of service because "repair"/);
   await bo.click("dialog[open] .cancel");
@@ -260,9 +267,11 @@ test("an operator acknowledges only the holds that were on show, and a new hold 
 
 test("an edit keeps what it does not touch, even of an alarm that was acknowledged", async () => {
   const { ann } = as;
-  await ann.getByLabel("Edit hot [large]").click();
-  await submit(ann, { margin: "30" });
-  await shows(ann, "#changed", "Saved hot");
+  for (const margin of ["25", "30"]) { // The second comes before the table's next poll.
+    await ann.getByLabel("Edit hot [large]").click();
+    await submit(ann, { margin });
+    await shows(ann, "#changed", "Saved hot");
+  }
   const [{ each, clear_margin, severity, labels }] = await stored();
   assert.deepEqual([each, clear_margin, severity, labels], [true, 30, "warning", { desk: "a=b, c", note: MARKUP }]);
 });

@@ -93,7 +93,7 @@ test("alarms say since when they hold, and their history outlasts a reload", asy
   await shows("#alarms-note", "There are none");
   await bracket("question", "add", "load", "max(load) by (feeder) > 300", "--every=1s");
   await bracket("question", "add", "patient", "sum(load) > 300", "--every=1s", "--for=1h");
-  await shows("#holding", /1 holding: load \[<img src=x>\] since \d.*Cannot tell: load \[west\].*1 pending/);
+  await shows("#holding", /1 holding: load \[<img src=x>\] \(critical\) since \d.*Cannot tell: load \[west\].*1 pending/);
   await shows("#alarms table", /HOLDS.*\(([3-9]|\d\d)[.\d]* s\).*CANNOT TELL.*no for those alone.*PENDING/);
   const [search] = await Promise.all([page.waitForResponse(/v1\/replies/), page.locator("#alarms").getByRole("link", { name: "load [west]" }).click()]);
   assert.doesNotMatch(await search.text(), /patient/, "a query that contains the name takes up room");
