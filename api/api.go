@@ -170,6 +170,8 @@ type BlockedStation struct {
 	Station  string   `json:"station"`
 	Sensors  []string `json:"sensors"`
 	SilentMs int64    `json:"silent_ms"`
+	// WaitsFor names a field process that has yet to let go of devices which were moved to this station. They are not read meanwhile.
+	WaitsFor string `json:"waits_for,omitempty"`
 }
 
 // Reachable is the aggregate over the sensors that did not block. It says nothing of the whole.

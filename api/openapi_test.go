@@ -92,6 +92,7 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 200, "POST /v1/processes/assign", `{"process": "yard", "stations": ["quarry"]}`)
 	d.call(t, 409, "POST /v1/processes/assign", `{"process": "other", "stations": ["quarry"]}`)
 	d.call(t, 200, "GET /v1/processes", "")
+	d.call(t, 200, "POST /v1/processes/yard/stopped", "")
 	d.call(t, 200, "POST /v1/processes/unassign", `{"stations": ["q*"]}`)
 	d.call(t, 200, "PUT /v1/healing/hold", `{"for_ms": 60000, "reason": "a new disk"}`)
 	d.call(t, 200, "GET /v1/status", "")

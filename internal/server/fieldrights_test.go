@@ -43,3 +43,25 @@ func TestProcessSpeaksOnlyForItsOwnStations(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestHelloAtAServerThatIsBehindNeedsTheLatestAssignments(t *testing.T) {
+	site := testtool.MustGet(creds.Create(t.TempDir()+"/site", creds.Party{Name: "server", Server: true}))
+	moved := &assignments{Revision: 1, processes: registry.NewProcesses([]registry.Process{{Name: "quarry", Stations: []string{"a"}}})}
+	for _, c := range []struct {
+		answered bool
+		later    *assignments
+		taken    int
+	}{{true, nil, 1}, {true, moved, 0}, {false, nil, 0}} {
+		testtool.MustGet(registry.Read(func(r *registry.Registry) error {
+			s := &server{registry: r}
+			rights := &fieldRights{
+				server: s, identity: testtool.MustGet(creds.Open(t.Context(), site.Folder("server"))), party: creds.Party{Name: "yard", Stations: []string{"a"}},
+				current: func() bool { return false }, vet: func() bool { s.elsewhere.latest.Store(c.later); return c.answered },
+			}
+			if taken, err := rights.Allow([]wire.Frame{{Station: "a", Hello: true}}); len(taken) != c.taken || err != nil {
+				t.Errorf("with %+v it took %d frames: %v", c, len(taken), err)
+			}
+			return nil
+		}))
+	}
+}

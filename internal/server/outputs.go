@@ -15,10 +15,10 @@ import (
 // The methods of node.Outputs run on the nodes' goroutines, so none of them waits or encodes.
 
 func (s *server) Reply(ticket uint64, r *api.Reply) {
-	s.handler.Queries.Reply(ticket, s.unlessOutranked(r))
+	s.handler.Queries.Reply(ticket, s.claims.explain(s.unlessOutranked(r)))
 }
 func (s *server) Fallback(ticket uint64, r *api.Reply) {
-	s.handler.Queries.Fallback(ticket, s.unlessOutranked(r))
+	s.handler.Queries.Fallback(ticket, s.claims.explain(s.unlessOutranked(r)))
 }
 
 func (s *server) ToPeer(server int, m *node.Message) { s.peers.send(server, m) }

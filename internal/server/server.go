@@ -90,6 +90,8 @@ type server struct {
 	running      sync.WaitGroup
 	steps        steps
 	pulse        *pulse
+	claims       claims
+	elsewhere    elsewhere
 
 	httpListener, fieldListener net.Listener
 }
@@ -126,6 +128,8 @@ func Run(stop context.Context, c Config) error {
 	parts.Go(func() { guards.checkProvider(ctx) })
 	parts.Go(func() { s.offerWitnesses(ctx, guards) })
 	parts.Go(func() { s.tellRevocations(ctx, guards) })
+	parts.Go(func() { s.followAssignments(ctx, guards) })
+	parts.Go(func() { s.keepCustody(ctx, guards) })
 	select {
 	case <-stop.Done():
 		s.drain(ctx, &c)
@@ -242,6 +246,8 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		s.cluster.OnlyRejoin(damage.Error())
 	}
 	s.hub.OnWitness(s.witnessJudge(guards))
+	s.claims.heard = make(chan struct{}, 1)
+	s.hub.OnClaims(&s.claims)
 
 	if s.record, err = record.Open(filepath.Join(c.Data, "replies"), int64(c.RecordMiB)<<20); err != nil {
 		return err
@@ -260,6 +266,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.handler = httpapi.New(web)
 	e.queries, e.surveyor = s.handler.Queries, newSurveyor(s.host, s.handler.Admin.Peers, s.handler.Queries.Pending)
 	e.census.Ledger = func() *breach.Ledger { return s.registry.State().Breaches }
+	s.handler.Admin.Peers.Handle(assignmentsOperation, s.tellAssignments)
 	calls.open(s.mesh, s.handler.Admin.Peers.Perform)
 	s.web = s.handler.Server()
 	return nil

@@ -85,6 +85,7 @@ class BlockedStation:
     station: str
     sensors: list[str]
     silent_ms: int
+    waits_for: str = ""
 
 
 @dataclass(frozen=True)

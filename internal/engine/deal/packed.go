@@ -68,10 +68,10 @@ func (p *packedReply) swap(r *api.Reply) {
 	packed, plain := p.BlockedStations, r.BlockedStations
 	p.BlockedStations, r.BlockedStations = nil, nil
 	for _, s := range plain {
-		p.BlockedStations = append(p.BlockedStations, packedStation(s))
+		p.BlockedStations = append(p.BlockedStations, packedStation{s.Station, s.Sensors, s.SilentMs})
 	}
 	for _, s := range packed {
-		r.BlockedStations = append(r.BlockedStations, api.BlockedStation(s))
+		r.BlockedStations = append(r.BlockedStations, api.BlockedStation{Station: s.Station, Sensors: s.Sensors, SilentMs: s.SilentMs})
 	}
 }
 

@@ -37,5 +37,8 @@ func TestEveryFieldOfARequestOrAReplyPassesBetweenServers(t *testing.T) {
 	checkPacking(t, packRequest, unpackRequest, func(r *api.Request) { r.Accuracy.Given, r.Accuracy.Value = true, math.Abs(r.Accuracy.Value) })
 	checkPacking(t, packReply, unpackReply, func(r *api.Reply) {
 		r.BlockedStations = slices.DeleteFunc(r.BlockedStations, func(s api.BlockedStation) bool { return len(s.Sensors) == 0 })
+		for i := range r.BlockedStations {
+			r.BlockedStations[i].WaitsFor = "" // The server that replies adds it.
+		}
 	})
 }

@@ -21,6 +21,7 @@ import (
 	"halden.example/bracket/internal/field/sensorsocket"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/transport/fieldlink"
@@ -44,6 +45,8 @@ type Config struct {
 	Dir string
 	// Devices also counts the traffic to them.
 	Devices *device.Network
+	// Custody says when a device may be read. If it is nil, all may be at once.
+	Custody *custody.Holder
 	// Feed is nil if no program may feed values in. Run closes it.
 	Feed *feedsocket.Socket
 	// Sensors is nil if no device may use the sensor link. Run closes it.
@@ -107,6 +110,10 @@ func Run(ctx context.Context, config Config) {
 			d.fed.programs.Take(clock.Now(), e)
 		case first := <-d.fed.sockets.Events():
 			d.fed.takeFromBrokers(first)
+		case stations := <-d.rivalled():
+			for _, name := range stations {
+				d.host.Knock(clock.Now(), name)
+			}
 		case first := <-datagrams:
 			d.takeDatagrams(first)
 		case in := <-config.Links.Inbox():
@@ -175,7 +182,7 @@ func (d *driver) take(s sample) {
 
 func (d *driver) contested(station string, displaced bool) {
 	if displaced {
-		slog.Warn("another process has started with this station's name; this one takes it back when that one ends", "station", station)
+		slog.Warn("another process has started with this station's name; this one leaves its devices alone, and takes it back when that one ends", "station", station)
 	} else {
 		slog.Warn("another process is running with this station's name; this one has it, since it started last", "station", station)
 	}
@@ -239,7 +246,7 @@ func (d *driver) replacePollers(station int, sensorList []wire.Spec) {
 			p, old = old[i], slices.Concat(old[:i], old[i+1:])
 		} else {
 			p.ctx, p.stop = context.WithCancel(d.ctx)
-			p.reader = d.Devices.Open(request)
+			p.reader, p.hold = d.Devices.Open(request), d.hold(station, &request)
 			var former []*poller
 			for _, c := range p.channels {
 				former = append(former, c.handOver(p)...)

@@ -15,6 +15,9 @@ func (d *driver) standBy(p *poller) {
 	context.AfterFunc(p.ctx, func() {
 		defer d.running.Done()
 		p.reader.Close()
+		p.reading.Lock()
+		defer p.reading.Unlock()
+		p.hold.release()
 	})
 }
 
@@ -40,10 +43,12 @@ func (d *driver) read(p *poller, notBefore clock.Time) {
 	}
 	p.busy = true
 	d.running.Go(func() {
-		if now := clock.Now(); now < notBefore && !clock.Sleep(p.ctx, notBefore.Sub(now)) {
+		if now := clock.Now(); now < notBefore && !clock.Sleep(p.ctx, notBefore.Sub(now)) || !p.hold.await(p.ctx) {
 			return
 		}
+		p.reading.Lock()
 		reply := p.reader.Read(p.ctx)
+		p.reading.Unlock()
 		select {
 		case d.samples <- sample{Reply: reply, from: p}:
 		case <-p.ctx.Done():

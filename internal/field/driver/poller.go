@@ -24,6 +24,7 @@ type sample struct {
 // It waits for the reply first, so a line that is too slow for the period gives fewer samples, and builds no queue.
 type poller struct {
 	reader   *device.Reader
+	hold     hold
 	period   time.Duration
 	channels []*channel
 	ctx      context.Context
@@ -35,6 +36,8 @@ type poller struct {
 
 	// A poller that reads on demand does not run. It belongs to the driver's goroutine, and is busy during a read.
 	onDemand, busy bool
+	// reading is held by that read.
+	reading sync.Mutex
 	// took is how long its device took over the last read.
 	took time.Duration
 }
@@ -42,6 +45,7 @@ type poller struct {
 // run begins once the pollers that it replaces are done. A read that is under way when it is stopped is still a sample.
 func (p *poller) run(process context.Context, former []*poller, samples chan<- sample) {
 	defer close(p.done)
+	defer p.hold.release()
 	ctx := p.ctx
 	// Closing also ends a read that is under way, if it is the line's last.
 	closeReader := sync.OnceFunc(p.reader.Close)
@@ -49,6 +53,9 @@ func (p *poller) run(process context.Context, former []*poller, samples chan<- s
 	defer closeReader()
 	for _, other := range former {
 		<-other.done
+	}
+	if !p.hold.await(ctx) {
+		return
 	}
 	for {
 		reply := p.reader.Read(ctx)

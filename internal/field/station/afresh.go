@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -58,6 +59,10 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 
 func (s *station) readsDevices() bool {
 	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" })
+}
+
+func (s *station) pollsDevices() bool {
+	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" && source.FedOf(spec.Source) == nil })
 }
 
 // beginReading is for a station that has had an order. So its snapshot has been applied, and no rival's frame will be.

@@ -191,3 +191,22 @@ func TestDeadDeviceStaysSilentWhenItsStationMovesToAnotherPartition(t *testing.T
 		}
 	}
 }
+
+// enrolments counts the sensors that the driver has.
+type enrolments struct {
+	*yard
+	sensors int
+}
+
+func (e *enrolments) Enrol(_ int, sensors []wire.Spec, _ []int) { e.sensors = len(sensors) }
+
+func TestDisplacedStationStopsPollingButKeepsItsFeed(t *testing.T) {
+	for text, polls := range map[string]bool{"modbus://a": true, "feed://a": false} {
+		y := newYard()
+		driver := &enrolments{y, 1}
+		y.Driver, y.stations[0].sensorList[0].Source = driver, text
+		if y.order(wire.Order{Displaced: true}); (driver.sensors == 0) != polls {
+			t.Errorf("with %s, the driver has %d sensors", text, driver.sensors)
+		}
+	}
+}

@@ -219,6 +219,9 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 		if !s.displaced {
 			h.contested(s.name, true)
 			s.welcomed, s.displaced, s.knockAt = false, true, sampling
+			if s.pollsDevices() { // Two processes would take each other's replies.
+				h.readAfresh(index, sampling)
+			}
 		}
 	case o.Contested:
 		h.contested(s.name, false)
@@ -256,6 +259,13 @@ func (h *Host) contested(station string, displaced bool) {
 	}
 }
 
+// Knock has a station speak, so that it hears if another process has taken its name.
+func (h *Host) Knock(now clock.Time, station string) {
+	if i, known := h.byName[station]; known && h.stations[i].settled() {
+		h.stations[i].knockAt, h.due[i] = -clock.Never, now
+	}
+}
+
 // checkStations has every station speak if the servers hear fewer than they have acknowledged.
 // So one that is idle learns that another process has taken its name.
 func (r *route) checkStations(now clock.Time, heard int) {
@@ -269,9 +279,7 @@ func (r *route) checkStations(now clock.Time, heard int) {
 		return
 	}
 	for _, i := range r.riders {
-		if s := &h.stations[i]; s.settled() {
-			s.knockAt, h.due[i] = -clock.Never, now
-		}
+		h.Knock(now, h.stations[i].name)
 	}
 }
 

@@ -145,6 +145,7 @@ func New(parts *Parts, host Host) *Admin {
 	a.whenLeading(RemoveServer, a.removeServer)
 	a.whenLeading(AssignStations, a.assignStations)
 	a.whenLeading(UnassignStations, a.unassignStations)
+	a.whenLeading(ProcessStopped, a.processStopped)
 	a.whenLeading(HoldHealing, a.holdHealing)
 	a.whenLeading(ResumeHealing, a.resumeHealing)
 	a.whenLeading(RaiseLevel, a.raiseLevel)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -27,6 +28,8 @@ type Changed struct {
 	// Unconfirmed lists the servers that do not have the change yet. It is in force without them, but could be
 	// lost if the servers that have it lose their disks.
 	Unconfirmed []int `json:"unconfirmed,omitempty"`
+	// Waiting has some of the stations whose moved devices are not read yet, after a change of the inventory or the assignments.
+	Waiting []custody.Wait `json:"waiting,omitempty"`
 }
 
 // committer puts changes into the log, one at a time.
@@ -66,6 +69,9 @@ func (c *committer) changeSensors(ctx context.Context, call *rpc.Call, prepare f
 	if err == nil && !c.peers.uses(ctx, changed.InventoryVersion) {
 		err = rpc.Fail(http.StatusGatewayTimeout, "unknown_outcome",
 			"inventory version %d is stored, but the servers do not answer from it yet: look at `bracket status` before trying again", changed.InventoryVersion)
+	}
+	if err == nil {
+		changed.Waiting = c.peers.someWaiting(ctx)
 	}
 	return changed, err
 }

@@ -111,6 +111,9 @@ func (a *Admin) assignStations(ctx context.Context, call *rpc.Call) (_ any, err 
 		}
 		return &registry.Change{Assign: []registry.Process{to}}, nil
 	})
+	if err == nil {
+		done.Waiting = a.Peers.someWaiting(ctx)
+	}
 	return done, err
 }
 

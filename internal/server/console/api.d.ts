@@ -59,7 +59,7 @@ interface Reply {
   cost: number;
   inventory_version?: number;
   blockers?: string[];
-  blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];
+  blocked_stations?: { station: string; sensors: string[]; silent_ms: number; waits_for?: string }[];
   out_of_range?: string[];
   skipped?: string[];
   reachable?: Reachable;

@@ -96,6 +96,7 @@ func (s *State) Describe(c *Change) (*trail.Draft, error) {
 	}
 	describeHold(draft, s.Hold, next.Hold)
 	s.Processes.describe(draft, c.Assign)
+	s.describeStopped(draft, c.Stopped)
 	// A token is told from one that takes its name by its hash, which is not shown.
 	byHash := func(t Token) (Hash, string, any) { return t.Hash, t.Name, t.Shown() }
 	ended, added := s.signInsChanged(&next, c)

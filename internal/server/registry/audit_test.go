@@ -26,7 +26,7 @@ func TestRecordedBackupsOpenWithAndWithoutATrail(t *testing.T) {
 
 // Whoever adds to the state must have Describe compare it, or say here why no caller changes it.
 func TestEveryPartOfTheStateIsAuditedOrIsBookkeeping(t *testing.T) {
-	described := []string{"Site", "PartitionSize", "Tokens", "Revoked", "Questions", "Acknowledgements", "Level", "SignIns", "Mappings", "Hold", "Processes"}
+	described := []string{"Site", "PartitionSize", "Tokens", "Revoked", "Questions", "Acknowledgements", "Level", "SignIns", "Mappings", "Hold", "Processes", "Custody"}
 	bookkeeping := []string{
 		"Revision", "InventoryVersion", "GroupsVersion", "LastChange", "EarlierChanges", "History", "Inherited", "NoneRevoked", "EverMapped", "NoneAssigned", "GroupEdits", "Removals", "Trail", // These follow from the changes.
 		"Breaches", "Alarms", "Placement", // The servers keep these by themselves.

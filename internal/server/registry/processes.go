@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -37,9 +38,11 @@ func (p Process) Check() error {
 type Processes struct {
 	all    []Process
 	owners func() map[string]string
+	digest func() string
 }
 
-func newProcesses(all []Process) *Processes {
+// NewProcesses takes what All gave.
+func NewProcesses(all []Process) *Processes {
 	if len(all) == 0 {
 		return nil
 	}
@@ -51,7 +54,15 @@ func newProcesses(all []Process) *Processes {
 			}
 		}
 		return owners
-	})}
+	}), sync.OnceValue(func() string { return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", all))) })}
+}
+
+// Digest tells assignments apart.
+func (p *Processes) Digest() string {
+	if p == nil {
+		return ""
+	}
+	return p.digest()
 }
 
 // All is in the order of their names.
@@ -105,7 +116,7 @@ func (p *Processes) with(assigned []Process) *Processes {
 		slices.Sort(byName[name])
 		all = append(all, Process{name, byName[name]})
 	}
-	return newProcesses(all)
+	return NewProcesses(all)
 }
 
 func (p *Processes) describe(d *trail.Draft, assigned []Process) {

@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/engine/placement"
 	"halden.example/bracket/internal/model/breach"
+	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/standing/alarms"
@@ -85,6 +86,8 @@ type State struct {
 	Processes *Processes
 	// NoneAssigned says that this cluster has never assigned a station. It is false if that is not known.
 	NoneAssigned bool
+	// Custody changes with no new revision, unless an operator states that a process is stopped.
+	Custody custody.Ledger
 	// Level is the highest that an operator has raised the site to, or zero.
 	Level uint32
 	Trail trail.Trail
@@ -143,6 +146,8 @@ type Change struct {
 	Hold    Hold
 	// Assign gives stations to field processes, or with no name to none.
 	Assign []Process
+	// Stopped names a field process that reads no device any more, from level 3.
+	Stopped string
 	// Audit joins the trail.
 	Audit *trail.Addition
 	// Head says who asked for it, for the servers' logs. An earlier release's leader leaves it out.
@@ -211,6 +216,7 @@ type snapshot struct {
 	Processes        []Process
 	NoneAssigned     bool
 	GroupEdits       GroupEdits
+	Custody          custody.Ledger
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -227,6 +233,7 @@ type Registry struct {
 	// encoded is the latest state as a snapshot, or nil. Every server that rejoins needs one, and making a large one
 	// can hold up a garbage collection, and with it the heartbeats, for long enough to cause an election.
 	encoded []byte
+	devices custody.Index
 }
 
 // New returns an empty registry. It calls adopt with each new inventory before State shows it,
@@ -292,7 +299,7 @@ func (r *Registry) Snapshot() []byte {
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 		Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: s.Processes.All(),
-		NoneAssigned: s.NoneAssigned && s.Level >= wire.Level2, GroupEdits: s.GroupEdits,
+		NoneAssigned: s.NoneAssigned && s.Level >= wire.Level2, GroupEdits: s.GroupEdits, Custody: s.Custody,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -348,6 +355,9 @@ func (s *State) after(data []byte) (State, error) {
 	if len(data) > 0 && data[0] == alarmsFormat {
 		return s.counted(data[1:])
 	}
+	if len(data) > 0 && data[0] == custodyFormat {
+		return s.handedOver(data[1:])
+	}
 	if len(data) > 0 && data[0] == noteFormat {
 		return s.noted(data[1:])
 	}
@@ -398,7 +408,7 @@ func (s *State) settingsAfter(c *Change) State {
 	}
 	next.Revoked = s.revokedAfter(c)
 	next.Processes, next.NoneAssigned = s.Processes.with(c.Assign), s.NoneAssigned && len(c.Assign) == 0
-	if c.SetHold {
+	if next.Custody = s.Custody.Stopped(c.Stopped); c.SetHold {
 		next.Hold = c.Hold
 	}
 	if c.SetTokens {
@@ -433,7 +443,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize, Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements,
-		GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: newProcesses(s.Processes), GroupEdits: s.GroupEdits,
+		GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: NewProcesses(s.Processes), GroupEdits: s.GroupEdits, Custody: s.Custody,
 		NoneAssigned: s.NoneAssigned || len(s.Processes) == 0 && (s.InventoryVersion == 0 || s.Level < wire.Level2),
 	}, nil
 }

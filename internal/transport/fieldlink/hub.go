@@ -41,6 +41,9 @@ type Rights interface {
 	Allow([]wire.Frame) ([]wire.Frame, error)
 	// Share is asked as often. It is nil if there is nothing to tell.
 	Share() *Share
+	// Process is the name in the link's certificate, and SpeaksFor says which stations that has at present.
+	Process() string
+	SpeaksFor(station string) bool
 }
 
 // unguarded is the rights of a plain link.
@@ -48,6 +51,8 @@ type unguarded struct{}
 
 func (unguarded) Allow(frames []wire.Frame) ([]wire.Frame, error) { return frames, nil }
 func (unguarded) Share() *Share                                   { return nil }
+func (unguarded) Process() string                                 { return "" }
+func (unguarded) SpeaksFor(string) bool                           { return true }
 
 // Hub is a server's end of every field link.
 type Hub struct {
@@ -57,6 +62,7 @@ type Hub struct {
 	handler  Handler
 	guard    *Guard
 	judge    func(*Witness) bool
+	keeper   Keeper
 	links    sync.Map // link number to *link
 	lobby    lobby
 	writers  writers
@@ -203,6 +209,10 @@ func (h *Hub) carry(number uint64, l *link) error {
 	defer h.handler.LinkDown(number)
 	first, usedFor := true, uint64(0)
 	known := notices{witnessNotice: witnessReader(func(w *Witness) error { return h.takeWitness(l, w) }), shareNotice: shareReader(maxPreamble, l.takeShare)}
+	if h.keeper != nil {
+		known[custodyNotice] = func(data []byte) error { return h.takeClaims(number, l, data) }
+		defer h.keeper.Drop(number)
+	}
 	return l.run(known.before(func(data []byte) error {
 		up, err := l.codecs.Up.ReadUp(data)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/transport/socket"
 )
@@ -49,6 +50,8 @@ type Links struct {
 	// The same goes for share, which is nil unless the process follows that.
 	share     *Share
 	saveShare func(*Share)
+	// And for holder, which is nil unless the process polls devices.
+	holder *custody.Holder
 }
 
 // Dial keeps a connection to each address until ctx ends. With a nil tlsConfig the links are plain TCP.
@@ -144,7 +147,8 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 	defer func() { _ = tcp.Close() }()
 	conn, stillTrusted := l.secure(countingConn{tcp, &l.bytes}, addr)
 	began := time.Now()
-	if _, err := greet(ctx, conn, preambleAt(wire.Supported())); err != nil {
+	theirs, err := greet(ctx, conn, preambleAt(wire.Supported()))
+	if err != nil {
 		return err
 	}
 	handshake := time.Since(began)
@@ -152,7 +156,7 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 		return err
 	}
 	s := newStream(ctx, conn, &l.writers)
-	s.raw = rawOf(tcp)
+	s.raw, s.levels = rawOf(tcp), theirs.Levels
 	go func() {
 		for clock.Sleep(s.ctx, recheckEvery) {
 			if err := stillTrusted(); err != nil {
@@ -171,7 +175,11 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 			return ctx.Err()
 		}
 	}
-	known := notices{witnessNotice: witnessReader(func(w *Witness) error { l.takeWitness(server, w); return nil }), shareNotice: shareReader(maxMessage, l.takeShare)}
+	known := notices{
+		witnessNotice: witnessReader(func(w *Witness) error { l.takeWitness(server, w); return nil }),
+		shareNotice:   shareReader(maxMessage, l.takeShare),
+		custodyNotice: l.takeGrants,
+	}
 	err = s.run(known.before(func(data []byte) error {
 		down, err := s.codecs.Down.ReadDown(data)
 		if err != nil {

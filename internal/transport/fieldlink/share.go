@@ -62,16 +62,12 @@ func (s *Share) withoutLists() *Share {
 	return &Share{Generation: s.Generation, Revision: s.Revision, Digest: s.Digest}
 }
 
-func (s *stream) sendShare(share *Share) {
-	s.send(func(_ *wire.Connection, to []byte) []byte { return appendNotice(to, shareNotice, share) })
-}
+func (s *stream) sendShare(share *Share) { s.sendNotice(shareNotice, share) }
 
 func shareReader(most int, take func(*Share)) func([]byte) error {
 	return func(data []byte) error {
 		s := new(Share)
-		if len(data) > most {
-			return wire.ErrMalformed
-		} else if rest, err := s.UnmarshalMsg(data); err != nil || len(rest) > 0 {
+		if len(data) > most || readNotice(data, s) != nil {
 			return wire.ErrMalformed
 		}
 		take(s)
@@ -111,6 +107,21 @@ func (l *Links) FollowShare(has *Share, take func(*Share)) {
 	defer l.showing.Unlock()
 	l.saveShare = take
 	l.tellShare(has)
+	l.dropShareAtLevel1()
+}
+
+// dropShareAtLevel1 is for servers that were put back to a release which has no assignments, and so will never send another share.
+func (l *Links) dropShareAtLevel1() {
+	old, assigning := false, false
+	for server := range l.streams {
+		if s := l.streams[server].Load(); s != nil {
+			old, assigning = old || s.levels.Highest < wire.Level2, assigning || s.levels.Lowest >= wire.Level2
+		}
+	}
+	if old && !assigning && l.share != nil && l.share.Digest != 0 {
+		l.saveShare(new(Share))
+		l.tellShare(new(Share))
+	}
 }
 
 func (l *Links) tellShare(has *Share) {

@@ -2,7 +2,10 @@ package fieldlink
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestProcessIgnoresTheShareOfAServerThatIsBehind(t *testing.T) {
@@ -19,5 +22,22 @@ func TestProcessIgnoresTheShareOfAServerThatIsBehind(t *testing.T) {
 	}
 	if !slices.Equal(taken, []string{"first", "restored"}) {
 		t.Errorf("it took %v", taken)
+	}
+}
+
+func TestShareEndsOnlyIfNoServerHasAssignments(t *testing.T) {
+	old, upgraded, raised := wire.Levels{Lowest: 1, Highest: 1}, wire.Supported(), wire.Supported().From(wire.Level2)
+	for _, c := range []struct {
+		servers []wire.Levels
+		ends    bool
+	}{{[]wire.Levels{old}, true}, {[]wire.Levels{upgraded, old}, true}, {[]wire.Levels{upgraded}, false}, {[]wire.Levels{raised, old}, false}} {
+		l, share := &Links{streams: make([]atomic.Pointer[stream], len(c.servers))}, NewShare([]string{"quarry"}, nil)
+		l.FollowShare(share, func(s *Share) { share = s })
+		for server, levels := range c.servers {
+			l.open(server, &stream{levels: levels, scheduled: true})
+		}
+		if (len(share.Given) == 0) != c.ends {
+			t.Errorf("beside servers at %v it has %v", c.servers, share.Given)
+		}
 	}
 }

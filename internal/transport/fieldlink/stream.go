@@ -49,6 +49,8 @@ type stream struct {
 	conn    net.Conn
 	raw     syscall.RawConn
 	writers *writers
+	// levels is the server's, at a field process's end.
+	levels wire.Levels
 	// fail closes the connection, and run returns the first cause.
 	fail func(error)
 	ctx  context.Context

@@ -128,6 +128,8 @@ func (l *Links) open(server int, s *stream) {
 		s.sendShare(l.share)
 	}
 	l.streams[server].Store(s)
+	l.dropShareAtLevel1()
+	l.openClaims(s)
 }
 
 // takeWitness shows the other servers too, since one of them may be running on an old disk.

@@ -65,6 +65,9 @@ func blockerTable(r *api.Reply) string {
 		}
 		return []any{b.Station, time.Duration(b.SilentMs) * time.Millisecond, names}
 	})
+	if i := slices.IndexFunc(r.BlockedStations, func(b api.BlockedStation) bool { return b.WaitsFor != "" }); i >= 0 {
+		text += "  " + cli.Waiting(r.BlockedStations[i].Station, r.BlockedStations[i].WaitsFor) + "\n"
+	}
 	rest, atLeast := len(r.BlockedStations)-len(shown), ""
 	if rest == 0 {
 		return text

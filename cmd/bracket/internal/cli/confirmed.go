@@ -14,6 +14,9 @@ import (
 
 // Confirmed warns if a change is in force, but some server does not have it yet.
 func Confirmed(c admin.Changed) error {
+	for _, w := range c.Waiting {
+		fmt.Fprintln(os.Stderr, Waiting(w.Station, w.Process))
+	}
 	if len(c.Unconfirmed) == 0 {
 		return nil
 	}

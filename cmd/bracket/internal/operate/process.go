@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -15,6 +16,7 @@ import (
 type processCommand struct {
 	Assign   processAssignCommand   `cmd:"" help:"Add stations to those that a field process serves. No other may then speak for them, whatever its certificate names."`
 	Unassign processUnassignCommand `cmd:"" help:"Take stations from their field processes. A certificate that names one may then speak for it again."`
+	Stopped  processStoppedCommand  `cmd:"" help:"State that a field process which is away has been stopped, so that the devices which were moved from it can be read."`
 	List     processListCommand     `cmd:"" help:"List the field processes that have been assigned stations."`
 }
 
@@ -51,6 +53,20 @@ func (c *processUnassignCommand) Run(ctx context.Context) error {
 	return cli.Confirmed(done.Changed)
 }
 
+type processStoppedCommand struct {
+	cli.ConnectionFlags
+	Process string `arg:"" help:"Its name, as the move or the refusal gave it. If it still runs, it and the new process may take each other's replies."`
+}
+
+func (c *processStoppedCommand) Run(ctx context.Context) error {
+	var done admin.Assigned
+	if err := c.CallJSON(ctx, http.MethodPost, "/v1/processes/"+url.PathEscape(c.Process)+"/stopped", nil, &done); err != nil {
+		return err
+	}
+	fmt.Printf("Stations whose devices %s no longer holds: %d.\n", c.Process, done.Stations)
+	return cli.Confirmed(done.Changed)
+}
+
 type processListCommand struct {
 	cli.ConnectionFlags
 	JSON bool `name:"json" help:"Print JSON, with every station."`
@@ -68,5 +84,8 @@ func (c *processListCommand) Run(ctx context.Context) error {
 	cli.PrintTable("PROCESS\tSTATIONS\tFIRST", cli.RowsOf(list.Processes, len(list.Processes), func(p registry.Process) []any {
 		return []any{p.Name, len(p.Stations), strings.Join(p.Stations[:min(shown, len(p.Stations))], ", ")}
 	}))
+	for _, w := range list.Waiting[:min(shown, len(list.Waiting))] {
+		fmt.Println(cli.Waiting(w.Station, w.Process))
+	}
 	return nil
 }

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/base/memory"
@@ -15,6 +19,7 @@ import (
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/field/feedsocket"
 	"halden.example/bracket/internal/field/sensorsocket"
+	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/transport/creds"
 	"halden.example/bracket/internal/transport/fieldlink"
 )
@@ -48,10 +53,15 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	holder, process := custody.NewHolder(c.claimant(identity)), ctx
+	go holder.Run(ctx)
 	host := func(ctx context.Context, stations []string) error {
+		// The links outlast the readers, so that a process which is told to stop can let go of its devices.
+		linked, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+		defer hangUp()
 		if len(stations) == 0 {
 			slog.Warn("waiting for stations: give this process some with `bracket process assign`", "process", identity.Party().Name)
-			discardUntilDone(ctx, list.follow(c.Dial(ctx, identity)))
+			discardUntilDone(ctx, list.follow(c.Dial(linked, identity).Claim(holder)))
 			return nil
 		}
 		devices, err := c.network(device.Options{})
@@ -76,23 +86,45 @@ func (c *stationCommand) Run(ctx context.Context) error {
 		var saving sync.WaitGroup
 		defer saving.Wait()
 		saving.Go(func() { witness.Run(ctx) })
+		links := list.follow(c.DialAsWitness(linked, identity, kept, witness.Keep).Claim(holder))
 		driver.Run(ctx, driver.Config{
 			Stations:   stations,
 			Servers:    len(c.Server),
 			Near:       c.NearLinks(),
-			Links:      list.follow(c.DialAsWitness(ctx, identity, kept, witness.Keep)),
+			Links:      links,
 			Generation: kept.Generation,
 			Devices:    devices,
+			Custody:    holder,
 			Sensors:    sensors,
 			Feed:       feed,
 			Dir:        c.DeviceDir,
 		})
+		if process.Err() != nil {
+			leaving, giveUp := context.WithTimeout(linked, leaveWithin)
+			defer giveUp()
+			go discardUntilDone(leaving, links)
+			holder.Leave(leaving)
+		}
 		return nil
 	}
 	if list == nil {
 		return host(ctx, c.Station)
 	}
 	return list.host(ctx, host)
+}
+
+// leaveWithin is how long a process that stops waits for a server to note that.
+const leaveWithin = time.Second
+
+func (c *stationCommand) claimant(identity *creds.Identity) custody.Claimant {
+	machine, _ := os.Hostname() // Without it, the folder and the stations still tell processes apart.
+	who := custody.Claimant{Place: xxhash.Sum64(fmt.Appendf(nil, "%q %q %q", machine, c.DeviceDir, c.Station)), Start: rand.Uint64() | 1}
+	if identity == nil {
+		who.Process = c.Station[0]
+	} else {
+		who.Process = identity.Party().Name
+	}
+	return who
 }
 
 func discardUntilDone(ctx context.Context, links *fieldlink.Links) {

@@ -86,8 +86,9 @@ var draws = map[string]func(drawing) (name, parameters, body string){
 	admin.UnassignStations: func(d drawing) (_, _, _ string) {
 		return "", "", fmt.Sprintf(`{"stations": [%q]}`, d.of(d.station(), "*"))
 	},
-	admin.HoldHealing:   func(drawing) (_, _, _ string) { return "", "", `{"for_ms": 60000, "reason": "works"}` },
-	admin.ResumeHealing: func(drawing) (_, _, _ string) { return "", "", "" },
+	admin.ProcessStopped: func(d drawing) (_, _, _ string) { return d.of("process-a", "process-b"), "", "" },
+	admin.HoldHealing:    func(drawing) (_, _, _ string) { return "", "", `{"for_ms": 60000, "reason": "works"}` },
+	admin.ResumeHealing:  func(drawing) (_, _, _ string) { return "", "", "" },
 	admin.RaiseLevel: func(d drawing) (_, _, _ string) {
 		return "", "", fmt.Sprintf(`{"level": %d}`, d.state.LevelInForce()+1)
 	},

@@ -1,0 +1,44 @@
+package driver
+
+import (
+	"context"
+
+	"halden.example/bracket/internal/model/custody"
+	"halden.example/bracket/internal/model/inventory/source"
+)
+
+// hold is a poller's claim of its device. It is released after the poller's last request.
+type hold struct {
+	// granted is nil if the device needs no claim.
+	granted <-chan struct{}
+	release func()
+}
+
+func (d *driver) hold(station int, request *source.Request) hold {
+	if d.Custody != nil && request.Err == nil {
+		if device, single := custody.DeviceOf(request.Sources[0]); single {
+			granted, release := d.Custody.Hold(d.Stations[station], device)
+			return hold{granted, release}
+		}
+	}
+	return hold{release: func() {}}
+}
+
+// await reports false if ctx ends first.
+func (h hold) await(ctx context.Context) bool {
+	if h.granted != nil {
+		select {
+		case <-h.granted:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (d *driver) rivalled() <-chan []string {
+	if d.Custody == nil {
+		return nil
+	}
+	return d.Custody.Rivalled()
+}

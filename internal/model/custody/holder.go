@@ -1,0 +1,242 @@
+package custody
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+const (
+	// linger keeps a device that is taken up again at once from being claimed anew. It also lets the last reply go by.
+	linger = 250 * time.Millisecond
+	// gather lets the readers of one sensor list share a claim.
+	gather = 2 * time.Millisecond
+	// A claim that is not granted in full is sent again, since a message may be lost.
+	claimAgain = 10 * time.Second
+)
+
+// Holder is a field process's side. It outlasts the process's links, and is safe for concurrent use.
+type Holder struct {
+	claimant Claimant
+	changed  chan struct{}
+	rivalled chan []string
+
+	mu       sync.Mutex
+	stations map[string]*holding
+	serial   uint64
+	// links has each open one. kept says that some server has been at a level which has a ledger.
+	links map[*Link]bool
+	kept  bool
+}
+
+// Link is a connection to a server.
+type Link struct {
+	// Send must not wait.
+	Send func(*Claims)
+	// Deaf says that the server is of a release that answers no claims. Kept says that the site's level has a ledger.
+	Deaf, Kept bool
+}
+
+type holding struct {
+	devices map[Device]*hold
+	claim   Claim
+	// outdated says that the claim does not list those devices. Once it is settled, it need not be sent again.
+	outdated, settled bool
+	waitsFor          string
+}
+
+type hold struct {
+	readers   int
+	granted   chan struct{}
+	isGranted bool
+	// idleSince is when its last reader ended.
+	idleSince time.Time
+}
+
+func (d *hold) grant() {
+	if !d.isGranted {
+		d.isGranted = true
+		close(d.granted)
+	}
+}
+
+// NewHolder returns one that claims nothing until Run.
+func NewHolder(c Claimant) *Holder {
+	return &Holder{claimant: c, changed: make(chan struct{}, 1), rivalled: make(chan []string, 16), stations: map[string]*holding{}, links: map[*Link]bool{}}
+}
+
+// Hold claims a device for a reader, which may use it once granted is closed. It must call release once, after its last request.
+func (h *Holder) Hold(station string, d Device) (granted <-chan struct{}, release func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := h.stations[station]
+	if s == nil {
+		s = &holding{devices: map[Device]*hold{}}
+		h.stations[station] = s
+	}
+	held := s.devices[d]
+	if held == nil {
+		held = &hold{granted: make(chan struct{})}
+		s.devices[d], s.outdated = held, true
+		h.wake()
+	}
+	held.readers++
+	return held.granted, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if held.readers--; held.readers == 0 {
+			held.idleSince = time.Now()
+			h.wake()
+		}
+	}
+}
+
+func (h *Holder) wake() {
+	select {
+	case h.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Rivalled delivers the stations that another process has claimed. They should speak, to find out whether they are displaced.
+func (h *Holder) Rivalled() <-chan []string { return h.rivalled }
+
+// Run sends the claims until ctx ends.
+func (h *Holder) Run(ctx context.Context) {
+	again, lingering := time.NewTicker(claimAgain), time.NewTimer(linger)
+	defer again.Stop()
+	for ctx.Err() == nil {
+		repeats := false
+		select {
+		case <-ctx.Done():
+		case <-again.C:
+			repeats = true
+		case <-lingering.C:
+		case <-h.changed:
+			clock.Sleep(ctx, gather)
+		}
+		if h.tell(linger, repeats) {
+			lingering.Reset(linger / 4)
+		}
+	}
+}
+
+// tell lets go of the devices that have been idle so long, and sends the claims that have changed. It reports whether others are idle.
+func (h *Holder) tell(idleFor time.Duration, repeats bool) (lingers bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var news []Claim
+	for name, s := range h.stations {
+		for d, held := range s.devices {
+			if held.readers == 0 && time.Since(held.idleSince) >= idleFor {
+				delete(s.devices, d)
+				s.outdated = true
+			} else if held.readers == 0 {
+				lingers = true
+			}
+		}
+		if s.outdated {
+			h.serial++
+			s.claim, s.settled, s.waitsFor = Claim{name, h.serial, slices.Sorted(maps.Keys(s.devices))}, false, ""
+		}
+		if s.outdated || repeats && !s.settled {
+			news, s.outdated = append(news, s.claim), false
+		}
+	}
+	for l := range h.links {
+		if len(news) > 0 {
+			h.send(l, news)
+		}
+	}
+	return lingers
+}
+
+func (h *Holder) send(l *Link, claims []Claim) {
+	if !l.Deaf {
+		l.Send(&Claims{h.claimant, claims})
+	}
+	for i := 0; l.Deaf && !h.kept && i < len(claims); i++ { // A site with such a server has no ledger.
+		h.take(&Grant{Station: claims[i].Station, Serial: claims[i].Serial})
+	}
+}
+
+// Open tells a new link all the claims, even if there are none: an earlier start may have left some.
+func (h *Holder) Open(l *Link) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.links[l], h.kept = true, h.kept || l.Kept
+	var all []Claim
+	for _, s := range h.stations {
+		if s.claim.Serial > 0 {
+			all = append(all, s.claim)
+		}
+	}
+	h.send(l, all)
+}
+
+// Close forgets a link.
+func (h *Holder) Close(l *Link) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.links, l)
+}
+
+// Hear takes a server's message.
+func (h *Holder) Hear(g *Grants) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for i := range g.List {
+		h.take(&g.List[i])
+	}
+	if len(g.Rivalled) > 0 {
+		select {
+		case h.rivalled <- g.Rivalled:
+		default: // The stations will find out when they next speak.
+		}
+	}
+}
+
+func (h *Holder) take(g *Grant) {
+	s := h.stations[g.Station]
+	// A server that cannot reach the log may not know of the process that another has named.
+	if s == nil || s.claim.Serial != g.Serial || s.settled || g.Unrecorded && s.waitsFor != "" {
+		return
+	}
+	s.settled = true
+	for _, d := range s.claim.Devices {
+		if held := s.devices[d]; !has(g.Withheld, d) {
+			held.grant()
+		} else if !held.isGranted {
+			s.settled = false
+		}
+	}
+	if !s.settled && s.waitsFor == "" && g.WaitsFor != "" {
+		s.waitsFor = g.WaitsFor
+		slog.Warn("moved devices are not read until the process that had them lets go. If it is away, stop it, and say so with `bracket process stopped`", "station", g.Station, "process", g.WaitsFor)
+	} else if s.settled && s.waitsFor != "" {
+		slog.Info("moved devices are now read", "station", g.Station)
+	}
+}
+
+// Leave is for a process whose readers have all ended. It lets go at once, and returns when a server has taken that, or ctx ends.
+func (h *Holder) Leave(ctx context.Context) {
+	const lookEvery = 5 * time.Millisecond
+	for h.tell(0, false); h.awaitsAnswer() && clock.Sleep(ctx, lookEvery); {
+	}
+}
+
+func (h *Holder) awaitsAnswer() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, s := range h.stations {
+		if !s.settled {
+			return len(h.links) > 0
+		}
+	}
+	return false
+}

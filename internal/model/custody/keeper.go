@@ -1,0 +1,228 @@
+package custody
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+const (
+	// RivalWait is longer than a running process takes to hear that it is displaced, and to end its requests.
+	RivalWait = 5 * time.Second
+	// RecordWait is longer than an election.
+	RecordWait = 2 * time.Second
+	// MaxAmendment bounds one's encoded tenures, in bytes. That allows a station over 20,000 devices.
+	MaxAmendment = 200 << 10
+	// maxClaimed bounds the stations and devices that one link can have remembered.
+	maxClaimed = 1 << 21
+)
+
+// Keeper is one server's side. It does no I/O, and is not safe for concurrent use. The zero value is ready.
+type Keeper struct {
+	links map[uint64]*link
+	// latest has the link that last claimed each station.
+	latest map[string]*link
+}
+
+type link struct {
+	Claimant
+	speaksFor func(station string) bool
+	claims    map[string]*heard
+	claimed   int
+	rivalled  []string
+}
+
+type heard struct {
+	Claim
+	at clock.Time
+	// recorded says that the ledger has had it. So a link that lingers does not take the station back from a rival.
+	recorded bool
+	told     *Grant
+}
+
+// Hear takes a link's message. speaksFor says which stations its process may have at present.
+func (k *Keeper) Hear(now clock.Time, number uint64, c *Claims, speaksFor func(station string) bool) {
+	if k.links == nil {
+		k.links, k.latest = map[uint64]*link{}, map[string]*link{}
+	}
+	l := k.links[number]
+	if l == nil {
+		l = &link{Claimant: c.Claimant, speaksFor: speaksFor, claims: map[string]*heard{}}
+		k.links[number] = l
+	}
+	for _, claim := range c.List {
+		known, claimed := l.claims[claim.Station], l.claimed+1+len(claim.Devices)
+		if known != nil {
+			known.told, claimed = nil, claimed-1-len(known.Devices) // If this is a repeat, the answer was lost.
+		}
+		if known != nil && known.Serial >= claim.Serial || claimed > maxClaimed || !slices.IsSorted(claim.Devices) {
+			continue
+		}
+		if l.claims[claim.Station], l.claimed = (&heard{Claim: claim, at: now}), claimed; len(claim.Devices) > 0 && speaksFor(claim.Station) {
+			if rival := k.latest[claim.Station]; rival != nil && rival.Start != l.Start {
+				rival.rivalled = append(rival.rivalled, claim.Station)
+			}
+			k.latest[claim.Station] = l
+		}
+	}
+}
+
+// Drop forgets a link that has closed. That says nothing of its process.
+func (k *Keeper) Drop(number uint64) {
+	if l := k.links[number]; l != nil {
+		for station := range l.claims {
+			if k.latest[station] == l {
+				delete(k.latest, station)
+			}
+		}
+		delete(k.links, number)
+	}
+}
+
+// Standing is how far a server can go by its registry.
+type Standing uint8
+
+// The standings.
+const (
+	// Current is the usual one.
+	Current Standing = iota
+	// Behind says that other servers have later changes.
+	Behind
+	// Unkept says that the site's level has no ledger.
+	Unkept
+)
+
+// Work is what a review has found to do.
+type Work struct {
+	Amendment
+	// Grants is by link.
+	Grants map[uint64]*Grants
+	// Pending says that time alone may bring more.
+	Pending bool
+	size    int
+}
+
+func (w *Work) put(t Tenure) {
+	if w.Pending = true; w.size+t.Msgsize() <= MaxAmendment {
+		t.Version++
+		w.Tenures, w.size = append(w.Tenures, t), w.size+t.Msgsize()
+	}
+}
+
+// Review is to be called after each Hear, with each new view, and again soon while its work is pending.
+func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
+	w := &Work{Amendment: Amendment{Revision: v.Revision}, Grants: map[uint64]*Grants{}}
+	for _, number := range slices.Sorted(maps.Keys(k.links)) {
+		l := k.links[number]
+		news := &Grants{Rivalled: l.rivalled}
+		for _, station := range slices.Sorted(maps.Keys(l.claims)) {
+			c := l.claims[station]
+			grant := &Grant{}
+			if standing != Unkept {
+				grant = l.judge(now, c, v, standing, w)
+			}
+			if grant != nil && (c.told == nil || !grant.isLike(c.told)) {
+				grant.Station, grant.Serial = station, c.Serial
+				news.List, c.told = append(news.List, *grant), grant
+			}
+		}
+		if l.rivalled = nil; len(news.List)+len(news.Rivalled) > 0 {
+			w.Grants[number] = news
+		}
+	}
+	k.endEarlierStarts(v, w)
+	forgetLostDevices(v, w)
+	return w
+}
+
+func (g *Grant) isLike(other *Grant) bool {
+	return g.WaitsFor == other.WaitsFor && g.Unrecorded == other.Unrecorded && slices.Equal(g.Withheld, other.Withheld)
+}
+
+// judge returns nil while there is nothing to say.
+func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, w *Work) *Grant {
+	held, waited := v.Ledger.of(c.Station), now.Sub(c.at)
+	switch rival := held.Reading && held.Holder != l.Claimant; {
+	case held.Holder == l.Claimant && held.Serial > c.Serial:
+		return nil // Another link has brought a later claim.
+	case held.Holder != l.Claimant && len(c.Devices) == 0:
+		return &Grant{}
+	case !rival:
+	case c.recorded || !l.speaksFor(c.Station):
+		return nil
+	case l.follows(held.Holder):
+	case v.isAwaited(&held):
+		return &Grant{Withheld: c.Devices, WaitsFor: held.Holder.Process}
+	case waited < RivalWait:
+		w.Pending = true
+		return nil
+	default:
+		waited -= RivalWait
+	}
+	next, grant := l.tenureFor(c, &held, v)
+	if next.isLike(&held) || !next.Reading && held.Holder != l.Claimant {
+		c.recorded = c.recorded || next.isLike(&held)
+		return grant
+	}
+	w.put(next)
+	if grant.Unrecorded = true; waited < RecordWait || standing == Behind && !l.follows(held.Holder) {
+		return nil
+	}
+	return grant
+}
+
+// tenureFor returns what a claim comes to, if no rival stands in its way.
+func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
+	next, grant, given := *held, new(Grant), v.devicesOf(c.Station)
+	reads, owner := held.Reading && held.Holder == l.Claimant, v.Owner(c.Station)
+	rightful := l.speaksFor(c.Station) && (owner == "" || owner == l.Process)
+	granted := those(c.Devices, func(d Device) bool {
+		blocker := v.blocker(c.Station, d)
+		if reads && has(held.Devices, d) || rightful && has(given, d) && blocker == nil {
+			return true
+		}
+		if grant.Withheld = append(grant.Withheld, d); blocker != nil {
+			grant.WaitsFor = blocker.Holder.Process
+		}
+		return false
+	})
+	// One that reads nothing keeps its list, to show which devices the station has had.
+	if next.Holder, next.Serial, next.Reading = l.Claimant, c.Serial, len(granted) > 0; next.Reading {
+		next.Devices = granted
+	}
+	if rightful {
+		next.Assigned = owner != ""
+	}
+	return next, grant
+}
+
+// endEarlierStarts is for a process that was stopped when its devices were moved, and has started again.
+func (k *Keeper) endEarlierStarts(v *View, w *Work) {
+	linked := map[Claimant]bool{}
+	for _, l := range k.links {
+		linked[l.Claimant], linked[l.place()] = true, true
+	}
+	for _, t := range v.stale {
+		if linked[t.Holder.place()] && !linked[t.Holder] {
+			ended := *t
+			ended.Reading = false
+			w.put(ended)
+		}
+	}
+}
+
+// forgetLostDevices sees to it that a station which gets a device back waits like any other.
+func forgetLostDevices(v *View, w *Work) {
+	for _, t := range v.Ledger {
+		if t.Reading {
+			continue
+		}
+		given := v.devicesOf(t.Station)
+		if kept := those(t.Devices, func(d Device) bool { return has(given, d) }); len(kept) < len(t.Devices) {
+			t.Devices = kept
+			w.put(t)
+		}
+	}
+}

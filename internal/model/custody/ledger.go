@@ -1,0 +1,100 @@
+package custody
+
+import (
+	"slices"
+	"strings"
+)
+
+//go:generate go tool msgp -file ledger.go -o ledger_gen.go -io=false -tests=false
+//msgp:vartuple Tenure Amendment
+//msgp:ignore Ledger
+
+// Tenure says who reads a station's devices, or read them last.
+type Tenure struct {
+	Station string
+	// Version rises by one with each amendment of it.
+	Version uint64
+	Holder  Claimant
+	// Serial is that of the holder's claim.
+	Serial  uint64
+	Devices []Device
+	// Reading is false once the holder has let go of them all.
+	Reading bool
+	// Assigned says that the holder had the station by an assignment, and not only by its certificate.
+	Assigned bool
+}
+
+func (t *Tenure) isLike(other *Tenure) bool {
+	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && slices.Equal(t.Devices, other.Devices)
+}
+
+// Amendment replaces tenures. It counts only at the revision of the registry that it was made from.
+type Amendment struct {
+	Revision uint64
+	Tenures  []Tenure
+}
+
+// Ledger is in the order of the stations, and is never changed in place.
+type Ledger []Tenure
+
+func (l Ledger) find(station string) (int, bool) {
+	return slices.BinarySearchFunc(l, station, func(t Tenure, name string) int { return strings.Compare(t.Station, name) })
+}
+
+// of returns a blank tenure for a station that has none.
+func (l Ledger) of(station string) Tenure {
+	if i, found := l.find(station); found {
+		return l[i]
+	}
+	return Tenure{Station: station}
+}
+
+// Is reports whether two ledgers are one and the same.
+func (l Ledger) Is(other Ledger) bool {
+	return len(l) == len(other) && (len(l) == 0 || &l[0] == &other[0])
+}
+
+// Amended leaves out each tenure that another server has amended first. One with no devices ends.
+func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
+	fresh := map[string]Tenure{}
+	for _, t := range a.Tenures {
+		if _, twice := fresh[t.Station]; !twice && a.Revision == revision && t.Version == l.of(t.Station).Version+1 {
+			fresh[t.Station] = t
+		}
+	}
+	if len(fresh) == 0 {
+		return l
+	}
+	next := slices.DeleteFunc(slices.Clone(l), func(t Tenure) bool { _, replaced := fresh[t.Station]; return replaced })
+	for _, t := range fresh {
+		if len(t.Devices) > 0 {
+			next = append(next, t)
+		}
+	}
+	slices.SortFunc(next, func(a, b Tenure) int { return strings.Compare(a.Station, b.Station) })
+	return next
+}
+
+// ReadBy lists the stations whose devices a process may be reading.
+func (l Ledger) ReadBy(process string) (stations []string) {
+	for _, t := range l {
+		if t.Reading && t.Holder.Process == process {
+			stations = append(stations, t.Station)
+		}
+	}
+	return stations
+}
+
+// Stopped takes an operator's word that a process reads nothing. An empty name changes nothing.
+func (l Ledger) Stopped(process string) Ledger {
+	if process == "" {
+		return l
+	}
+	next := slices.Clone(l)
+	for i := range next {
+		if t := &next[i]; t.Reading && t.Holder.Process == process {
+			t.Reading, t.Version = false, t.Version+1
+		}
+	}
+	return next
+}

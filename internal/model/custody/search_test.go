@@ -1,0 +1,75 @@
+package custody
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/internal/testkit/linktest"
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+func TestMessagesPassBetweenReleases(t *testing.T) {
+	linktest.Check(t, new(Claims), new(Grants), new(Amendment))
+}
+
+// Units and stations move among three processes, which are cut off, killed and stopped. The operator states only what is true.
+func TestNoUnitEverHasTwoReadersAndAllAreReadInTheEnd(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil)))
+	for seed := range testtool.Sample(100) {
+		synctest.Test(t, func(t *testing.T) {
+			w, random := newWorld(t, seed), rand.New(rand.NewPCG(seed, 1))
+			names, stations := []string{"p", "q", "r"}, []string{"a", "b", "c", "d"}
+			oneOf := func(of []string) string { return of[random.IntN(len(of))] }
+			w.change(func() {
+				for i, station := range stations {
+					w.units[1+i], w.owners[station] = station, oneOf(names)
+				}
+			})
+			for _, name := range names {
+				w.start(name, 1)
+			}
+			for range 40 {
+				switch p := w.processes[oneOf(names)]; random.IntN(11) {
+				case 0, 1:
+					w.change(func() { w.owners[oneOf(stations)] = oneOf(append(names, "")) })
+				case 2, 3, 4:
+					w.change(func() { w.units[1+random.IntN(4)] = oneOf(append(stations, "")) })
+				case 5:
+					p.cut(!p.isCut)
+				case 6:
+					p.end(random.IntN(2) == 0)
+				case 7, 9, 10:
+					if !p.running {
+						w.start(p.Process, 1)
+					}
+				case 8:
+					if !p.running {
+						w.stopped(p.Process)
+					}
+				}
+				if w.run(time.Duration(random.Float64() * []float64{0.1, 1, 6}[random.IntN(3)] * float64(time.Second))); t.Failed() {
+					t.Fatalf("seed %d", seed)
+				}
+			}
+			for _, name := range names {
+				if p := w.processes[name]; p.cut(false) && !p.running {
+					w.start(name, 1)
+				}
+			}
+			w.run(15 * time.Second)
+			for _, unit := range slices.Sorted(maps.Keys(w.units)) {
+				if owner := w.owners[w.units[unit]]; w.readerOf(unit) != owner {
+					t.Errorf("seed %d: unit %d is read by %q, and should be by %q: %s", seed, unit, w.readerOf(unit), owner, fmt.Sprint(w.ledger))
+				}
+			}
+		})
+	}
+}

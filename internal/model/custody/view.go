@@ -1,0 +1,166 @@
+package custody
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
+)
+
+// Registry is what custody depends on, at one revision.
+type Registry struct {
+	Revision uint64
+	Site     *inventory.Site
+	// Owner gives the process that a station is assigned to, or "".
+	Owner  func(station string) string
+	Ledger Ledger
+}
+
+// Index finds the devices of stations. It parses a station's sources again only when they have changed. It is safe for concurrent use.
+type Index struct {
+	mu   sync.Mutex
+	site *inventory.Site
+	// known is of that site, and earlier of the one before.
+	known, earlier map[string]indexed
+}
+
+type indexed struct {
+	sources uint64
+	devices []Device
+}
+
+func (x *Index) devicesOf(site *inventory.Site, station string) []Device {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if site != x.site {
+		x.site, x.known, x.earlier = site, map[string]indexed{}, x.known
+	}
+	if entry, found := x.known[station]; found {
+		return entry.devices
+	}
+	sources, sum := sourcesOf(site, station), xxhash.New()
+	for _, text := range sources {
+		_, _ = sum.WriteString(text + "\n") // It cannot fail.
+	}
+	entry := x.earlier[station]
+	if entry.sources != sum.Sum64() {
+		entry = indexed{sum.Sum64(), devicesIn(sources)}
+	}
+	x.known[station] = entry
+	return entry.devices
+}
+
+func sourcesOf(site *inventory.Site, station string) (sources []string) {
+	partition, listed := site.PartitionOf(station)
+	slice := site.Slices()[partition]
+	at, found := slice.Station(station)
+	if !listed || !found {
+		return nil
+	}
+	for i := slice.Stations[at].First; i < slice.Stations[at].End; i++ {
+		if text := slice.At(i).Source; text != "" {
+			sources = append(sources, text)
+		}
+	}
+	return sources
+}
+
+func devicesIn(sources []string) (devices []Device) {
+	for _, text := range sources {
+		parsed, _ := source.Parse(text) // One that cannot be parsed is not read.
+		if d, single := DeviceOf(parsed); single {
+			devices = append(devices, d)
+		}
+	}
+	slices.Sort(devices)
+	return slices.Clone(slices.Compact(devices))
+}
+
+// View is a registry with its stale tenures worked out. It is never changed.
+type View struct {
+	Registry
+	index *Index
+	// stale has the tenures that are stale and reading, and left has them by their stale devices.
+	stale []*Tenure
+	left  map[Device][]*Tenure
+	// Awaited is in the order of the stations that wait.
+	Awaited []Wait
+}
+
+// Wait says that a station cannot read some of its devices until a process lets go of them.
+type Wait struct {
+	Station string `json:"station"`
+	Process string `json:"waits_for"`
+	// From is the station at which that process read them.
+	From string `json:"from"`
+}
+
+// View takes a pass over the sources of the ledger's stations, and over all if some tenure is stale.
+func (x *Index) View(r Registry) *View {
+	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}}
+	waits := map[Wait]bool{}
+	for i := range r.Ledger {
+		t := &r.Ledger[i]
+		if !t.Reading {
+			continue
+		}
+		given, moved := v.devicesOf(t.Station), v.hasMoved(t)
+		lost := those(t.Devices, func(d Device) bool { return moved || !has(given, d) })
+		for _, d := range lost {
+			v.left[d] = append(v.left[d], t)
+		}
+		if len(lost) > 0 {
+			v.stale = append(v.stale, t)
+		}
+		if moved && len(given) > 0 {
+			waits[Wait{t.Station, t.Holder.Process, t.Station}] = true
+		}
+	}
+	for i := 0; i < len(r.Site.Slices()) && len(v.stale) > 0; i++ {
+		for _, station := range r.Site.Slices()[i].Stations {
+			for _, d := range v.devicesOf(station.Name) {
+				if t := v.blocker(station.Name, d); t != nil {
+					waits[Wait{station.Name, t.Holder.Process, t.Station}] = true
+				}
+			}
+		}
+	}
+	v.Awaited = slices.SortedFunc(maps.Keys(waits), func(a, b Wait) int { return strings.Compare(a.Station+"\n"+a.From, b.Station+"\n"+b.From) })
+	return v
+}
+
+func (v *View) devicesOf(station string) []Device { return v.index.devicesOf(v.Site, station) }
+
+// hasMoved reports whether the station has been taken from its holder.
+func (v *View) hasMoved(t *Tenure) bool {
+	owner := v.Owner(t.Station)
+	return owner != t.Holder.Process && (owner != "" || t.Assigned)
+}
+
+// blocker returns the tenure of another station that keeps a device from this one, or nil.
+func (v *View) blocker(station string, d Device) *Tenure {
+	for _, t := range v.left[d] {
+		if t.Station != station && !has(v.Ledger.of(station).Devices, d) {
+			return t
+		}
+	}
+	return nil
+}
+
+// WaitsFor names a process that a station waits for, or is empty.
+func (v *View) WaitsFor(station string) string {
+	if i, found := slices.BinarySearchFunc(v.Awaited, station, func(w Wait, name string) int { return strings.Compare(w.Station+"\n", name+"\n") }); found {
+		return v.Awaited[i].Process
+	}
+	return ""
+}
+
+// isAwaited reports whether some station waits for a tenure to end.
+func (v *View) isAwaited(t *Tenure) bool {
+	return slices.ContainsFunc(v.Awaited, func(w Wait) bool { return w.From == t.Station })
+}

@@ -1,0 +1,290 @@
+package custody
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+const tick, servers = 25 * time.Millisecond, 3
+
+// world is a log, three servers that follow it late, and field processes behind slow links. It runs in a synctest bubble.
+type world struct {
+	*testing.T
+	random *rand.Rand
+	now    clock.Time
+	// units gives each one's station. Units that differ by 100 have one address, at different places.
+	units  map[int]string
+	owners map[string]string
+	ledger Ledger
+	// latest is the end of the log, which takes nothing while it is stuck.
+	latest    *View
+	index     Index
+	stuck     bool
+	servers   [servers]server
+	processes map[string]*process
+	links     uint64
+	// queues has what is under way, in order for each key.
+	queues map[string][]event
+}
+
+type server struct {
+	Keeper
+	view  *View
+	links map[uint64]*process
+}
+
+type event struct {
+	at clock.Time
+	do func()
+}
+
+type process struct {
+	*world
+	Claimant
+	holder         *Holder
+	running, isCut bool
+	stop           func()
+	open           map[uint64]*Link
+	sent           chan func()
+	readers        map[place]*reader
+}
+
+type place struct {
+	unit    int
+	station string
+}
+
+type reader struct {
+	granted <-chan struct{}
+	release func()
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), units: map[int]string{}, owners: map[string]string{}, processes: map[string]*process{}, queues: map[string][]event{}}
+	w.change(func() {})
+	for i := range w.servers {
+		w.servers[i] = server{view: w.latest, links: map[uint64]*process{}}
+	}
+	return w
+}
+
+func sourceOf(unit int) string {
+	return fmt.Sprintf("modbus://gateway/holding/%d?type=uint16&unit=%d", unit, unit%100)
+}
+
+func (w *world) later(queue string, most time.Duration, do func()) {
+	w.queues[queue] = append(w.queues[queue], event{w.now.Add(time.Duration(w.random.Int64N(int64(most)))), do})
+}
+
+func (w *world) publish(r Registry) {
+	r.Ledger = w.ledger
+	view := w.index.View(r)
+	w.latest = view
+	for i := range w.servers {
+		w.later(fmt.Sprint("log", i), 100*time.Millisecond, func() { w.servers[i].view = view })
+	}
+}
+
+func (w *world) change(edit func()) {
+	edit()
+	var sensors []inventory.Sensor
+	for _, unit := range slices.Sorted(maps.Keys(w.units)) {
+		if station := w.units[unit]; station != "" {
+			sensors = append(sensors, inventory.Sensor{
+				ID: fmt.Sprint("m", unit), Station: station, Quantity: "load", Limits: interval.Interval{Hi: 1}, Period: time.Second, MaxRate: 1, Cost: 1, Source: sourceOf(unit),
+			})
+		}
+	}
+	owners, revision := maps.Clone(w.owners), uint64(1)
+	if w.latest != nil {
+		revision += w.latest.Revision
+	}
+	w.publish(Registry{Revision: revision, Site: inventory.SiteOf(testtool.MustGet(inventory.New(sensors, nil))), Owner: func(station string) string { return owners[station] }})
+	for _, name := range slices.Sorted(maps.Keys(w.processes)) {
+		w.processes[name].learn()
+	}
+}
+
+func (w *world) stopped(process string) { w.change(func() { w.ledger = w.ledger.Stopped(process) }) }
+
+// start replaces the entry of an earlier start, which goes on unless it has been ended.
+func (w *world) start(name string, at uint64) *process {
+	p := &process{world: w, Claimant: Claimant{name, at, w.random.Uint64()}, running: true, readers: map[place]*reader{}, sent: make(chan func(), 1000)}
+	ctx, stop := context.WithCancel(w.Context())
+	p.holder, p.stop = NewHolder(p.Claimant), stop
+	go p.holder.Run(ctx)
+	if old := w.processes[name]; old != nil && old.running {
+		w.processes[name+" before"] = old
+	}
+	w.processes[name] = p
+	p.connect()
+	return p
+}
+
+// learn gives the process its sensors of this moment, after a time.
+func (p *process) learn() {
+	wanted := map[place]bool{}
+	for unit, station := range p.units {
+		wanted[place{unit, station}] = p.owners[station] == p.Process
+	}
+	p.later(fmt.Sprint("lists", p.Start), time.Second, func() {
+		if p.running && !p.isCut {
+			p.enrol(wanted)
+		}
+	})
+}
+
+func (p *process) enrol(wanted map[place]bool) {
+	for at, r := range p.readers {
+		if !wanted[at] {
+			r.release()
+			delete(p.readers, at)
+		}
+	}
+	for at, isWanted := range wanted {
+		if isWanted && p.readers[at] == nil {
+			device, _ := DeviceOf(testtool.MustGet(source.Parse(sourceOf(at.unit))))
+			granted, release := p.holder.Hold(at.station, device)
+			p.readers[at] = &reader{granted, release}
+		}
+	}
+}
+
+func (p *process) connect() {
+	p.open = map[uint64]*Link{}
+	for i := range p.servers {
+		p.links++
+		s, number := &p.servers[i], p.links
+		hear := func(c *Claims) {
+			s.links[number] = p
+			s.Hear(p.now, number, c, func(station string) bool { return s.view.Owner(station) == p.Process })
+		}
+		p.open[number] = &Link{Kept: true, Send: func(c *Claims) {
+			p.sent <- func() { p.later(fmt.Sprint("up", number), 300*time.Millisecond, func() { hear(c) }) }
+		}}
+		p.holder.Open(p.open[number])
+	}
+	p.learn()
+}
+
+// disconnect leaves each server with its link for a while.
+func (p *process) disconnect() {
+	p.flush()
+	for _, number := range slices.Sorted(maps.Keys(p.open)) {
+		p.holder.Close(p.open[number])
+		p.later(fmt.Sprint("up", number), 4*time.Second, func() {
+			for i := range p.servers {
+				p.servers[i].Drop(number)
+			}
+		})
+	}
+	p.open = nil
+}
+
+func (p *process) flush() {
+	for len(p.sent) > 0 {
+		(<-p.sent)()
+	}
+}
+
+func (p *process) cut(isCut bool) bool {
+	if was := p.isCut; p.running && was != isCut {
+		if p.isCut = isCut; isCut {
+			p.disconnect()
+		} else {
+			p.connect()
+		}
+	}
+	return true
+}
+
+func (p *process) end(gently bool) {
+	if p.enrol(nil); gently && p.running {
+		p.holder.tell(0, false)
+	}
+	p.running = false
+	p.stop()
+	p.disconnect()
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(tick) {
+		time.Sleep(tick)
+		synctest.Wait()
+		for _, name := range slices.Sorted(maps.Keys(w.processes)) {
+			w.processes[name].flush()
+		}
+		for _, key := range slices.Sorted(maps.Keys(w.queues)) {
+			for len(w.queues[key]) > 0 && w.queues[key][0].at <= w.now {
+				next := w.queues[key][0]
+				w.queues[key] = w.queues[key][1:]
+				next.do()
+			}
+			if len(w.queues[key]) == 0 {
+				delete(w.queues, key)
+			}
+		}
+		for i := range w.servers {
+			w.review(&w.servers[i])
+		}
+		for unit := range w.units {
+			w.readerOf(unit)
+		}
+	}
+}
+
+func (w *world) review(s *server) {
+	work := s.Review(w.now, s.view, Current)
+	for _, number := range slices.Sorted(maps.Keys(work.Grants)) {
+		w.later(fmt.Sprint("down", number), 300*time.Millisecond, func() {
+			if p := s.links[number]; p.open[number] != nil {
+				p.holder.Hear(work.Grants[number])
+			}
+		})
+	}
+	if len(work.Tenures) > 0 && !w.stuck {
+		w.later("proposals", 100*time.Millisecond, func() {
+			if next := w.ledger.Amended(&work.Amendment, w.latest.Revision); !next.Is(w.ledger) {
+				w.ledger = next
+				w.publish(w.latest.Registry)
+			}
+		})
+	}
+}
+
+func (p *process) reads(unit int) bool {
+	for at, r := range p.readers {
+		select {
+		case <-r.granted:
+			if at.unit == unit {
+				return true
+			}
+		default:
+		}
+	}
+	return false
+}
+
+func (w *world) readerOf(unit int) (name string) {
+	for _, p := range w.processes {
+		if p.reads(unit) {
+			if name != "" {
+				w.Errorf("at %v, unit %d is read by %s and %s", time.Duration(w.now), unit, name, p.Process)
+			}
+			name = p.Process
+		}
+	}
+	return name
+}

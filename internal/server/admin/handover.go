@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/custody"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+// ProcessStopped is an operator's word that a field process reads no device any more.
+const ProcessStopped = "POST /v1/processes/{name}/stopped"
+
+// Waiting lists the stations whose moved devices are not read yet.
+func (p *Peers) Waiting() []custody.Wait {
+	return p.Registry.CustodyIn(p.Registry.State(), p.host.Secured()).Awaited
+}
+
+// someWaiting first gives a process that is linked the time to let go, so that it tells only of those that are away.
+func (p *Peers) someWaiting(ctx context.Context) []custody.Wait {
+	const most, letGoWithin, lookEvery = 10, 3 * time.Second, 100 * time.Millisecond
+	waiting := p.Waiting()
+	for giveUp := time.Now().Add(letGoWithin); len(waiting) > 0 && time.Now().Before(giveUp) && clock.Sleep(ctx, lookEvery); {
+		waiting = p.Waiting()
+	}
+	return waiting[:min(len(waiting), most)]
+}
+
+func (a *Admin) processStopped(ctx context.Context, call *rpc.Call) (_ any, err error) {
+	var done Assigned
+	done.Changed, err = a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+		// Below level 3 the ledger is empty.
+		if done.Stations = len(state.Custody.ReadBy(call.Name)); done.Stations == 0 {
+			return nil, nil
+		}
+		return &registry.Change{Stopped: call.Name}, nil
+	})
+	if err == nil {
+		done.Waiting = a.Peers.someWaiting(ctx)
+	}
+	return done, err
+}

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/custody"
+	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/transport/peer"
+)
+
+const (
+	// The registry is looked at more often while a claim waits for the log.
+	lookAtCustody, lookForRecord = 50 * time.Millisecond, 2 * time.Millisecond
+	proposeAgain                 = 200 * time.Millisecond
+)
+
+// claims is the fieldlink.Keeper.
+type claims struct {
+	mu     sync.Mutex
+	keeper custody.Keeper
+	heard  chan struct{}
+	view   atomic.Pointer[custody.View]
+}
+
+func (c *claims) Hear(link uint64, told *custody.Claims, speaksFor func(string) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keeper.Hear(clock.Now(), link, told, speaksFor)
+	select {
+	case c.heard <- struct{}{}:
+	default:
+	}
+}
+
+func (c *claims) Drop(link uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keeper.Drop(link)
+}
+
+func (c *claims) review(v *custody.View, standing custody.Standing) *custody.Work {
+	c.view.Store(v)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.keeper.Review(clock.Now(), v, standing)
+}
+
+// explain names the processes that a refusal's stations wait for.
+func (c *claims) explain(r *api.Reply) *api.Reply {
+	v := c.view.Load()
+	if v == nil || len(v.Awaited) == 0 || r == nil || len(r.BlockedStations) == 0 {
+		return r
+	}
+	explained := *r
+	explained.BlockedStations = slices.Clone(r.BlockedStations)
+	for i := range explained.BlockedStations {
+		explained.BlockedStations[i].WaitsFor = v.WaitsFor(r.BlockedStations[i].Station)
+	}
+	return &explained
+}
+
+// custodyProposer returns a function that brings an amendment to the log's leader.
+func (s *server) custodyProposer() func(*custody.Amendment) {
+	const _ = uint(cluster.MaxAside - custody.MaxAmendment - 1<<10) // It must fit one entry.
+	record := func(_ int, a *custody.Amendment) { go s.cluster.ProposeAside(registry.EncodeCustody(a)) }
+	post := peer.Typed(s.mesh, "custody", record)
+	return func(a *custody.Amendment) {
+		if leader := s.engine.Leader(); leader == s.engine.self {
+			record(leader, a)
+		} else if leader != 0 {
+			post(leader, a)
+		}
+	}
+}
+
+// keepCustody answers the field's claims of devices, until ctx ends.
+func (s *server) keepCustody(ctx context.Context, g security) {
+	propose := s.custodyProposer()
+	var view *custody.View
+	var standing custody.Standing
+	var reviewedAt time.Time
+	work, heard, look := new(custody.Work), false, time.NewTimer(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.claims.heard:
+			heard = true
+		case <-look.C:
+		}
+		look.Reset(lookAtCustody)
+		// A server that is starting passes through old states of the registry.
+		if !s.registryIsCurrent() && (!s.engine.Status().Ready || s.cluster.Outranked()) {
+			continue
+		}
+		state, began := s.registry.State(), time.Now()
+		changed := view == nil || view.Revision != state.Revision || view.Site != state.Site || !view.Ledger.Is(state.Custody)
+		if changed {
+			view = s.registry.CustodyIn(state, g.identity != nil)
+		}
+		if now := s.custodyStanding(state); changed || heard || now != standing || work.Pending && began.Sub(reviewedAt) >= proposeAgain {
+			standing, heard, reviewedAt = now, false, began
+			work = s.claims.review(view, standing)
+			for link, grants := range work.Grants {
+				s.hub.Grant(link, grants)
+			}
+			if len(work.Tenures) > 0 && standing != custody.Unkept {
+				propose(&work.Amendment)
+			}
+			clock.Sleep(ctx, 3*time.Since(began)) // A large field's claims then come in batches.
+		}
+		if len(work.Tenures) > 0 {
+			look.Reset(lookForRecord)
+		}
+	}
+}
+
+func (s *server) custodyStanding(state *registry.State) custody.Standing {
+	switch {
+	case state.LevelInForce() < wire.Level3:
+		return custody.Unkept
+	case s.elsewhere.laterThan(state) != nil:
+		return custody.Behind
+	}
+	return custody.Current
+}
