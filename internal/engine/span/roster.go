@@ -99,12 +99,12 @@ func (ro *roster) silent(server int) bool {
 	return ro.site.Listened(ro.beatAt(server), ro.site.At) > silentAfter
 }
 
-// trip is the round trip to a server. One that is longer than silentAfter, or unknown, counts as that.
+// trip is the round trip to a server. One that is unknown counts as silentAfter, so that nobody waits long for a server that may be dead.
 func (ro *roster) trip(server int) time.Duration {
 	if server == ro.self {
 		return 0
-	} else if p := ro.site.Peer(server); p != nil {
-		return min(p.Trip, silentAfter)
+	} else if p := ro.site.Peer(server); p != nil && p.Trip <= slowFor {
+		return p.Trip
 	}
 	return silentAfter
 }
@@ -123,7 +123,7 @@ func (ro *roster) transit() (longest time.Duration) {
 // Equals are in an order that differs between servers and partitions, which spreads the load.
 func (ro *roster) rank(now clock.Time, question string, partition uint64, servers []int) []int {
 	first := (ro.self + int(partition)) % max(1, len(servers))
-	servers, nearest := slices.Concat(servers[first:], servers[:first]), silentAfter
+	servers, nearest := slices.Concat(servers[first:], servers[:first]), slowFor
 	for _, server := range servers {
 		if server != ro.self {
 			nearest = min(nearest, ro.trip(server))

@@ -37,6 +37,8 @@ type share struct {
 	silentSince    clock.Time
 	// disowned says that it is hopeless, but might speak of another instant.
 	disowned bool
+	// owesLimits says that limits alone would settle the round, which therefore waits for its first report even while it is hopeless.
+	owesLimits bool
 	// shed says that a replica has had no time for the round, so that no other is asked.
 	shed bool
 }
@@ -128,9 +130,9 @@ func (s *share) replicaOn(server int) *replica {
 // watch reports whether the partition has become absent, hopeless or lost, or has returned.
 // The others may have to probe much to make up for it, so a long deadline waits longer.
 func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (changed bool) {
-	was := [...]bool{s.absent, s.hopeless, s.lost, s.disowned}
+	was := [...]bool{s.absent, s.hopeless, s.lost, s.disowned, s.owesLimits}
 	if !s.owes() {
-		s.waitingSince, s.absent, s.hopeless, s.lost, s.disowned = clock.Never, false, false, false, false
+		s.waitingSince, s.absent, s.hopeless, s.lost, s.disowned, s.owesLimits = clock.Never, false, false, false, false, false
 		return was[0]
 	}
 	s.waitingSince, s.hopeless = min(s.waitingSince, now), !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.usable() })
@@ -139,7 +141,8 @@ func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (chan
 	}
 	s.disowned = s.hopeless && !s.shed && s.couldSpeakLater(r, ro, server.Servers(s.Partition))
 	s.lost = s.hopeless && !s.shed && !s.disowned && now.Sub(s.silentSince) >= unreachableAfter
-	return was != [...]bool{s.absent, s.hopeless, s.lost, s.disowned}
+	s.owesLimits = r.open.SettledByLimits && s.report == nil && !s.lost && r.replyBy.Sub(now) >= r.open.Deadline/2
+	return was != [...]bool{s.absent, s.hopeless, s.lost, s.disowned, s.owesLimits}
 }
 
 // turn moves on from a replica that cannot speak. When none can, it goes round those that may recover.

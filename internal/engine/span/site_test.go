@@ -41,7 +41,9 @@ type site struct {
 	partitions []*partition
 	due        map[clock.Time][]func()
 	// A front's message between servers is lost, and also repeated, by the chance loss. It takes up to delay ticks more than one.
-	loss  float64
+	loss float64
+	// far is how many ticks more each of those takes.
+	far   int
 	delay int
 	// slowBeats is how many ticks more the site's beats take, which adds to the doubt about an instant. While it is barred they are lost.
 	slowBeats int
@@ -229,7 +231,7 @@ func (v *server) send(to int, m *deal.Message) {
 			if testtool.MustGet(read.UnmarshalMsg(data)); v.tap != nil {
 				v.tap(read)
 			}
-			v.after(1+v.IntN(1+v.delay), func() { peer.front.FromPeer(peer.clock(), v.number, read) })
+			v.after(1+v.far+v.IntN(1+v.delay), func() { peer.front.FromPeer(peer.clock(), v.number, read) })
 		}
 	}
 }
