@@ -16,7 +16,7 @@ func (e *engine) Ask(ticket uint64, ask node.Ask) bool {
 	}
 	go func(ask node.Ask) { // Its sensors must be found again, which no other query may wait for.
 		if !e.queue(ticket, ask, catalog, queued) {
-			e.queries.Reply(ticket, nil)
+			e.handler.Queries.Reply(ticket, nil)
 		}
 	}(ask)
 	return true

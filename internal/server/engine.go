@@ -21,7 +21,7 @@ type engine struct {
 
 	wanted   chan wantedQuestion
 	resolver *resolver.Resolver
-	queries  *httpapi.Queries
+	handler  *httpapi.Handler
 	// wantsBarrier says that a request for one is in the queue.
 	wantsBarrier atomic.Bool
 }
@@ -31,8 +31,8 @@ func newEngine(site *loop, self int, h *host.Host) *engine {
 }
 
 func (e *engine) StatusChanged(now clock.Time) {
-	e.queries.StatusChanged(now)
-	e.queries.Rested(now, e.steps.rests.latest(now))
+	e.handler.StatusChanged(now)
+	e.handler.Queries.Rested(now, e.steps.rests.latest(now))
 }
 
 func (e *engine) Leader() int { return e.host.Leader() }

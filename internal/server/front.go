@@ -36,7 +36,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	s.pulse.holders = append(s.pulse.holders, rounds)
 	e.front = s.host.OpenFront(host.FrontConfig{
 		Start: rand.Uint64(), Coordinators: len(woken), Reply: s.Reply, Fallback: s.Fallback, Resolve: e.resolveLater,
-		Cores: cores.Count(), Lag: func() time.Duration { return e.queries.Lag() },
+		Cores: cores.Count(), Lag: func() time.Duration { return e.handler.Queries.Lag() },
 		Send: rounds.send,
 		Wake: func(coordinator int) {
 			select {

@@ -216,6 +216,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.registry.OnInventory(s.host.Expect)
 	grid := node.Prepare(query.NewSiteCatalog(s.registry.State().Site, 0, nil), 0, nil)
 	config := node.Config{Self: c.ID, Machine: clock.Machine(), Policy: c.Policy, Grid: grid, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}
+	config.ClockStopped = func(most time.Duration) { s.handler.ClockStopped(most) }
 	if e.Runner, err = s.host.Add(wire.SitePartition, config, e); err != nil {
 		return err
 	}
@@ -258,13 +259,13 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, FirstLevel: s.firstLevel, ServersLevel: s.mesh.Level.HighestShared, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize), AuditDays: *auditDays, Memory: memory.Limit()},
 		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, AwaitHolds: s.awaitHolds, Centre: s.mesh.Centre, HTTP: s.mesh.HTTP, Returning: s.host.Returning, WaitedForCores: cores.Waited,
-		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, Provider: guards.provider, ExpectInventory: c.Inventory != "",
+		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, Revoke: guards.revoke, Provider: guards.provider, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {
 		web.Sandbox = &httpapi.Sandbox{Controls: c.Sandbox, Isolate: s.mesh.Isolate}
 	}
 	s.handler = httpapi.New(web)
-	e.queries, e.surveyor = s.handler.Queries, newSurveyor(s.host, s.handler.Admin.Peers, s.handler.Queries.Pending)
+	e.handler, e.surveyor = s.handler, newSurveyor(s.host, s.handler.Admin.Peers, s.handler.Queries.Pending)
 	e.census.Ledger = func() *breach.Ledger { return s.registry.State().Breaches }
 	s.handler.Admin.Peers.Handle(assignmentsOperation, s.tellAssignments)
 	calls.open(s.mesh, s.handler.Admin.Peers.Perform)

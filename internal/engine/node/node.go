@@ -80,6 +80,8 @@ type Config struct {
 	ServersOf func(partition uint64) []int
 	// MayCopy, unless it is nil, reports whether it is this node's turn to copy a peer's evidence.
 	MayCopy func() bool
+	// ClockStopped, unless it is nil, is told of each proven stop of this server's clock, before any reply that follows it.
+	ClockStopped func(most time.Duration)
 	// Witness is nil except in a simulation.
 	Witness func(*evidence.Store) planner.Witness
 }

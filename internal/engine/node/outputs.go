@@ -56,7 +56,10 @@ func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f 
 func (n *Node) allowForLostTime() {
 	if loss, found := n.settleClock(); found && n.store != nil {
 		if loss.Proven {
-			n.lostTime += min(loss.Most, time.Hour)
+			most := min(loss.Most, time.Hour)
+			if n.lostTime += most; n.ClockStopped != nil && n.isSite() {
+				n.ClockStopped(most)
+			}
 		}
 		if n.store.ClockLost(loss); loss.Proven && loss.Most < clock.AnyLoss {
 			n.gateway.ClockLost(loss.Most)

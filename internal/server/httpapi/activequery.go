@@ -13,17 +13,14 @@ import (
 	"halden.example/bracket/internal/server/registry"
 )
 
-// The token of a query that has waited over recheckAfter is checked again before its reply is sent.
-const recheckAfter = 50 * time.Millisecond
-
 // activeQuery is a query at the desk, with what is needed to send and record its reply.
 type activeQuery struct {
 	desk.Query
 	conn *connection
 	// vet, unless it is nil, may turn the question away before it is asked.
 	vet func(*query.Question, *api.Request) error
-	// revoked, unless it is nil, returns an error if the caller's token has stopped working.
-	revoked func() error
+	// letOut is Handler.letOut. It is nil if that has just passed, or the query has no token.
+	letOut func(until clock.Time) error
 	// watched says that the reply is to name its question.
 	watched bool
 	// shed says that it has waited at the turnstile for too long to be admitted.
@@ -50,7 +47,11 @@ func (qs *Queries) ask(ctx context.Context, q *activeQuery, deliver func([]byte)
 
 // deliver is for a query that is settled.
 func (qs *Queries) deliver(q *activeQuery, send func([]byte)) error {
-	body, err := qs.encode(clock.Now(), q)
+	var denial error
+	if qs.conclude(clock.Now(), q); q.reply != nil && q.letOut != nil {
+		denial = q.letOut(q.leavesBy())
+	}
+	body, err := qs.encode(q, denial)
 	ready := clock.Now()
 	if err == nil {
 		send(body)
@@ -139,29 +140,34 @@ func (qs *Queries) beginWith(now clock.Time, q *activeQuery, question *query.Que
 	}
 }
 
-// conclude gives a settled query its reply, and returns the record of that.
-func (qs *Queries) conclude(now clock.Time, q *activeQuery) record.Record {
+// conclude gives a settled query its reply, unless its caller has gone.
+func (qs *Queries) conclude(now clock.Time, q *activeQuery) {
+	if q.Abandoned() {
+		return
+	}
 	q.reply = qs.desk.Outcome(now, &q.Query)
 	if len(q.reply.Explain) > 0 && q.TooLateToEncode(clock.Now()) {
 		q.reply = unexplained(*q.reply)
 	}
+}
+
+// recordOf names a reply that is final.
+func (qs *Queries) recordOf(q *activeQuery) record.Record {
 	if q.reply.ID == "" {
 		q.reply.ID = qs.ids.next()
 	}
 	return recordOf(q, q.reply)
 }
 
-// encode concludes a query and records it.
-func (qs *Queries) encode(now clock.Time, q *activeQuery) ([]byte, error) {
-	if q.Abandoned() {
+// encode takes a query that has been concluded, with what letOut gave, and records it.
+func (qs *Queries) encode(q *activeQuery, denial error) ([]byte, error) {
+	if q.reply == nil {
 		return nil, errGone
 	}
-	made := qs.conclude(now, q)
-	if q.revoked != nil && now.Sub(q.Received) > recheckAfter {
-		if err := q.revoked(); err != nil {
-			return nil, err
-		}
+	if err := q.withhold(denial); err != nil {
+		return nil, err
 	}
+	made := qs.recordOf(q)
 	qs.Record.Add(&made)
 	reply := *q.reply
 	if q.watched {

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"net/http"
 	"strings"
-	"time"
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
@@ -11,34 +10,29 @@ import (
 	"halden.example/bracket/internal/server/rpc"
 )
 
-const (
-	// tokensLast is how long after its last majority a server takes its tokens on trust.
-	// The engine takes 0.4 s more to miss that majority, and a revocation must work within a second.
-	tokensLast = 300 * time.Millisecond
-	// cutOffAfter outlasts an election or a new generation, so that neither costs a scrape its standing questions.
-	cutOffAfter = admin.TokensLapse
-)
+// cutOffAfter outlasts an election or a new generation, so that neither costs a scrape its standing questions.
+const cutOffAfter = admin.TokensLapse
 
 var errCutOff = rpc.Unavailable("this server has no majority, so it cannot tell which tokens have been revoked, and gives only /v1/status and /metrics. " +
 	"Ask another server, or run `bracket backup --allow-stale` with the first administrator's token")
 
 // doubtsTokens reports whether any token may have been revoked, some seconds ago, without this server hearing of it.
-func (h *Handler) doubtsTokens() bool { return h.tokensAreOlderThan(cutOffAfter) }
+func (h *Handler) doubtsTokens() bool { return h.IsSiteAdmin != nil && !h.trust.within(cutOffAfter) }
 
-func (h *Handler) tokensAreOlderThan(age time.Duration) bool {
-	return h.IsSiteAdmin != nil && h.Engine.Status().MajorityAt < clock.Now().Add(-age)
+// hasMissedRevocations reports whether this server has yet to learn what was revoked while it was away.
+func (h *Handler) hasMissedRevocations() bool {
+	return h.IsSiteAdmin != nil && !h.trust.within(longestGap)
 }
 
-// confirmToken asks a majority if the engine has not lately heard one, since that may only be busy.
+// confirmToken asks a majority what has been revoked. A request has no other way to tell that this server's clock has just stood still.
 func (h *Handler) confirmToken(r *http.Request) error {
-	if !h.tokensAreOlderThan(tokensLast) {
+	if h.IsSiteAdmin == nil {
 		return nil
 	}
-	if h.doubtsTokens() || h.Admin.Peers.KeepUp(r.Context()) != nil {
+	if s := h.Engine.Status(); s.MajorityAt < min(s.At, clock.Now()).Add(-cutOffAfter) || !h.trust.renew(r.Context()) {
 		return errCutOff
 	}
-	_, err := h.authorize(r, registry.Reader)
-	return err
+	return h.tokenEnded(r)
 }
 
 // servedInDoubt lists what such a server still does. So a path that is added later is withheld.

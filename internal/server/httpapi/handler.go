@@ -60,6 +60,8 @@ type Config struct {
 	IsSiteAdmin func(secret string) bool
 	// IsRevoked, if set, knows the revocations that other servers have told of, which the registry here may lack.
 	IsRevoked func(fingerprint string) bool
+	// Revoke adds to those.
+	Revoke func(fingerprints []string)
 	// Provider is nil if nobody can sign in.
 	Provider *signin.Provider
 	// ExpectInventory keeps the server unready until the cluster has its first inventory.
@@ -87,6 +89,7 @@ type Handler struct {
 	turnstile   *share.Turnstile
 	connections *connections
 	denials     denialLog
+	trust       *trust
 
 	draining atomic.Bool
 	active   atomic.Int64
@@ -106,6 +109,7 @@ func New(c Config) *Handler {
 	h.Queries = newQueries(&h.Config, h.metrics)
 	h.StandingStatus, h.Scheduler = h.questionStatus, h.scheduler
 	h.Admin = admin.New(&h.Parts, adminHost{h})
+	h.trust = newTrust(func() clock.Time { return h.Engine.Status().MajorityAt }, admin.NewRevocations(h.Admin.Peers, c.Revoke).Fetch)
 	history := newHistorian(&h.Config, h.Admin.Peers)
 
 	h.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
@@ -218,21 +222,48 @@ func (h *Handler) route(pattern string, role registry.Role, serve endpoint) {
 		if err == nil && !h.servedInDoubt(r, who) {
 			err = h.confirmToken(r)
 		}
-		if err == nil {
-			err = serve(w, r, who)
-		}
-		if err != nil {
+		switch {
+		case err != nil:
 			writeError(w, err)
+		case pattern == queryRoute || pattern == watchRoute: // Each of their replies is let out by itself.
+			if err := serve(w, r, who); err != nil {
+				writeError(w, h.screened(r, err))
+			}
+		default:
+			h.serveGuarded(w, r, who, serve)
 		}
 	})
 }
+
+func (h *Handler) serveGuarded(w http.ResponseWriter, r *http.Request, who *registry.Token, serve endpoint) {
+	guarded := &guardedWriter{ResponseWriter: w, check: func() error { return h.tokenEnded(r) }}
+	if h.IsSiteAdmin != nil && !h.Admin.Peers.Handles(r.Pattern) { // The leader checks a change's token, and the change may end it.
+		w = guarded
+	}
+	if err := serve(w, r, who); err != nil {
+		writeError(w, err)
+	}
+	if guarded.cut {
+		panic(http.ErrAbortHandler) // A cut-off response must not look whole.
+	}
+}
+
+// StatusChanged is to follow each change of the engine's Status. It never waits.
+func (h *Handler) StatusChanged(now clock.Time) {
+	if h.Queries.StatusChanged(now); h.IsSiteAdmin != nil {
+		h.trust.follow(now)
+	}
+}
+
+// ClockStopped must come before any reply that the engine makes once it knows that. It never waits.
+func (h *Handler) ClockStopped(most time.Duration) { h.trust.clockStopped(most) }
 
 // unready says why the server should get no traffic, or returns nil.
 func (h *Handler) unready() error {
 	switch {
 	case h.draining.Load():
 		return errDraining
-	case !h.ready():
+	case !h.ready() || h.hasMissedRevocations():
 		if conflict := h.Cluster.Status().Conflict; conflict != "" {
 			return rpc.Unavailable(conflict)
 		} else if h.withdrawn() {

@@ -74,11 +74,8 @@ func (p *quickPost) begin(now clock.Time) {
 func (p *quickPost) settled() {
 	defer reportPanic()
 	qs, now, r := p.h.Queries, clock.Now(), p.call.Request
-	// A second check of the token may have to wait, unless this one passes.
-	if now.Sub(p.Received) > recheckAfter && p.h.allowedAtOnce(r, registry.Reader) == nil {
-		p.revoked = p.h.revocationOf(r)
-	}
-	if p.revoked != nil || p.Work() > timetable.LongestBriefReply/4 {
+	if !p.h.letsOutAtOnce(r) || p.Work() > timetable.LongestBriefReply/4 {
+		p.letOut = p.h.exitOf(r)
 		p.serve(func(w http.ResponseWriter) error {
 			return qs.deliver(&p.activeQuery, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
 		})
@@ -98,7 +95,7 @@ func (p *quickPost) serve(write func(http.ResponseWriter) error) {
 		defer reportPanic()
 		defer func() { p.end(clock.Now()) }()
 		if err := write(w); err != nil {
-			writeError(w, err)
+			writeError(w, p.h.screened(p.call.Request, err))
 		}
 	})
 }

@@ -46,7 +46,6 @@ func TestQueryOnTheShortcutGetsNoReplyOnceItsTokenIsRevoked(t *testing.T) {
 	conn := listen(t, h)()
 	post(conn, patientQuery, "Authorization: Bearer first")
 	ticket := <-engine.tickets
-	time.Sleep(recheckAfter + ms)
 	revoked.Store(true)
 	h.Queries.Reply(ticket, &api.Reply{Status: api.Answer})
 	inHand := responseOn(t, conn)

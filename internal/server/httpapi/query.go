@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/desk/timetable"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -33,7 +31,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	q := newQuery(who, conn, request, sent, received)
-	q.revoked, q.shed = h.revocationOf(r), h.turnstile.Pass(h.visitOf(&q, request.Client))
+	q.letOut, q.shed = h.exitOf(r), h.turnstile.Pass(h.visitOf(&q, request.Client))
 	defer func() { conn.pauses.Replied(clock.Now()) }()
 	ctx, done := shortcut.UntilGone(r)
 	defer done()
@@ -61,14 +59,8 @@ func (h *Handler) visitOf(q *activeQuery, name string) share.Visit {
 	}
 }
 
-// revocationOf returns a check of a request's token. A server that has left its cluster owes a refusal, which tells nothing.
-func (h *Handler) revocationOf(r *http.Request) func() error {
-	return func() error {
-		if _, err := h.authorize(r, registry.Reader); !errors.Is(err, admin.ErrWithdrawn) {
-			return err
-		}
-		return nil
-	}
+func (h *Handler) exitOf(r *http.Request) func(until clock.Time) error {
+	return func(until clock.Time) error { return h.letOut(r, until) }
 }
 
 func decodeRequest(body []byte) (api.Request, error) {

@@ -60,7 +60,10 @@ func (qs *Queries) askForStanding(ctx context.Context, request api.Request) (rep
 	if err := qs.await(ctx, &q); err != nil {
 		return nil, nil, err
 	}
-	made := qs.conclude(clock.Now(), &q)
-	qs.finish(&q, q.LateAt(clock.Now()))
+	qs.conclude(clock.Now(), &q)
+	if qs.finish(&q, q.LateAt(clock.Now())); q.reply == nil {
+		return nil, nil, errGone
+	}
+	made := qs.recordOf(&q)
 	return q.reply, func() { qs.Record.Add(&made) }, nil
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -41,9 +42,11 @@ func (s *stream) owe(tag uint64, err error) {
 	s.ready(&response{tag: tag, err: err})
 }
 
-func (s *stream) oweInterim(tag uint64, refusal *api.Reply) {
+func (s *stream) oweInterim(of *response, refusal *api.Reply) {
+	p := &response{tag: of.tag, activeQuery: activeQuery{reply: refusal}}
+	p.Request, p.Sent, p.Received = of.Request, of.Sent, of.Received
 	s.owed.Add(1)
-	s.ready(&response{tag: tag, activeQuery: activeQuery{reply: refusal}})
+	s.ready(p)
 }
 
 func (s *stream) ready(p *response) {
@@ -93,10 +96,10 @@ func (s *stream) write(read <-chan struct{}) {
 			time.Sleep(min(writeGap, next.Sub(clock.Now())))
 		}
 		for batch := waiting.next(s.responses.Take()); len(batch) > 0; batch = waiting.more(s.responses) {
-			began := clock.Now()
+			denial := s.conclude(batch)
 			out = out[:0]
 			for _, p := range batch {
-				out = s.appendResponse(began, out, p)
+				out = s.appendResponse(out, p, denial)
 			}
 			sent := clock.Now()
 			s.send(out)
@@ -122,22 +125,57 @@ func (s *stream) write(read <-chan struct{}) {
 	}
 }
 
-func (s *stream) appendResponse(now clock.Time, out []byte, p *response) []byte {
+// conclude gives a batch its replies, and returns what letOut gives for them all.
+func (s *stream) conclude(batch []*response) (denial error) {
+	now, until, tells := clock.Now(), clock.Never, false
+	for _, p := range batch {
+		if p.Ticket() != 0 {
+			s.Queries.conclude(now, &p.activeQuery)
+		}
+		if p.reply != nil {
+			until = min(until, p.leavesBy())
+		} else if p.shed != nil {
+			until = now
+		}
+		tells = tells || p.reply != nil || p.shed != nil || namesTheSite(p.err)
+	}
+	if !tells {
+		return nil
+	}
+	return s.letOut(s.request, until)
+}
+
+func (s *stream) appendResponse(out []byte, p *response, denial error) []byte {
 	status, body, err := http.StatusOK, []byte("{}"), p.err
 	switch {
-	case p.shed != nil:
+	case p.shed != nil && (denial == nil || errors.Is(denial, errCutOff)): // A server in doubt makes those with no bounds.
 		return append(out, p.shed...)
+	case p.shed != nil:
+		for text := range bytes.Lines(p.shed) {
+			line, _ := tagged.Parse(text) // This stream has written it.
+			out = appendError(out, line.Tag, denial)
+		}
+		return out
 	case p.Ticket() != 0:
-		body, err = s.Queries.encode(now, &p.activeQuery)
+		body, err = s.Queries.encode(&p.activeQuery, denial)
 	case p.reply != nil:
+		if p.withhold(denial) != nil { // Its query's last line will tell of that.
+			return out
+		}
 		status = http.StatusProcessing
 		body, err = p.reply.MarshalJSON()
+	case namesTheSite(err) && denial != nil:
+		err = denial
 	}
 	if err != nil {
-		failure := rpc.OutcomeOf(nil, err)
-		return tagged.Line{Tag: p.tag, Number: int64(failure.Status), Body: bytes.TrimSpace(failure.Body)}.Append(out)
+		return appendError(out, p.tag, err)
 	}
 	return tagged.Line{Tag: p.tag, Number: int64(status), Body: body}.Append(out)
+}
+
+func appendError(out []byte, tag uint64, err error) []byte {
+	failure := rpc.OutcomeOf(nil, err)
+	return tagged.Line{Tag: tag, Number: int64(failure.Status), Body: bytes.TrimSpace(failure.Body)}.Append(out)
 }
 
 // send leaves failures to net/http, which then ends the request's context.

@@ -44,7 +44,7 @@ type stream struct {
 	delays                           transit
 	warned, wantsInterim, exactClock bool
 	gone                             waiting.Gone
-	revoked                          func() error
+	request                          *http.Request
 	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
 	stalledUntil clock.Time
 }
@@ -53,7 +53,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	ctx, done := shortcut.UntilGone(r)
 	defer done()
 	s := &stream{
-		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r), revoked: h.revocationOf(r),
+		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r), request: r,
 		gone: ctx.Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 		examining: clock.Rested,
 	}

@@ -27,6 +27,7 @@ type arrival struct {
 func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed *shedLines) (err error) {
 	now := clock.Now()
 	grounds := s.Queries.desk.Grounds(now, came.read)
+	grounds.Ready = grounds.Ready && !s.hasMissedRevocations()
 	known := s.refusalCache.find(grounds.AfterBarrier(), line.Body)
 	var request api.Request
 	if known != nil {
@@ -35,7 +36,7 @@ func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed 
 		return err
 	}
 	q := newQuery(who, s.conn, request, came.sent, came.read)
-	q.Gone, q.revoked, q.Older = s.gone, s.revoked, came.older
+	q.Gone, q.Older = s.gone, came.older
 	q.Queued, q.New = came.queued, known == nil && !grounds.Catalog.Remembers(request.Query, request.SkipOutOfService)
 	if s.Queries.desk.Admit(now, &q.Query, 1) || q.New && s.examining.Allow(now, examineEvery, examineBurst) {
 		if shed.count > 0 && now.Sub(shed.since) > shedWait {
@@ -58,7 +59,7 @@ func (s *stream) take(who *registry.Token, line tagged.Line, came arrival, shed 
 func (s *stream) enter(now clock.Time, p *response) {
 	s.owed.Add(1)
 	if p.Settled = func() { s.ready(p) }; s.wantsInterim {
-		p.Interim = func(refusal *api.Reply) { s.oweInterim(p.tag, refusal) }
+		p.Interim = func(refusal *api.Reply) { s.oweInterim(p, refusal) }
 	}
 	switch {
 	case p.Admitted() && !s.Queries.desk.Enter(now, &p.Query, func() { go s.beginLine(p) }):

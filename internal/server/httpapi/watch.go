@@ -37,7 +37,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	}
 	now := clock.Now()
 	each := newQuery(who, connectionOf(r), request, now, now)
-	each.Gone, each.watched, each.revoked = r.Context().Done(), true, h.revocationOf(r)
+	each.Gone, each.watched, each.letOut = r.Context().Done(), true, h.exitOf(r)
 	if _, err := h.Queries.check(&each, each.ResolveBy(), each.ResolveBy()); err != nil {
 		return err
 	}

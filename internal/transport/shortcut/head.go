@@ -42,6 +42,7 @@ func (c *Call) readHead(data []byte) (headBytes, bodyBytes int, ok bool) {
 	}
 	if ok && headBytes > 0 && c.Request == nil {
 		c.Request = c.head.request.WithContext(c.ctx)
+		c.Request.Pattern = http.MethodPost + " " + c.loop.server.route.Path
 		c.Request.RemoteAddr, c.Request.TLS = c.origin.RemoteAddr().String(), c.tls
 	}
 	return headBytes, bodyBytes, ok

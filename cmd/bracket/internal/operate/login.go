@@ -27,7 +27,11 @@ func (c *loginCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.SaveToken(signedIn.Secret); err != nil {
+	earlier, err := c.SavedToken()
+	if err == nil {
+		err = c.SaveToken(signedIn.Secret)
+	}
+	if err != nil {
 		return fmt.Errorf("you signed in, but the token cannot be saved: %w", err)
 	}
 	who := signedIn.Holder
@@ -39,7 +43,22 @@ func (c *loginCommand) Run(ctx context.Context) error {
 	if c.Token != "" {
 		fmt.Fprintln(os.Stderr, "BRACKET_TOKEN and --token come before a sign-in, so unset them to use it.")
 	}
+	if earlier == "" {
+		return nil
+	}
+	if _, err := signOut(ctx, c.ConnectionFlags, earlier); err != nil {
+		return fmt.Errorf("the sign-in that this one replaces still works, until it expires or an administrator runs `bracket token revoke`: %w", err)
+	}
 	return nil
+}
+
+// signOut also succeeds for a token that has ended already.
+func signOut(ctx context.Context, at cli.ConnectionFlags, token string) (changed admin.Changed, _ error) {
+	at.Token = token
+	if err := at.CallJSON(ctx, http.MethodDelete, "/v1/sign-in", nil, &changed); !cli.IsUnauthorized(err) {
+		return changed, err
+	}
+	return changed, nil
 }
 
 // await goes on through a server's or the provider's trouble, since the person may be halfway through signing in.
@@ -69,17 +88,17 @@ func (c *loginCommand) await(ctx context.Context, started signin.Device) (signed
 type logoutCommand struct{ cli.ConnectionFlags }
 
 // Run keeps a token that it could not end, so that the user can try again.
-func (c *logoutCommand) Run(ctx context.Context) (err error) {
-	if c.Token, err = c.SavedToken(); err != nil {
+func (c *logoutCommand) Run(ctx context.Context) error {
+	token, err := c.SavedToken()
+	if err != nil {
 		return err
 	}
-	if c.Token == "" {
+	if token == "" {
 		fmt.Println("You are not signed in at these servers.")
 		return nil
 	}
-	var changed admin.Changed
-	err = c.CallJSON(ctx, http.MethodDelete, "/v1/sign-in", nil, &changed)
-	if err != nil && !cli.IsUnauthorized(err) {
+	changed, err := signOut(ctx, c.ConnectionFlags, token)
+	if err != nil {
 		return fmt.Errorf("you are still signed in: %w", err)
 	}
 	if err := c.SaveToken(""); err != nil {
