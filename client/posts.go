@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ type posts struct {
 	server *server
 	// doubtedSince is when one of its connections first failed a query. A success on another says nothing about that one.
 	doubtedSince atomic.Pointer[clock.Time]
+	// unanswered has the means to cancel each query that has had no response yet.
+	unanswered sync.Map
 }
 
 // errOverdue ends a request whose query has returned. It says nothing about the server.
@@ -47,7 +50,9 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 		if p.server.handshakes() == 1 && p.server.trips.roundTrip() == 0 {
 			go p.cover(ctx, request, deadline, done)
 		}
-		reply, err := p.post(ctx, request, 0)
+		posting, answered := p.untilAnswered(ctx, cancel)
+		reply, err := p.post(posting, request, 0)
+		answered()
 		if err != nil {
 			done(nil, cmp.Or(context.Cause(ctx), err))
 			return
@@ -85,8 +90,10 @@ func (p *posts) reconnect() {
 }
 
 func (p *posts) check(ctx context.Context) error {
+	ctx, checked := p.doubting(ctx)
+	defer checked()
 	_, err := p.route.caller().call(ctx, p.server.url+"/readyz", http.MethodGet, nil)
-	if err != nil {
+	if err != nil && !errors.Is(context.Cause(ctx), errForgotten) { // Otherwise a new connection has just passed.
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil

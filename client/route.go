@@ -18,8 +18,10 @@ func (r *route) caller() caller {
 }
 
 // replace lets the requests that are under way finish.
-func (r *route) replace() {
-	if old := r.own.Swap(r.another()); old != nil {
+func (r *route) replace() { r.use(r.another()) }
+
+func (r *route) use(next *http.Transport) {
+	if old := r.own.Swap(next); old != nil {
 		old.CloseIdleConnections()
 	}
 }
