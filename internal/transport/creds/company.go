@@ -112,7 +112,10 @@ func (c *Company) Beside(site *tls.Config) *tls.Config {
 		}
 		dialled, _, _ := net.SplitHostPort(hello.Conn.LocalAddr().String()) // A client that dials an address sends no name.
 		host := cmp.Or(hello.ServerName, dialled)
-		wantsSite := slices.Contains(hello.SupportedProtos, api.SiteTrustProtocol) && config.Certificates[0].Leaf.VerifyHostname(host) == nil
+		// Such a client may have come through any of the site's addresses, by way of a NAT or a tunnel.
+		leaf := config.Certificates[0].Leaf
+		mayFit := leaf.VerifyHostname(host) == nil || hello.ServerName == "" && len(leaf.IPAddresses) > 0
+		wantsSite := slices.Contains(hello.SupportedProtos, api.SiteTrustProtocol) && mayFit
 		if !wantsSite && c.Covers(host) {
 			config.Certificates = []tls.Certificate{*c.current.Load()}
 		}

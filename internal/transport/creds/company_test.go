@@ -3,7 +3,9 @@ package creds
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"log"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -77,3 +80,26 @@ func TestRenewalTakesEffectOnlyOnceThePairIsWhole(t *testing.T) {
 		t.Errorf("want each fault and each certificate logged once, got\n%s", text)
 	}
 }
+
+func TestClientOfTheSiteIsShownItsCertificateThroughAForwardedAddress(t *testing.T) {
+	const forwarded = "192.0.2.1"
+	pairFor := func(name, host string) (certFile, keyFile string) {
+		chain, key := testtool.NewCompany().Issue(name, host)
+		return writePair(t, t.TempDir(), chain, key)
+	}
+	own := testtool.MustGet(readPair(pairFor("site", forwarded)))
+	certFile, keyFile := pairFor("company", "127.0.0.1")
+	both := testtool.MustGet(OpenCompany(t.Context(), certFile, keyFile)).Beside(&tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return &tls.Config{Certificates: []tls.Certificate{own}}, nil
+	}})
+	for want, offered := range map[string][]string{"site": {"h2", api.SiteTrustProtocol}, "company": {"h2"}} {
+		config := testtool.MustGet(both.GetConfigForClient(&tls.ClientHelloInfo{Conn: onLoopback{}, SupportedProtos: offered}))
+		if got := config.Certificates[0].Leaf.Subject.CommonName; got != want {
+			t.Errorf("a client that offers %v is shown the %s's", offered, got)
+		}
+	}
+}
+
+type onLoopback struct{ net.Conn }
+
+func (onLoopback) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }
