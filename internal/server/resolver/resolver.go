@@ -52,6 +52,13 @@ var ErrBusy = errors.New("this server is too busy to look up a new selector with
 
 // Check is Catalog.Check, which stops working and returns at about giveUp.
 func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Caller, giveUp time.Time) (*query.Question, error) {
+	check := func(pause func(time.Duration) error) (*query.Question, error) {
+		return catalog.CheckPausing(request, pause)
+	}
+	return r.pace(check, catalog, request, caller, giveUp)
+}
+
+func (r *Resolver) pace(check func(pause func(cost time.Duration) error) (*query.Question, error), catalog *query.Catalog, request *api.Request, caller Caller, giveUp time.Time) (*query.Question, error) {
 	holding := share.Work{Caller: caller.Caller, Kind: share.Search}
 	var done func()
 	var timed stopwatch
@@ -63,20 +70,23 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 			r.Limiter.Release(&holding)
 		}
 	}()
-	var spent, waited time.Duration
-	whole, given := timetable.ToResolve(&api.Request{DeadlineMs: request.DeadlineMs}), time.Until(giveUp)
+	var spent time.Duration
+	worked := effort{since: time.Now()}
+	whole := timetable.ToResolve(&api.Request{DeadlineMs: request.DeadlineMs})
 	// A pattern is to blame only if it has had most of its deadline, or most of the work that an idle server does in that.
 	outOfTime := func() error {
-		if query.HasPattern(request.Query) && (given-waited > whole*3/4 || spent > r.Limiter.LengthyWorkIn(whole)*3/4) {
+		if query.HasPattern(request.Query) && (worked.had > whole*3/4 || spent > r.Limiter.LengthyWorkIn(whole)*3/4) {
 			return errTooSlow
 		}
 		return ErrBusy
 	}
 	// A pattern's cost is counted and not timed. A clock would blame a stall of the server on whoever it caught.
-	question, err := catalog.CheckPausing(request, func(cost time.Duration) error {
+	question, err := check(func(cost time.Duration) error {
 		if caller.Shed {
 			return ErrBusy
 		}
+		worked.step(cost)
+		defer worked.resume()
 		// A pattern must have its own try, which alone can show that it is too slow.
 		if !query.HasPattern(request.Query) {
 			if timed.stop(); done == nil {
@@ -88,9 +98,9 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 		if spent += cost; spent > grace && !time.Now().Before(giveUp) {
 			return outOfTime()
 		}
-		work, began := share.Work{Caller: caller.Caller, Cost: cost, Kind: share.Search, Memory: memory - holding.Memory}, time.Now()
+		work := share.Work{Caller: caller.Caller, Cost: cost, Kind: share.Search, Memory: memory - holding.Memory}
 		admitted, wait := r.await(&work, caller.Gone, giveUp)
-		if waited += time.Since(began) + wait; !admitted {
+		if !admitted {
 			return outOfTime()
 		}
 		if holding.Memory = memory; !pause(wait, caller.Gone) {

@@ -83,3 +83,29 @@ func TestPatternIsBlamedOnlyIfItHadItsDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestStallOfTheServerIsNotBlamedOnAPattern(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		stepTakes func(step int) time.Duration
+		want      error
+	}{
+		"one stall":  {func(step int) time.Duration { return []time.Duration{ms, time.Second}[min(step/10, 1)] }, ErrBusy},
+		"slow cores": {func(int) time.Duration { return 3 * ms }, errTooSlow},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			request := &api.Request{Query: `sum(q{id=~".*7"})`, Accuracy: api.Within(1), DeadlineMs: 1000}
+			search := func(pause func(time.Duration) error) (_ *query.Question, err error) {
+				for step := 0; err == nil; step++ {
+					time.Sleep(c.stepTakes(step))
+					err = pause(ms)
+				}
+				return nil, err
+			}
+			r := &Resolver{Limiter: share.NewLimiter(3, 1000)}
+			if _, err := r.pace(search, nil, request, Caller{}, time.Now().Add(timetable.ToResolve(request))); !errors.Is(err, c.want) {
+				t.Errorf("with %s, got %v", name, err)
+			}
+		})
+	}
+}
