@@ -2,23 +2,18 @@ package publish
 
 import (
 	"cmp"
+	"context"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 
-	"github.com/simonvetter/modbus"
 	"golang.org/x/time/rate"
 
 	"halden.example/bracket/internal/server/publish/board"
 	"halden.example/bracket/internal/transport/socket"
-)
-
-const (
-	maxMasters = 1000
-	masterIdle = 5 * time.Minute
 )
 
 // Outlet is where Modbus is served, and to whom. The protocol has no login, so only loopback needs no allowing.
@@ -60,17 +55,13 @@ func (o *Outlet) allows(master string) bool {
 
 // Serve listens until stop is called.
 func (o *Outlet) Serve(f *Follower) (stop func() error, _ error) {
-	server, err := modbus.NewServer(&modbus.ServerConfiguration{
-		URL: "tcp://" + o.address, Timeout: masterIdle, MaxClients: maxMasters, Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}, newRegisters(o, f))
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", o.address)
 	if err != nil {
 		return nil, err
 	}
-	if err := server.Start(); err != nil {
-		return nil, err
-	}
+	go newMasters(maxMasters, newRegisters(o, f).respond).serve(listener)
 	slog.Info("serving Modbus", "listen", o.address, "allow", o.allowed, "points", len(f.rows))
-	return server.Stop, nil
+	return listener.Close, nil
 }
 
 // registers shows the same blocks as holding and as input registers, and refuses all else.
@@ -90,34 +81,38 @@ func newRegisters(o *Outlet, f *Follower) *registers {
 	return r
 }
 
-func (r *registers) HandleInputRegisters(q *modbus.InputRegistersRequest) ([]uint16, error) {
-	refuse := func(exception error, cause any) ([]uint16, error) {
+// These are the protocol's own numbers.
+const (
+	readHolding, readInput, exceptionFlag         = 3, 4, 0x80
+	illegalFunction, illegalAddress, illegalValue = 1, 2, 3
+	mostRegisters, allAddresses                   = 125, 1 << 16
+)
+
+// respond takes a request from its function code on.
+func (r *registers) respond(master string, unit byte, request []byte) []byte {
+	function := request[0]
+	if function != readHolding && function != readInput {
+		return []byte{function | exceptionFlag, illegalFunction}
+	}
+	var read struct{ First, Count uint16 }
+	refuse := func(exception byte, cause any) []byte {
 		r.complaints.Do(func() {
-			slog.Warn("refused a Modbus read", "master", q.ClientAddr, "unit_id", q.UnitId, "address", q.Addr, "count", q.Quantity, "cause", cause)
+			slog.Warn("refused a Modbus read", "master", master, "unit_id", unit, "address", read.First, "count", read.Count, "cause", cause)
 		})
-		return nil, exception
+		return []byte{function | exceptionFlag, exception}
 	}
-	if !r.outlet.allows(q.ClientAddr) {
-		return refuse(modbus.ErrIllegalFunction, "--allow does not name that master")
+	switch n, _ := binary.Decode(request[1:], binary.BigEndian, &read); { // It takes no bytes if there are too few.
+	case !r.outlet.allows(master):
+		return refuse(illegalFunction, "--allow does not name that master")
+	case n != len(request)-1 || read.Count == 0 || read.Count > mostRegisters:
+		return refuse(illegalValue, "a read must be of 1 to 125 registers")
+	case int(read.First)+int(read.Count) > allAddresses:
+		return refuse(illegalAddress, "it goes past the last address")
 	}
-	values, err := r.follower.registers(r.units[int(q.UnitId)], int(q.Addr), int(q.Quantity))
+	values, err := r.follower.registers(r.units[int(unit)], int(read.First), int(read.Count))
 	if err != nil {
-		return refuse(modbus.ErrIllegalDataAddress, err)
+		return refuse(illegalAddress, err)
 	}
-	return values, nil
-}
-
-func (r *registers) HandleHoldingRegisters(q *modbus.HoldingRegistersRequest) ([]uint16, error) {
-	if q.IsWrite {
-		return nil, modbus.ErrIllegalFunction
-	}
-	return r.HandleInputRegisters(&modbus.InputRegistersRequest{ClientAddr: q.ClientAddr, UnitId: q.UnitId, Addr: q.Addr, Quantity: q.Quantity})
-}
-
-func (*registers) HandleCoils(*modbus.CoilsRequest) ([]bool, error) {
-	return nil, modbus.ErrIllegalFunction
-}
-
-func (*registers) HandleDiscreteInputs(*modbus.DiscreteInputsRequest) ([]bool, error) {
-	return nil, modbus.ErrIllegalFunction
+	response, _ := binary.Append([]byte{function, byte(2 * len(values))}, binary.BigEndian, values) // Those have a fixed size.
+	return response
 }
