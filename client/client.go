@@ -34,6 +34,8 @@ type Config struct {
 	// NoStream sends each query as a POST /v1/query, which costs several times as much.
 	// It is for a client that is far from its proxy, since only separate requests tell a server that distance.
 	NoStream bool
+	// Via is sent as that header, if set. It is for a program that passes on the queries of others.
+	Via string
 }
 
 // Client is safe for concurrent use. Share one, since it learns which servers are well.
@@ -55,6 +57,7 @@ type site struct {
 	urls     []string
 	near     map[string]bool
 	noStream bool
+	via      string
 	trust    *trust
 	tunnels  tunnels
 	// A name may stand for several servers, so the new connections of anywhere may go to any of its addresses.
@@ -91,7 +94,7 @@ func New(config Config) (*Client, error) {
 		stop()
 		return nil, err
 	}
-	s := &site{life: ctx, urls: urls, near: near, noStream: config.NoStream, trust: trust, tunnels: tunnels, dialer: newDialer(), anywhere: newDialer()}
+	s := &site{life: ctx, urls: urls, near: near, noStream: config.NoStream, via: config.Via, trust: trust, tunnels: tunnels, dialer: newDialer(), anywhere: newDialer()}
 	s.anywhere.Shuffle = true
 	return s.open(ctx, stop, config.Token, config.Name), nil
 }
@@ -107,6 +110,9 @@ func (site *site) open(ctx context.Context, stop context.CancelFunc, token, name
 	header := http.Header{"Content-Type": {"application/json"}, api.InterimHeader: {"1"}, api.ExactClockHeader: {"1"}}
 	if token != "" {
 		header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
+	}
+	if site.via != "" {
+		header.Set("Via", site.via)
 	}
 	if socket.CanResendSoon() {
 		header.Set(api.PromptAcksHeader, "1")

@@ -15,6 +15,9 @@ import (
 	"halden.example/bracket/internal/transport/socket"
 )
 
+// RelayVia marks the requests that a Relay has passed on.
+const RelayVia = "1.1 bracket-proxy"
+
 // Relay has other servers answer a query. The token is empty if the caller, who is at that address, gave none.
 type Relay func(ctx context.Context, token, address string, request api.Request) (reply []byte, _ error)
 
@@ -36,6 +39,8 @@ func (relay Relay) Server() *http.Server {
 
 func (relay Relay) serve(w http.ResponseWriter, r *http.Request) error {
 	switch {
+	case r.Header.Get("Via") == RelayVia: // It could go round for ever.
+		return rpc.Unavailable("this is another proxy, and not a server: give each proxy the servers' own addresses in --server")
 	case r.URL.Path == "/healthz":
 		fmt.Fprintln(w, "alive")
 		return nil

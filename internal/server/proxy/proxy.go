@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,9 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 // Serve returns once ctx has ended, and the queries in hand have their replies. Any token of cluster's own goes unused.
 func Serve(ctx context.Context, listener net.Listener, cluster *client.Client) error {
+	if slices.Contains(cluster.Servers(), "http://"+listener.Addr().String()) {
+		return fmt.Errorf("--server or BRACKET_SERVER names this proxy's own address, %s: give it the servers' addresses", listener.Addr())
+	}
 	machine, _ := os.Hostname() // It only labels the callers.
 	p := &proxy{clients: newClients(cluster.WithToken), machine: machine, complaints: rate.Sometimes{Interval: 10 * time.Second}}
 	defer p.clients.close()

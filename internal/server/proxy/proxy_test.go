@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
+	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -80,5 +82,29 @@ func TestOnlyLoopbackIsListenedOn(t *testing.T) {
 		if _, err := Listen(ended, address); err == nil || !strings.Contains(err.Error(), "unencrypted") {
 			t.Errorf("%s: got %v", address, err)
 		}
+	}
+}
+
+func TestNoQueryGoesRoundBetweenProxies(t *testing.T) {
+	listener := testtool.MustGet(Listen(t.Context(), "127.0.0.1:0"))
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	through := func(server string) *client.Client {
+		c := testtool.MustGet(client.New(client.Config{Servers: []string{server}, NoStream: true, Via: httpapi.RelayVia}))
+		t.Cleanup(c.Close)
+		return c
+	}
+	if err := Serve(t.Context(), listener, through(listener.Addr().String())); err == nil || !strings.Contains(err.Error(), "own address") {
+		t.Errorf("a proxy that names itself gave %v", err)
+	}
+	passedOn := false
+	second := httpapi.Relay(func(context.Context, string, string, api.Request) ([]byte, error) {
+		passedOn = true
+		return []byte("{}"), nil
+	}).Server()
+	go func() { _ = second.Serve(listener) }()
+	defer second.Close()
+	_, err := through("localhost:"+port).Call(t.Context(), http.MethodPost, "/v1/query", []byte("{}"))
+	if passedOn || err == nil || !strings.Contains(err.Error(), "another proxy") {
+		t.Errorf("a second proxy passed it on: %v, and gave %v", passedOn, err)
 	}
 }

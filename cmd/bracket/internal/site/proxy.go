@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/client"
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/proxy"
 )
 
@@ -20,7 +21,7 @@ type proxyCommand struct {
 }
 
 func (c *proxyCommand) Run(ctx context.Context) error {
-	cluster, err := client.New(client.Config{Servers: c.Server, Near: c.Near, CAFile: c.CA, NoStream: c.NoStream})
+	cluster, err := client.New(client.Config{Servers: c.Server, Near: c.Near, CAFile: c.CA, NoStream: c.NoStream, Via: httpapi.RelayVia})
 	if err != nil {
 		return err
 	}
