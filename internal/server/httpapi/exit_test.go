@@ -23,10 +23,12 @@ import (
 const bearer = "Authorization: Bearer first"
 
 // firstWord is the response, or else a watch's first event that is no heartbeat.
-func firstWord(t *testing.T, conn io.Reader) string {
+func firstWord(t *testing.T, conn io.ReadCloser) string {
 	t.Helper()
-	response := testtool.MustGet(http.ReadResponse(bufio.NewReader(conn), nil))
-	defer func() { go response.Body.Close() }() // A watch's waits for its end.
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	testtool.Must(t, err)
+	defer response.Body.Close()
+	defer conn.Close() // Closing a watch's body would otherwise wait for its end.
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		if line := lines.Text(); strings.Contains(line, `{"`) {
 			return line
@@ -139,7 +141,8 @@ func TestDownloadIsCutShortOnceItsTokenIsRevoked(t *testing.T) {
 	defer web.Close()
 	request := testtool.MustGet(http.NewRequestWithContext(t.Context(), http.MethodGet, web.URL+"/v1/long", nil))
 	request.Header.Set("Authorization", "Bearer first")
-	response := testtool.MustGet(web.Client().Do(request))
+	response, err := web.Client().Do(request)
+	testtool.Must(t, err)
 	defer response.Body.Close()
 	if body, err := io.ReadAll(response.Body); err == nil || strings.Contains(string(body), "late") {
 		t.Errorf("it got %d bytes, and %v", len(body), err)

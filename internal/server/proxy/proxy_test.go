@@ -102,7 +102,7 @@ func TestNoQueryGoesRoundBetweenProxies(t *testing.T) {
 		return []byte("{}"), nil
 	}).Server()
 	go func() { _ = second.Serve(listener) }()
-	defer second.Close()
+	defer func() { _ = second.Close() }()
 	_, err := through("localhost:"+port).Call(t.Context(), http.MethodPost, "/v1/query", []byte("{}"))
 	if passedOn || err == nil || !strings.Contains(err.Error(), "another proxy") {
 		t.Errorf("a second proxy passed it on: %v, and gave %v", passedOn, err)
