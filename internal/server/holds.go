@@ -40,6 +40,20 @@ type holdSaves struct {
 	ended chan struct{}
 	// overdue says that a caller has given up on the next.
 	overdue bool
+	// wake ends keepHolds's rest.
+	wake func()
+}
+
+// rest ends early if a caller waits.
+func (h *holdSaves) rest(ctx context.Context, d time.Duration) {
+	ctx, wake := context.WithCancel(ctx)
+	defer wake()
+	h.mu.Lock()
+	if h.wake = wake; h.ended != nil {
+		wake()
+	}
+	h.mu.Unlock()
+	clock.Sleep(ctx, d)
 }
 
 func (h *holdSaves) note(tried uint64) {
@@ -60,6 +74,9 @@ func (h *holdSaves) next(raised uint64) <-chan struct{} {
 	}
 	if h.ended == nil {
 		h.ended = make(chan struct{})
+	}
+	if h.wake != nil {
+		h.wake()
 	}
 	return h.ended
 }
@@ -85,7 +102,7 @@ func (s *server) awaitHolds() {
 
 // keepHolds saves the transitions of alarms that the log lacks.
 func (s *server) keepHolds(ctx context.Context, path string) {
-	// The rests bound what alarms that flap can ask of the disk.
+	// The rests bound what alarms that flap can ask of the disk. A hold that waits to be shown ends the long part of one.
 	const leastRest, restPerByte, retryAfter = 50 * time.Millisecond, time.Microsecond, 5 * time.Second
 	var retry <-chan time.Time
 	for last := false; !last; {
@@ -112,6 +129,7 @@ func (s *server) keepHolds(ctx context.Context, path string) {
 		if retry = nil; err != nil {
 			retry = time.After(retryAfter)
 		}
-		clock.Sleep(ctx, leastRest+time.Duration(len(text))*restPerByte)
+		clock.Sleep(ctx, leastRest)
+		s.saves.rest(ctx, time.Duration(len(text))*restPerByte)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing"
@@ -39,6 +40,19 @@ func TestAHoldIsOnTheDiskOnceItHasBeenAwaited(t *testing.T) {
 		if text := string(testtool.MustGet(os.ReadFile(path))); !strings.Contains(text, question) {
 			t.Fatalf("%s may be shown, and the disk has only %s", question, text)
 		}
+	}
+}
+
+// The rest after so large a save is 20 s.
+func TestAHoldIsSavedAtOnceAfterAStorm(t *testing.T) {
+	t.Parallel()
+	s := keepingHolds(t, filepath.Join(t.TempDir(), "holds"))
+	s.raise(strings.Repeat("x", 20<<20))
+	s.saves.await(s.standing.Raised(), nil)
+	time.Sleep(100 * time.Millisecond)
+	s.raise("hot")
+	if s.saves.await(s.standing.Raised(), time.After(15*time.Second)); s.saves.next(s.standing.Raised()+1) == nil {
+		t.Error("it was shown unsaved")
 	}
 }
 

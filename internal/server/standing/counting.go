@@ -17,6 +17,8 @@ const (
 	countsLast   = 2 * time.Minute
 	removalLasts = 10 * time.Minute
 	forgetEvery  = 10 * time.Second
+	// allKnowAfter is ample for one that has returned to ask about all its holds.
+	allKnowAfter = 10 * time.Minute
 )
 
 // counting is how a scheduler keeps its book of alarms.
@@ -24,12 +26,14 @@ type counting struct {
 	book *alarms.Book
 	// It was last ready, and had caught up, at caughtUpAt.
 	caughtUpAt, tellAt, forgetAt clock.Time
+	// missedAt is when some server was last silent, or lacked the latest log.
+	missedAt clock.Time
 	// removed is when each question went that this server has lately seen go.
 	removed map[string]clock.Time
 }
 
 func newCounting() counting {
-	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, map[string]clock.Time{}}
+	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, -clock.Never, map[string]clock.Time{}}
 }
 
 // countTransitions takes a result that is being shown. Only an agreed one changes a count, so a figure's never does.
@@ -83,6 +87,9 @@ func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
 	if len(c.Others) == 0 || now.Sub(b.readySince) >= catchUpFor || b.caughtUpAt >= now.Add(-countsLast) {
 		b.caughtUpAt = now
 	}
+	if !c.Sure || slices.ContainsFunc(c.Others, func(server int) bool { return b.peers[server].isSilent(now) || !b.peers[server].last.Sure }) {
+		b.missedAt = now
+	}
 	if now < b.tellAt {
 		return
 	}
@@ -90,7 +97,7 @@ func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
 		b.book.EndUnlisted(now.Add(-grace), func(name string) bool { return b.byName[name] != nil && b.byName[name].isDecision() })
 	}
 	if work.Alarms = b.book.Untold(c.LogsAlarms, !c.Sure || b.lags); work.Alarms == nil && now >= b.forgetAt {
-		b.forgetAt, work.Alarms = now.Add(forgetEvery), b.book.Forget()
+		b.forgetAt, work.Alarms = now.Add(forgetEvery), b.book.Forget(now.Sub(b.missedAt) > allKnowAfter)
 		maps.DeleteFunc(b.removed, func(_ string, at clock.Time) bool { return now.Sub(at) > removalLasts })
 	}
 	if b.tellAt = now.Add(postEvery); work.Alarms != nil {

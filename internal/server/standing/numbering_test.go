@@ -56,6 +56,31 @@ func TestAReturningServerTakesTheNumberOfAHoldThatItMissed(t *testing.T) {
 }
 
 func TestAVoterPutsBackTheNumberThatAnAskerLacks(t *testing.T) {
+	s := newLoneServer(api.Standing{Request: api.Request{Query: "max(oil) > 95"}})
+	hold := s.run(2*time.Second, func(api.Request) *api.Reply { return yes })[0].Hold
+	later := Outcome{Server: 2, Reply: yes, Runs: map[string]time.Duration{"": 0}, Raised: []Hold{{Number: hold + 100}}}
+	s.take(s.entries[0], &result{later, s.now, s.now}, 2)
+	if status, _ := s.Status(s.now, "q"); status.Server != 2 || status.Parts[0].Hold != hold {
+		t.Errorf("the hold %d became %+v", hold, status)
+	}
+}
+
+func TestAServerThatMissedAClearedMarginEndsTheAlarmUnlessItsAskerHasItOn(t *testing.T) {
+	for _, on := range []bool{false, true} {
+		s := newLoneServer(api.Standing{Request: api.Request{Query: "max(oil) > 95"}, ClearMargin: 2})
+		hold := s.run(2*time.Second, func(api.Request) *api.Reply { return yes })[0].Hold
+		later := Outcome{Server: 2, Reply: no, Agreed: true, Off: allBut(nil)}
+		if on {
+			later.On = []Hold{{Number: hold}}
+		}
+		s.take(s.entries[0], &result{later, s.now, s.now}, 2)
+		if status, _ := s.Status(s.now, "q"); (status.Parts[0].State == api.StateHolds) != on || (status.Parts[0].Hold == hold) != on {
+			t.Errorf("on: %t; it has %+v", on, status.Parts)
+		}
+	}
+}
+
+func TestTwoWordsOnAnAlarmMergeToItsFirstHoldSinceAnyEnd(t *testing.T) {
 	for _, c := range []struct{ asked, known, want Hold }{
 		{Hold{Number: 21}, Hold{Number: 11, After: 10}, Hold{Number: 11, After: 10}},
 		{Hold{Number: 21, After: 12}, Hold{Number: 11, After: 10}, Hold{Number: 21, After: 12}},

@@ -10,6 +10,7 @@
 package standing
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -244,13 +245,16 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	b.take(e, made, b.self)
 }
 
-// Statuses gives every question, in the order of their names.
+// Statuses gives every question, in the order of their names. It lets go of the lock after each, or long lists would hold up the posts.
 func (b *Scheduler) Statuses(now clock.Time) []api.StandingStatus {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	all := make([]api.StandingStatus, len(b.entries))
-	for i, e := range b.entries {
-		all[i] = b.status(now, e)
+	entries := b.entries
+	b.mu.Unlock()
+	all := make([]api.StandingStatus, len(entries))
+	for i, e := range entries {
+		b.mu.Lock()
+		all[i] = b.status(now, cmp.Or(b.byName[e.question.Name], e))
+		b.mu.Unlock()
 	}
 	return all
 }

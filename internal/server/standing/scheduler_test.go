@@ -26,6 +26,8 @@ type room struct {
 	reply         *api.Reply
 	rounds        map[int]int
 	lost          [4]time.Duration
+	// old has the questions of servers whose logs are behind.
+	old map[int][]api.Standing
 	// cut, unless it is nil, picks the links whose posts wait in delayed until it no longer does.
 	cut     func(from, to int) bool
 	delayed map[[2]int][]*Update
@@ -79,7 +81,10 @@ func (r *room) run(d time.Duration, checks ...func()) {
 
 func (r *room) list(server int) {
 	r.schedulers[server].Use(func() (clock.Time, Listing) {
-		return r.clock(server), Listing{Questions: r.questions, GroupsVersion: r.groupsVersion}
+		if old, lags := r.old[server]; lags {
+			return r.clock(server), Listing{Questions: old}
+		}
+		return r.clock(server), Listing{Revision: 1, Questions: r.questions, GroupsVersion: r.groupsVersion}
 	})
 }
 

@@ -83,7 +83,7 @@ type office struct {
 	leader  *machine
 	log     []Listing
 	applied map[int]int
-	// parted, unless it is nil, has no link to the leader.
+	// parted, unless it is nil, loses its link to the leader for good, and its others for seconds at a time.
 	parted *machine
 	// acknowledged is the last hold of each alarm that somebody has seen.
 	acknowledged map[[2]string]*seenHold
@@ -247,8 +247,11 @@ func (o *office) step() {
 		o.edit()
 	}
 	if o.parted != nil && w.now > faultsEnd/2 {
-		for _, l := range []*link{&w.links[o.leader.id][o.parted.id], &w.links[o.parted.id][o.leader.id]} {
-			l.cutUntil, l.loses = time.Hour, true
+		for _, other := range o.parted.others {
+			if other == o.leader.id || w.now%(10*time.Second) > 3*time.Second && w.now < faultsEnd {
+				cut := link{cutUntil: w.now + 2*step, loses: true}
+				w.links[other][o.parted.id], w.links[o.parted.id][other] = cut, cut
+			}
 		}
 	}
 	for _, m := range w.machines {

@@ -48,10 +48,24 @@ func describeAlarms(s *api.StandingStatus) string {
 		unit = "" // The reply's is that of the count.
 	}
 	text += alarmTable(s, unit)
+	if isInDoubt(s) {
+		text += "\nSome value may be inside its margin, and the servers have forgotten whether its alarm is on. They can tell once it has left the margin.\n"
+	}
 	if s.Reply.Status != api.Answer {
 		text += fmt.Sprintf("\nThe latest reply was refused, because %s.\n", refusalMeanings[s.Reply.Reason]) + sensorNames("OUT OF RANGE", s.Reply.OutOfRange) + blockerTable(s.Reply)
 	}
 	return text
+}
+
+// isInDoubt reports whether some alarm cannot be told although its reply is a no.
+func isInDoubt(s *api.StandingStatus) bool {
+	for i, bounds := range standing.Bounds(s) {
+		saysNo := bounds.Verdict == api.No || s.Each && s.Reply.Verdict == api.No
+		if saysNo && s.ClearMargin > 0 && s.Parts[i].State == api.StateUnknown && s.Parts[i].Hold == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func alarmTable(s *api.StandingStatus, unit string) string {

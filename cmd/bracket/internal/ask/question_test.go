@@ -35,3 +35,12 @@ func TestShowPutsRaisedAlarmsFirstAndNamesWhatBlindsOthers(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestShowSaysWhyANoInsideAMarginCannotBeTold(t *testing.T) {
+	for state, explained := range map[api.State]bool{api.StateUnknown: true, api.StateNo: false} {
+		s := api.StandingStatus{Standing: api.Standing{ClearMargin: 20}, Parts: []api.Part{{State: state}}, Reply: &api.Reply{Status: api.Answer, Verdict: api.No}}
+		if text := describeAlarms(&s); strings.Contains(text, "have forgotten") != explained {
+			t.Errorf("%s is shown as %s", state, text)
+		}
+	}
+}

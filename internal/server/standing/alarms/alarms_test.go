@@ -111,7 +111,7 @@ func TestAnEndIsNewsAndThenKeptForADayAndThenForgotten(t *testing.T) {
 		for i, step := range []time.Duration{newsLasts - 1, 1, endLasts - newsLasts - 1, 1} {
 			log(b.Untold(logs, false))
 			b.Serve(step)
-			log(b.Forget())
+			log(b.Forget(true))
 			if news, ended := b.Report(-clock.Never); len(news) != []int{2, 1, 1, 1}[i] || len(ended) != []int{0, 1, 1, 0}[i] {
 				t.Errorf("logs: %t; after %v it reports %v and %v", logs, b.served, news, ended)
 			}
@@ -126,7 +126,7 @@ func TestEndedAlarmsDoNotPileUp(t *testing.T) {
 	}
 	b.Review(round(2), saysNo)
 	b.Serve(newsLasts)
-	if b.Forget(); b.size != crowded {
+	if b.Forget(true); b.size != crowded {
 		t.Errorf("%d are kept", b.size)
 	}
 }
@@ -147,5 +147,50 @@ func TestAHoldThatTheLogHasLostIsToldAgain(t *testing.T) {
 	b.Use(1, nil)
 	if told := b.Untold(true, false); told == nil || !slices.Equal(told.Counted, []Alarm{on}) {
 		t.Errorf("it told %+v", told)
+	}
+}
+
+func TestAnEndIsKeptWhileAServerMayNotKnowOfIt(t *testing.T) {
+	b, hold := NewBook(), Alarm{"q", "a", 1, 1}
+	b.Hold(round(1), "a", 1)
+	b.Review(round(2), saysNo)
+	b.Serve(3 * endLasts)
+	b.Forget(false)
+	b.Hear(3, &Amendment{Counted: []Alarm{hold}})
+	if told := b.Untold(false, false); b.On("q") != nil || told == nil || told.Counted[0].IsOn() {
+		t.Errorf("the old hold came back, or its server was told only %+v", told)
+	}
+}
+
+func TestAServerThatLacksTheLogLearnsOfALoggedEnd(t *testing.T) {
+	behind, other := NewBook(), NewBook()
+	behind.Use(0, Ledger{{"q", "a", 7, 1}, {"q", "b", 7, 1}})
+	other.Use(0, Ledger{{"q", "a", 8, 1}})
+	other.Hear(1, behind.Untold(true, true))
+	if behind.Hear(2, other.Untold(true, false)); !slices.Equal(behind.On("q"), []string{"b"}) || other.On("q") != nil {
+		t.Errorf("they have %v and %v on", behind.On("q"), other.On("q"))
+	}
+}
+
+func TestAnEndIsNewsAfterARestartOnlyIfItWasBefore(t *testing.T) {
+	wall := time.Unix(1_800_000_000, 0)
+	isNews := func(saved []Saved, after time.Duration) bool {
+		next := NewBook()
+		next.Load(0, wall.Add(after), saved)
+		return len(news(next)) > 0
+	}
+	b := NewBook()
+	b.Hold(round(1), "a", CountAt(wall.Add(-time.Hour).UnixMilli()))
+	b.Review(round(2), saysNo)
+	<-b.Unsaved()
+	if !isNews(b.Save(wall), time.Hour) {
+		t.Error("an outage used up the time for its news")
+	}
+	b.Serve(newsLasts)
+	if b.Forget(true); len(b.Unsaved()) == 0 || isNews(b.Save(wall), 0) {
+		t.Error("an old end is news again")
+	}
+	if isNews([]Saved{{Question: "q", Held: wall.Add(-240 * time.Hour), Cleared: wall}}, 0) {
+		t.Error("an older release's latest no is taken for a recent end")
 	}
 }

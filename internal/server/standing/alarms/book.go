@@ -37,6 +37,8 @@ type page struct {
 	heldAt clock.Time
 	// These are times of Book.served.
 	changedAt, tellAt time.Duration
+	// savedAsNews says that the last Save gave its end so.
+	savedAsNews bool
 }
 
 // Round is the asking whose reply is being shown.
@@ -92,6 +94,10 @@ func (b *Book) compareWithLog(p *page) {
 	} else {
 		b.unlogged[p] = true
 	}
+	b.noteUnsaved()
+}
+
+func (b *Book) noteUnsaved() {
 	select {
 	case b.unsaved <- struct{}{}:
 	default:

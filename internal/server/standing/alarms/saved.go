@@ -13,6 +13,8 @@ type Saved struct {
 	Digest   uint64    `json:"digest"`
 	Held     time.Time `json:"held"`
 	Cleared  time.Time `json:"cleared,omitzero"`
+	// News says that monitoring may yet have to learn of its end. Cleared cannot tell, since an older release gives the latest no there.
+	News bool `json:"news,omitzero"`
 }
 
 // Unsaved signals that Save may have something new.
@@ -26,9 +28,9 @@ func (b *Book) Save(wall time.Time) (saved []Saved) {
 	for p := range b.unlogged {
 		s := Saved{Question: p.Question, Group: p.Group, Digest: p.Query, Held: time.UnixMilli(int64(p.Transitions-1) / 2 * countEveryMs)}
 		if !p.IsOn() {
-			s.Cleared = wall.Add(p.changedAt - b.served)
+			s.Cleared, s.News = wall.Add(p.changedAt-b.served), b.isNews(p)
 		}
-		saved = append(saved, s)
+		saved, p.savedAsNews = append(saved, s), s.News
 	}
 	return saved
 }
@@ -40,7 +42,9 @@ func (b *Book) Load(now clock.Time, wall time.Time, saved []Saved) {
 		if s.Cleared.IsZero() {
 			b.learn(now, a)
 		} else if a.Transitions++; wall.Sub(s.Cleared) < endLasts {
-			b.learn(now, a)
+			if p := b.learn(now, a); !s.News && wall.Sub(s.Held) >= newsLasts {
+				p.changedAt = b.served - max(newsLasts, wall.Sub(s.Cleared))
+			}
 		}
 	}
 }

@@ -83,12 +83,16 @@ func (b *Book) Copy(now clock.Time, told Alarm) {
 }
 
 // Forget drops the alarms that ended long ago. Those that the log has are returned for it to drop first.
-func (b *Book) Forget() (logged *Amendment) {
+// While some server may not know of them they are kept, since it would bring their holds back.
+func (b *Book) Forget(allKnow bool) (logged *Amendment) {
 	a, room := new(Amendment), MaxAmendment
 	for _, pages := range b.byQuestion {
 		for _, p := range pages {
+			if p.savedAsNews && b.unlogged[p] && !b.isNews(p) {
+				b.noteUnsaved()
+			}
 			switch {
-			case b.isNews(p) || b.served-p.changedAt < endLasts && b.size <= crowded:
+			case b.isNews(p) || (b.served-p.changedAt < endLasts || !allKnow) && b.size <= crowded:
 			case p.logged.Transitions == 0:
 				b.drop(p)
 			case room > 0:
@@ -107,10 +111,10 @@ func (b *Book) Forget() (logged *Amendment) {
 func (b *Book) Report(heldSince clock.Time) (news, ended []Alarm) {
 	for _, pages := range b.byQuestion {
 		for _, p := range pages {
-			if !b.isNews(p) {
-				ended = append(ended, p.Alarm)
-			} else if !p.IsOn() || p.heldAt >= heldSince {
+			if b.isNews(p) && (!p.IsOn() || p.heldAt >= heldSince) {
 				news = append(news, p.Alarm)
+			} else if !p.IsOn() && b.served-p.changedAt < endLasts {
+				ended = append(ended, p.Alarm)
 			}
 		}
 	}
