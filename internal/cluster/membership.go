@@ -140,8 +140,9 @@ func (m *Member) changeMemberList() {
 	}
 	var note []byte
 	if p, listed := s.memberList[next.server]; next.note != nil {
-		if listed {
-			p.Address = cmp.Or(p.Address, m.config.Servers[next.server])
+		// The leader's own flags may have the new address already, and then say nothing of the old one.
+		if given := m.config.Servers[next.server]; listed && given != r[next.server].Address {
+			p.Address = cmp.Or(p.Address, given)
 		}
 		note = next.note(next.server, p.Address, listed)
 	}

@@ -45,3 +45,22 @@ func TestNoteIsAppliedExactlyIfItsChangeIsMade(t *testing.T) {
 		t.Errorf("want both outcomes, got %v", outcomes)
 	}
 }
+
+// The other servers may have been started with another address.
+func TestNoteIsToldOfAnAddressThatOnlyTheLeadersFlagsHad(t *testing.T) {
+	w := settledWorld(t, 1, 3)
+	leader, server := w.leader().member, w.follower().server
+	const address = "moved:1"
+	leader.config.Servers[server] = address
+	var told []string
+	note := func(_ int, old string, _ bool) []byte {
+		told = append(told, old)
+		return nil
+	}
+	for range 2 {
+		check(w.call(time.Second, func(done func(error)) { leader.AddServerNoted(server, address, note, done) }))
+	}
+	if !slices.Equal(told, []string{"", address}) {
+		t.Errorf("the old addresses were %q", told)
+	}
+}

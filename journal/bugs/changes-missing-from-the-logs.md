@@ -7,6 +7,7 @@
 - Of 108 changes whose callers hung up, the log had 14. A change that outlived its leader was in no log.
 - `audit --follow --json` saved only 1,000 changes of an entry, and exited once its last entry had been dropped or rolled back.
 - A revocation whose leader was lost took effect under the name `--credentials`.
+- `member add` with a new address had no entry if the leader's `--peers` had that address already. The leader now takes the old one as unknown.
 
 **Causes.** The line was written on the caller's path. The follower trusted one place in a trail that can change. A server passed on only the fingerprints from its own log.
 
@@ -21,4 +22,4 @@ Sending the author with the fingerprints was not enough, since the other servers
 **Cost.** Each change has a line on every server, and again when a restart replays it. The line has the entry's id and time. Leaving out replays would need a write for each change.
 At level 1, a change of the servers is still logged only by its leader, since older servers read no note.
 
-**Tests.** `TestChangeIsToldAsItIsAppliedAtEveryLevel`, `TestFollowerSavesEveryChangeOnce` and `TestRevocationThatOutlivesItsLeaderNamesItsAuthor`.
+**Tests.** `TestChangeIsToldAsItIsAppliedAtEveryLevel`, `TestFollowerSavesEveryChangeOnce`, `TestNoteIsToldOfAnAddressThatOnlyTheLeadersFlagsHad` and `TestRevocationThatOutlivesItsLeaderNamesItsAuthor`.
