@@ -8,7 +8,7 @@ A change of the registry was no event for an alarm. Each server looked now and t
 
 ## Fix
 
-The leader puts the new counts into the log entry of the change. A removal, or another `by` or kind of question, ends the alarms. Another measure or a higher severity gives each a new hold, so it stays on, and both the acknowledgement and a `--hold` from before lapse with no further rule. At level 1 the leader tells the counts instead.
+The leader puts the new counts into the log entry of the change. A removal, or another `by` or kind of question, ends the alarms. Another measure or a higher severity gives each a new hold, so it stays on, and both the acknowledgement and a `--hold` from before lapse with no further rule. The leader also tells the counts, since the log has none at level 1 and an older server skips them.
 Each server's scheduler is told of every removal, so a question that returns starts afresh.
 
 A change of the inventory is refused if it would respell a group of a standing decision.
@@ -18,7 +18,7 @@ A key with the revision that created the question was considered. An older serve
 ## What is left
 
 A hold that begins in the milliseconds between the leader's look and the followers' applying of the edit is not in the entry. Nobody can have acknowledged it, and it ends at its next no.
-An older server skips the counts, and learns them from the results or the next amendment once it is upgraded. An older leader makes none.
+While an older server leads, an edit keeps its acknowledgements as before.
 
 ## Tests
 

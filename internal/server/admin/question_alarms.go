@@ -37,20 +37,20 @@ func hasAlarmFields(q *api.Standing) bool {
 
 // changeQuestion puts into the same entry what a change does to the question's alarms. wanted is nil for a removal.
 func (a *Admin) changeQuestion(ctx context.Context, call *rpc.Call, wanted *api.Standing, prepare func(*registry.State) (*registry.Change, error)) (Changed, error) {
-	var unlogged alarms.Amendment
+	var counted []alarms.Alarm
 	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
 		change, err := prepare(state)
-		if unlogged.Counted = nil; err != nil || change == nil || a.Scheduler == nil {
+		if counted = nil; err != nil || change == nil || a.Scheduler == nil {
 			return change, err
 		}
 		had, _ := state.Question(call.Name)
-		if change.Alarms = a.Scheduler().AlarmsAfter(call.Name, had, wanted, time.Now().UnixMilli()); state.LevelInForce() < wire.Level2 {
-			unlogged.Counted, change.Alarms = change.Alarms, nil
+		if counted = a.Scheduler().AlarmsAfter(call.Name, had, wanted, time.Now().UnixMilli()); state.LevelInForce() >= wire.Level2 {
+			change.Alarms = counted
 		}
 		return change, nil
 	})
-	if err == nil && unlogged.Counted != nil {
-		a.Scheduler().HearAlarms(clock.Now(), &unlogged)
+	if err == nil && counted != nil { // The log has none at level 1, and an older server skips them.
+		a.Scheduler().TellAlarms(clock.Now(), counted)
 	}
 	return changed, err
 }

@@ -112,6 +112,13 @@ func (b *Scheduler) HearAlarms(now clock.Time, told *alarms.Amendment) {
 	b.book.Hear(now, told)
 }
 
+// TellAlarms takes counts that the other servers are to be told, even if the log has them.
+func (b *Scheduler) TellAlarms(now clock.Time, counted []alarms.Alarm) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.book.Tell(now, counted)
+}
+
 // AlarmReport is what monitoring is told.
 type AlarmReport struct {
 	// News is the alarms that are on, or have ended lately.

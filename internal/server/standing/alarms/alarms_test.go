@@ -194,3 +194,13 @@ func TestAnEndIsNewsAfterARestartOnlyIfItWasBefore(t *testing.T) {
 		t.Error("an older release's latest no is taken for a recent end")
 	}
 }
+
+func TestTheCountsOfAnEditAreToldOnceAlthoughTheLogHasThem(t *testing.T) {
+	b, counted := NewBook(), []Alarm{{"q", "a", 9, 1}}
+	b.Use(0, counted)
+	b.Tell(1, counted)
+	told := b.Untold(true, false)
+	if b.Serve(time.Minute); told == nil || !slices.Equal(told.Counted, counted) || b.Untold(true, false) != nil {
+		t.Errorf("it told %+v", told)
+	}
+}

@@ -18,7 +18,7 @@ type Book struct {
 	byQuestion map[string]map[string]*page
 	// unlogged is the alarms of which the log has an earlier word, or none.
 	unlogged map[*page]bool
-	// owed is those of which another server has told an earlier count.
+	// owed is those of which another server may have an earlier count.
 	owed   map[*page]bool
 	ledger Ledger
 	size   int

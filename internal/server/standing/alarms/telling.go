@@ -75,6 +75,13 @@ func (b *Book) Hear(now clock.Time, a *Amendment) {
 	}
 }
 
+// Tell takes counts that Untold is to give once, even if the log has them.
+func (b *Book) Tell(now clock.Time, counted []Alarm) {
+	for _, alarm := range counted {
+		b.owed[b.learn(now, alarm)] = true
+	}
+}
+
 // Copy takes another server's count. If that is behind, it will be told the later one.
 func (b *Book) Copy(now clock.Time, told Alarm) {
 	if p := b.learn(now, told); p.Transitions > told.Transitions {
