@@ -28,3 +28,4 @@ A full result carries about 12 bytes more, and the name, for each alarm that is 
 `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` is a new search. Each server has its own place in a log, one may lose its link to the leader, and the leader edits every field and notes the holds that it shows.
 
 The extra posts changed the run of `TestKnownBugQuickChangesOfMembersDelayAnAlarm`, whose bug is as it was. It has another seed, the one of 8,400 that showed it.
+A server that missed a hold now learns it from the next result. So the planted bug that ignores doubt inside a margin shows only once a hold is lost, and `TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas` is the test that must catch it.

@@ -160,7 +160,7 @@ var bugs = []bug{
 	},
 	{
 		"any no ends an alarm that has a margin",
-		[]edit{{"server/standing/weighing.go", " && (!e.latches() || has(r.Cleared, part.Value))", ""}},
+		[]edit{{"server/standing/weighing.go", " && (!e.latches() || has(r.Cleared, part.Value) || r.hasEnded(part.Value))", ""}},
 		test("server/standing", "TestOnlyAClearedMarginEndsAnAlarmUnderAnyFaults"),
 	},
 	{
@@ -171,7 +171,7 @@ var bugs = []bug{
 	{
 		"a server that has missed a hold says no inside its margin",
 		[]edit{{"server/standing/status.go", "e.mayBeOn(r, group.Value)", "false"}},
-		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAnAlarmThatIsOn"),
+		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas"),
 	},
 	{
 		"servers that have all restarted take every alarm for off",
@@ -187,6 +187,16 @@ var bugs = []bug{
 		"an edit takes every alarm for off",
 		[]edit{{"server/standing/doubt.go", "prior{off, b.tickedAt}", "prior{allBut(nil), b.tickedAt}"}},
 		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas"),
+	},
+	{
+		"an edit keeps the holds whose meaning it changes",
+		[]edit{{"server/standing/edits.go", "kept && !needsAnotherLook(before, after)", "kept"}},
+		test("server/standing", "TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning"),
+	},
+	{
+		"a server that lacks the log never asks how its alarms ended",
+		[]edit{{"server/standing/counting.go", "!c.Sure || b.lags)", "false)"}},
+		test("server/standing", "TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning"),
 	},
 	{
 		"a refusal that lists no sensor clears their alarms",
