@@ -27,17 +27,12 @@ func (v *View) Dated(sensor int32) (interval.Interval, Basis, int64) {
 	return have, basis, min(v.store.sensors[sensor].LatestSample, v.Of(sensor).First)
 }
 
-// TakenAt is the earliest that a sample was taken, on this server's clock, or Never for NoSample.
-// For a live sensor it is when the device was asked, less the age of its value.
+// TakenAt is the earliest that a sample was taken, on this server's clock, or Never for NoSample. Its value may be older: see Measured.
 func (v *View) TakenAt(sample int64) clock.Time {
 	if sample == NoSample {
 		return clock.Never
 	}
-	reading := clock.StartOf(sample, v.sampleGroup.SampleLength)
-	if v.sampleGroup.Kind == wire.Live {
-		reading = reading.Add(v.sampleGroup.Period) // That a device may show a value late is no part of a read's age.
-	}
-	return v.whenRead(reading)
+	return v.whenRead(clock.StartOf(sample, v.sampleGroup.SampleLength))
 }
 
 // whenRead is the earliest that the station's clock gave a reading, on this server's. It dates both ages and measurements.
@@ -71,7 +66,7 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 
 // EarliestMeasurement is when a sample began, less the age that its device's values have had.
 func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
-	at := v.datedMeasurement(sensor, sample)
+	at := v.Measured(sensor, sample)
 	// A fed value is often older than this server's first frame. Taking it to be of any age would discard them all at each restart.
 	if !v.store.sensors[sensor].isFed {
 		start := clock.StartOf(sample, v.sampleGroup.SampleLength)
@@ -80,8 +75,11 @@ func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
 	return at
 }
 
-// datedMeasurement takes the station's clock to have run until its first frame.
-func (v *View) datedMeasurement(sensor int32, sample int64) clock.Time {
+// Measured dates the value of a sensor's sample, or is Never for NoSample. It takes the station's clock to have run until its first frame.
+func (v *View) Measured(sensor int32, sample int64) clock.Time {
+	if sample == NoSample {
+		return clock.Never
+	}
 	f := v.store.fedOf(sensor)
 	if f == nil {
 		return v.whenRead(clock.StartOf(sample, v.sampleGroup.SampleLength).Add(-v.store.timingOf(sensor).lateness.Early))
@@ -91,4 +89,16 @@ func (v *View) datedMeasurement(sensor int32, sample int64) clock.Time {
 		return v.whenRead(measured)
 	}
 	return v.ifItRan(measured).Add(-v.store.stations[v.sampleGroup.Station].leads.stoodSinceFed(measured))
+}
+
+// MeasuredBefore is a short cut to Measured, for polled sensors of one sample group whose oldest sample was taken at a time.
+func (s *Store) MeasuredBefore(taken clock.Time, sampleGroup int32, sensors []int32) clock.Time {
+	if s.sampleGroups[sampleGroup].timing.lateness.Early == 0 || taken == clock.Never {
+		return taken
+	}
+	var early time.Duration
+	for _, sensor := range sensors {
+		early = max(early, s.timings[sensor].lateness.Early)
+	}
+	return taken.Add(-early)
 }

@@ -87,7 +87,7 @@ func (s *Store) setAnchor(index int32, a anchor) {
 
 func (s *Store) measuredNoEarlier(index int32, sample int64) (at clock.Time, known bool) {
 	view := s.View(s.sensors[index].SampleGroup, Instant{At: s.now})
-	return view.datedMeasurement(index, sample).Add(-view.sampleGroup.Period), view.Known
+	return view.Measured(index, sample).Add(-view.sampleGroup.Period), view.Known
 }
 
 // checkAnchor must come before a sensor's new value is taken.

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file extract.go -o extract_gen.go -io=false -tests=false
-//msgp:vartuple Lead Extract ProcessExtract SensorExtract Trace AnchorExtract LostStation
+//msgp:vartuple Lead Extract ProcessExtract SensorExtract ReadExtract Trace AnchorExtract LostStation
 //msgp:replace clock.Time with:int64
 
 // Extract is what a store knew of one station at some time. It holds no reading of the store's own clock.
@@ -95,6 +95,15 @@ type SensorExtract struct {
 	Measured       bool
 	MeasuredSample int64
 	MeasuredAt     clock.Time
+	// Read dates a live sensor's evidence.
+	Read *ReadExtract
+}
+
+// ReadExtract is a liveRead.
+type ReadExtract struct {
+	Measured, Left, Through int64
+	Asked                   clock.Time
+	Stood                   time.Duration
 }
 
 // LostStation is one whose sensors were unreachable at some time.
@@ -144,6 +153,10 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 		}
 		if f := s.fedOf(i); f != nil {
 			one.Measured, one.MeasuredSample, one.MeasuredAt = true, f.measured.Sample, f.measured.At
+		}
+		if s.Layout.RequestOf(i) != nil && len(s.reads[i]) > 0 {
+			read := &s.reads[i][len(s.reads[i])-1]
+			one.Read = &ReadExtract{read.measured, read.left, read.through, read.asked, read.stood}
 		}
 		x.Sensors = append(x.Sensors, one)
 	}
@@ -213,6 +226,9 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 	}
 	for i := range x.Sensors {
 		s.write(first+int32(i), func(sensor draft) { s.restoreSensor(at, sensor, &x.Sensors[i]) })
+		if from := &x.Sensors[i]; state.OnDemand && x.Timed && from.Mark != 0 {
+			s.restoreRead(at, x.Latest, first+int32(i), from)
+		}
 	}
 	s.joinTimings(station)
 	s.changed(station)
@@ -238,4 +254,21 @@ func (s *Store) restoreSensor(at Moment, sensor draft, from *SensorExtract) {
 	case !sensor.OutOfRange:
 		s.record(sensor, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)
 	}
+}
+
+// restoreRead takes the dates of a sensor's latest read, from when its station's clock read no more than sampling.
+func (s *Store) restoreRead(at Moment, sampling clock.Time, index int32, from *SensorExtract) {
+	sensor := &s.sensors[index]
+	sampleGroup := &s.sampleGroups[sensor.SampleGroup]
+	if sampleGroup.Kind == wire.Periodic {
+		return
+	}
+	asked := clock.StartOf(from.ReadAt, sampleGroup.SampleLength)
+	if r := from.Read; r != nil && sampleGroup.Kind == wire.Live && sensor.latestSeq != 0 {
+		asked, s.reads[index] = r.Asked, []liveRead{{
+			sample: from.Sample, from: from.ReadAt, measured: r.Measured, left: r.Left, through: r.Through,
+			asked: r.Asked, stood: r.Stood, arrived: min(at.Latest, s.now), seq: sensor.latestSeq,
+		}}
+	}
+	s.noteCheck(index, asked, sampling, at.Earliest)
 }

@@ -594,10 +594,94 @@ func (z *ProcessExtract) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ReadExtract) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendInt64(o, z.Measured)
+	o = msgp.AppendInt64(o, z.Left)
+	o = msgp.AppendInt64(o, z.Through)
+	o = msgp.AppendInt64(o, int64(z.Asked))
+	o = msgp.AppendDuration(o, z.Stood)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Measured, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Left, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Left")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Through, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Asked")
+				return
+			}
+			z.Asked = clock.Time(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stood, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stood")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadExtract) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint32(o, z.Seq)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
@@ -641,6 +725,15 @@ func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Measured)
 	o = msgp.AppendInt64(o, z.MeasuredSample)
 	o = msgp.AppendInt64(o, int64(z.MeasuredAt))
+	if z.Read == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Read.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Read")
+			return
+		}
+	}
 	return
 }
 
@@ -852,6 +945,25 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Read = nil
+		} else {
+			if z.Read == nil {
+				z.Read = new(ReadExtract)
+			}
+			bts, err = z.Read.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Read")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -873,6 +985,11 @@ func (z *SensorExtract) Msgsize() (s int) {
 		s += z.Stretch.Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Lateness.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	if z.Read == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Read.Msgsize()
+	}
 	return
 }
 

@@ -19,10 +19,11 @@ type formerLimits struct {
 
 // Limits is all that bounds a sensor at the view's instant without a sample.
 func (v *View) Limits(sensor int32) interval.Interval {
-	if v.sampleGroup.Kind != wire.Periodic && v.awaitsCheck(sensor) {
-		return interval.Interval{Lo: -open, Hi: open}
+	limits := v.store.limitsSince(sensor, v.at)
+	if v.sampleGroup.Kind != wire.Periodic {
+		return v.checkedLimits(sensor, limits)
 	}
-	return v.store.limitsSince(sensor, v.at)
+	return limits
 }
 
 // limitsSince holds all the limits that a sensor has had since a time.

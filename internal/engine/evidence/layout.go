@@ -18,8 +18,9 @@ type Layout struct {
 	// StreamingCost is the field cost per second of sending every sample, and StreamBytes the bytes.
 	StreamingCost, StreamBytes float64
 	digests                    []uint64
-	// requestOf is nil unless some sensor is live.
+	// requestOf and lags are nil unless some sensor is live.
 	requestOf []*DeviceRequest
+	lags      []lag
 }
 
 // LayoutOf takes time in proportion to the inventory's size.

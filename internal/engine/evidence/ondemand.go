@@ -27,10 +27,9 @@ func (s *Store) recordLive(arrived clock.Time, sensor draft, r *wire.Report, lef
 	until := left.Add(wire.Tick).Sample(wire.LiveSample)
 	from, whenAsked := min(r.Sample, until), s.WhenAsked(index)
 	measured := from + int64(min(r.Margin, uint64(until-from)))
-	// The period by which a device may be late is in true time, and no clock measured it.
-	asked := clock.StartOf(from+1, wire.LiveSample).Add(s.sampleGroups[sensor.SampleGroup].Period)
+	asked := s.askedAt(index, r.Sample, r.Margin, left)
 	if whenAsked {
-		asked, measured = clock.StartOf(measured, wire.LiveSample), from
+		measured = from
 	}
 	middle := from + (until-from)/2
 	if sensor.latestSeq != 0 {
@@ -45,14 +44,32 @@ func (s *Store) recordLive(arrived clock.Time, sensor draft, r *wire.Report, lef
 	} else {
 		value = widenedWithin(s.widestLimits(index), sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1))
 	}
+	stood := s.stations[s.StationOf(index)].stoodSince(arrived, asked)
+	if reads := s.reads[index]; whenAsked && len(reads) > 0 && reads[len(reads)-1].asked == asked {
+		stood = reads[len(reads)-1].stood // It is the same read again, and the clock's record of stops is shorter than a period may be.
+	}
 	s.noteRead(index, liveRead{sample: middle, from: from, measured: measured, asked: asked, left: until, arrived: min(arrived, s.now), seq: r.Seq})
 	s.record(sensor, middle, value, 2*r.Seq)
 	sensor.ReadAt = from // Until now it has dated the anchor that a bad read drops.
+	s.ageRead(index, stood)
+}
 
-	if f := s.fedOf(index); f != nil && f.measured.Sample == r.Sample {
-		asked = f.measured.At // Nor did the station's measure the age that a feeder gave.
+// askedAt is the earliest that a device was asked for a read, whose report has a sample and a margin, and left at a reading of the sampling clock.
+// That sample is when the value may have been measured. Only the time since the request is measured by a clock that can stand still.
+func (s *Store) askedAt(index int32, sample int64, margin uint64, left clock.Time) clock.Time {
+	sampleGroup := &s.sampleGroups[s.sensors[index].SampleGroup]
+	if sampleGroup.Kind != wire.Live {
+		return clock.StartOf(sample, sampleGroup.SampleLength)
 	}
-	s.ageRead(index, s.stations[s.StationOf(index)].stoodSince(arrived, asked))
+	if f := s.fedOf(index); f != nil && f.measured.Sample == sample {
+		return f.measured.At
+	}
+	until := left.Add(wire.Tick).Sample(wire.LiveSample)
+	from := min(sample, until)
+	if from += int64(min(margin, uint64(until-from))); s.WhenAsked(index) {
+		return clock.StartOf(from, wire.LiveSample)
+	}
+	return min(left, clock.StartOf(from+1, wire.LiveSample).Add(sampleGroup.Period+s.Layout.lags[index].cached))
 }
 
 // ageOfRead is how long before its frame left a live sensor's read may have been true. It is zero for other sensors.
@@ -92,9 +109,10 @@ func (s *Store) ageReads(station int32, by time.Duration) {
 
 func (s *Store) ageRead(index int32, by time.Duration) {
 	switch sensor := &s.sensors[index]; {
-	case sensor.latestSeq == 0 || sensor.Bad || by == 0:
+	case sensor.latestSeq == 0 || by == 0:
 	case s.WhenAsked(index):
 		s.shortenReads(index, by)
+	case sensor.Bad:
 	case by >= clock.AnyLoss, !sensor.TrustsRate() && by > Slack:
 		s.forgetSensor(index)
 		s.revise(s.StationOf(index))

@@ -7,7 +7,6 @@ import (
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
-	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -70,17 +69,12 @@ func (s *Store) isFresh(index int32, span time.Duration) bool {
 	period := s.sampleGroups[sensor.SampleGroup].Period
 	age := span - period - s.linkTrip(index) - Slack
 	if s.WhenAsked(index) {
-		age += period // Its read is not dated a period early.
-	}
-	if f := s.fedOf(index); f != nil {
+		return true // It stands for a period from its request, and its driver has judged its age.
+	} else if f := s.fedOf(index); f != nil {
 		return age <= f.Heartbeat+s.briefs[index].Latency
 	}
-	if age -= 4 * sensor.Lag; age <= freshPeriods*period || sensor.TrustsRate() {
-		return age <= freshPeriods*period // The source is parsed only if that matters.
-	}
-	from, _ := source.Parse(s.Inventory.At(index).Source)
-	register, isModbus := from.(source.Register)
-	return isModbus && age <= period+register.Heartbeat.Within
+	lag := s.Layout.lags[index]
+	return age-4*sensor.Lag-lag.cached <= max(freshPeriods*period, period+lag.beat)
 }
 
 // live is At for a live sensor, with the earliest sample at which any read behind the interval can have been measured.

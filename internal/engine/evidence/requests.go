@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"time"
+
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/source"
@@ -19,6 +21,20 @@ type DeviceRequest struct {
 // Line is the requests that share a connection, which carries one at a time.
 type Line struct{ Requests []*DeviceRequest }
 
+// lag is what a live sensor's source adds to the age of its reads.
+type lag struct {
+	// cached is part of every age, and no clock measures it. beat is the most between the beats that date the value otherwise.
+	cached, beat time.Duration
+}
+
+func lagOf(from source.Source) lag {
+	register, _ := from.(source.Register)
+	if register.Heartbeat.Within > 0 {
+		return lag{beat: register.Heartbeat.Within + register.Poll}
+	}
+	return lag{cached: register.Poll}
+}
+
 // groupLive finds the requests of one station's live sensors, as its driver does.
 func (l *Layout) groupLive(inv *inventory.Inventory, station inventory.Station) {
 	var specs []wire.Spec
@@ -32,7 +48,7 @@ func (l *Layout) groupLive(inv *inventory.Inventory, station inventory.Station) 
 		return
 	}
 	if l.requestOf == nil {
-		l.requestOf = make([]*DeviceRequest, inv.Len())
+		l.requestOf, l.lags = make([]*DeviceRequest, inv.Len()), make([]lag, inv.Len())
 	}
 	lines := map[source.Line]*Line{}
 	for _, group := range source.Group(specs) {
@@ -45,6 +61,9 @@ func (l *Layout) groupLive(inv *inventory.Inventory, station inventory.Station) 
 			sensor := indexes[i]
 			request.Sensors, request.Cost = append(request.Sensors, sensor), max(request.Cost, inv.Numbers(sensor).Cost)
 			l.requestOf[sensor] = request
+		}
+		for n, from := range group.Sources {
+			l.lags[indexes[group.Sensors[n]]] = lagOf(from)
 		}
 	}
 }

@@ -13,13 +13,15 @@ type timing struct {
 }
 
 // Timed reports whether the sample group's station reads real devices, each some way into its period.
-func (b *SampleGroup) Timed() bool { return b.timing != timing{} }
+func (b *SampleGroup) Timed() bool {
+	return b.timing != timing{lateness: wire.Lateness{Early: b.timing.lateness.Early}}
+}
 
 // join makes a sample group's timing allow for a member's.
 func (t *timing) join(member *timing) {
 	l, m := &t.lateness, &member.lateness
 	l.Late, l.Before, l.From, l.Since = max(l.Late, m.Late), max(l.Before, m.Before), max(l.From, m.From), max(l.Since, m.Since)
-	t.unreadUntil = max(t.unreadUntil, member.unreadUntil)
+	l.Early, t.unreadUntil = max(l.Early, m.Early), max(t.unreadUntil, member.unreadUntil)
 }
 
 var untimed timing

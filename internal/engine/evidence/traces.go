@@ -118,13 +118,16 @@ func (s *Store) adoptSilence(at Moment, index int32, trace *Trace) {
 func (s *Store) inheritTraces(from *Store, station int) {
 	for i := from.Inventory.Stations[station].First; i < from.Inventory.Stations[station].End; i++ {
 		was, index, found := &from.sensors[i], i, from.Layout.ID == s.Layout.ID
-		if !found && (was.gaveValue || was.anchored || was.latestSeq != 0) {
+		if !found && (was.gaveValue || was.checked || was.anchored || was.latestSeq != 0) {
 			index, found = breach.KeyOf(new(from.Inventory.At(i))).In(s.Inventory)
 		}
 		if !found {
 			continue
 		}
-		s.sensors[index].gaveValue = was.gaveValue
+		sensor := &s.sensors[index]
+		if sensor.gaveValue = was.gaveValue; was.checked && from.Inventory.Numbers(i).Limits == s.Inventory.Numbers(index).Limits {
+			sensor.checked, sensor.checkedAt = true, was.checkedAt
+		}
 		if a, found := from.anchorOf(i); found && from.Inventory.Numbers(i).MaxRate == s.Inventory.Numbers(index).MaxRate {
 			s.setAnchor(index, a)
 		}

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
@@ -19,6 +20,11 @@ func (s *Store) WhenAsked(sensor int32) bool {
 // standsThrough is the last sample that lies wholly within a period of the request.
 func (read *liveRead) standsThrough(period time.Duration) int64 {
 	return read.asked.Add(period-read.stood).Sample(wire.LiveSample) - 1
+}
+
+// readStands reports whether some read stands at the view's instant.
+func (v *View) readStands(index int32) bool {
+	return v.Known && slices.ContainsFunc(v.store.reads[index], func(read liveRead) bool { return v.surelyHad(&read) && read.through >= v.Last })
 }
 
 // shortenReads allows for time that their station's clock may not have counted.
@@ -40,11 +46,6 @@ func (v *View) Period(index int32) (lapses, free clock.Time) {
 	read := &v.store.reads[index][len(v.store.reads[index])-1]
 	lapses = v.at.Add(clock.StartOf(read.through+1, wire.LiveSample).Sub(v.latest))
 	return lapses, clock.NoLater(v.at, read.asked.Add(v.sampleGroup.Period+wire.LiveSample).Sub(v.earliest))
-}
-
-// ReadAt is TakenAt for a when-asked sensor, whose read is not dated a period early.
-func (v *View) ReadAt(sample int64) clock.Time {
-	return v.whenRead(clock.StartOf(sample, wire.LiveSample))
 }
 
 // Untimed reports whether a when-asked sensor's latest read is of no use because this server cannot tell when it was asked for.

@@ -69,8 +69,8 @@ func TestOneRequestIsOneContactAndServesAllItsPoints(t *testing.T) {
 	if reply.Status != api.Answer || m.reads != 1 || m.node.Report(m.now).Probes != 1 {
 		t.Errorf("%d reads gave %+v", m.reads, reply)
 	}
-	if reply.SampleAgeMs < 3300 || reply.SampleAgeMs > 3500 {
-		t.Errorf("a read that was asked for 3.35 s ago is said to be %d ms old", reply.SampleAgeMs)
+	if reply.SampleAgeMs < 4300 || reply.SampleAgeMs > 4500 {
+		t.Errorf("a value that may have been a period old when it was asked for, 3.35 s ago, is said to be %d ms old", reply.SampleAgeMs)
 	}
 }
 

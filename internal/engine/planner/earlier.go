@@ -256,7 +256,8 @@ func (rd *reader) tallyEarlier(now clock.Time, r *round, g *group, index int32) 
 	members, view := g.members[part.first:part.end], rd.viewOf(r, part)
 	terms := rd.terms[:len(members)]
 	oldest, stands := view.AllEarlier(terms, members)
-	read := earlierPart{stands: stands, revision: rd.store.Revision(part.station), stretchings: rd.store.Stretchings, proven: a.None(), sampledAt: view.TakenAt(oldest)}
+	read := earlierPart{stands: stands, revision: rd.store.Revision(part.station), stretchings: rd.store.Stretchings, proven: a.None()}
+	read.sampledAt = rd.store.MeasuredBefore(view.TakenAt(oldest), part.sampleGroup, members)
 	a.Terms(members, terms)
 	for _, term := range terms {
 		read.proven, read.magnitude = a.Join(read.proven, term), read.magnitude+max(term.Hi, -term.Lo)

@@ -33,7 +33,7 @@ func (rd *reader) countEarlier(now clock.Time, r *round, g *group, part *part) (
 	sides := rd.sides(a, at, members)
 	proven, unread, _ := countSides(a, part, sides)
 	if read.proven = proven; sides.Oldest != evidence.NoSample {
-		read.sampledAt = summary.takenAt.Add(-rd.store.TimeBetween(part.sampleGroup, sides.Oldest, summary.row.Sample))
+		read.sampledAt = rd.measured(summary, part, members, sides.Oldest)
 	}
 	return read, unread == 0 || rd.countRest(r, part, members, unread, &read)
 }
@@ -52,7 +52,7 @@ func (rd *reader) countRest(r *round, part *part, members []int32, unread member
 	for i, sensor := range rest {
 		read.proven = a.Join(read.proven, a.Term(sensor, rd.terms[i]))
 	}
-	read.stands, read.sampledAt = min(read.stands, stands), min(read.sampledAt, view.TakenAt(oldest))
+	read.stands, read.sampledAt = min(read.stands, stands), min(read.sampledAt, rd.store.MeasuredBefore(view.TakenAt(oldest), part.sampleGroup, rest))
 	return true
 }
 

@@ -133,7 +133,7 @@ func (rd *reader) draw(r *round, g *group, index int32) {
 		return
 	}
 	p.sampleSpan, p.revision, p.silentAt, p.takenAt = summary.sampleSpan, summary.revision, summary.silentAt, summary.takenAt
-	if p.sampledAt = summary.takenAt.Add(-rd.store.TimeBetween(part.sampleGroup, oldest, summary.row.Sample)); vouched {
+	if p.sampledAt = rd.measured(summary, part, members, oldest); vouched {
 		p.stride, p.deadlineMs = uint8(need.Stride), deadlineMs
 	}
 	// Only then do the keys have no clearance, and is a sensor that straddles a cut no news.

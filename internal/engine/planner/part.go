@@ -127,9 +127,9 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		}
 		plain = a.Join(plain, term)
 	}
-	out.Proven, out.Expected, out.SampledAt = a.Join(out.Proven, plain), a.Join(out.Expected, plain), s.View.TakenAt(oldest)
+	out.Proven, out.Expected, out.SampledAt = a.Join(out.Proven, plain), a.Join(out.Expected, plain), rd.store.MeasuredBefore(s.View.TakenAt(oldest), part.sampleGroup, members)
 	g.lowerBar(out.Proven)
-	if s.SampleGroup.Fed || s.SampleGroup.Kind == wire.Live {
+	if s.SampleGroup.Fed || s.SampleGroup.Kind == wire.Live || r.lane.floored {
 		out.SampledAt = s.OldestMeasurement(members)
 	}
 	if stride > 0 && s.View.Known && r.patient {

@@ -100,6 +100,11 @@ func (rd *reader) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSu
 	return summary
 }
 
+// measured dates the values of a part's members, which rest on no sample before the oldest.
+func (rd *reader) measured(summary *sampleGroupSummary, part *part, members []int32, oldest int64) clock.Time {
+	return rd.store.MeasuredBefore(summary.takenAt.Add(-rd.store.TimeBetween(part.sampleGroup, oldest, summary.row.Sample)), part.sampleGroup, members)
+}
+
 // probed has the members whose probes speak of an instant in the summary's sample.
 func (rd *reader) probed(summary *sampleGroupSummary, members []int32, at clock.Time) (probed memberMask) {
 	if !summary.probed {
@@ -125,14 +130,15 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		return false
 	}
 	members, counting := g.members[part.first:part.end], a.Question.Aggregate == query.Count
-	t := idlePart{partRead: partRead{part: index, station: part.station, revision: summary.revision, changes: summary.silentAt}, proven: a.None(), sampledAt: summary.takenAt}
-	unread, stride := part.everyone(), int32(0)
+	t := idlePart{partRead: partRead{part: index, station: part.station, revision: summary.revision, changes: summary.silentAt}, proven: a.None()}
+	unread, stride, oldest := part.everyone(), int32(0), summary.row.Sample
 	if counting {
 		sides := rd.sides(a, summary.row.Samples(), members)
 		if t.proven, unread, stride = countSides(a, part, sides); sides.Oldest != evidence.NoSample {
-			t.sampledAt = summary.takenAt.Add(-rd.store.TimeBetween(part.sampleGroup, sides.Oldest, summary.row.Sample))
+			oldest = sides.Oldest
 		}
 	}
+	t.sampledAt = rd.measured(summary, part, members, oldest)
 	if unread != 0 && now >= summary.silentAt {
 		return false
 	}

@@ -121,12 +121,9 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 			}
 		}
 		have, _, sample := view.Dated(sensor)
-		if pr.store.WhenAsked(sensor) && state.Heard {
-			sample = state.ReadAt // A read that has lapsed has still checked its limits.
-		}
-		age, lasts, valueless := now.Sub(view.TakenAt(sample)), recheckEvery, gaveNoValue(state)
-		// While a question keeps being asked, its reads are renewed without holding it up.
-		overdue := sample == evidence.NoSample || age >= recheckEvery+evidence.Overdue
+		age, lasts, valueless := pr.store.UncheckedFor(sensor, now), recheckEvery, gaveNoValue(state)
+		// While a question keeps being asked, its reads are renewed without holding it up. A when-asked one that has lapsed has still checked its limits.
+		overdue := sample == evidence.NoSample && !pr.store.WhenAsked(sensor) || age >= recheckEvery+evidence.Overdue
 		if badFor := l.badFor(now, sensor, valueless); valueless {
 			lasts = retryAfter(badFor)
 		}

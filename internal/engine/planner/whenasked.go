@@ -46,7 +46,7 @@ func (ch *chooser) standingReads(r *round, g *group) (standing []ondemand.Period
 		view := ch.store.View(part.sampleGroup, r.instant)
 		for _, sensor := range g.members[part.first:part.end] {
 			ch.spend(1)
-			if lapses, free := view.Period(sensor); lapses > r.instant.At && !ch.store.Sensor(sensor).Bad {
+			if lapses, free := view.Period(sensor); lapses > r.instant.At && !gaveNoValue(ch.store.Sensor(sensor)) {
 				standing = append(standing, ondemand.Period{Lapses: lapses, Free: free})
 			}
 		}

@@ -30,26 +30,14 @@ func (s *Setting) belowFloor(sensor int32) bool {
 	return s.Floored && s.View.MeasuredFrom(sensor) < s.Floor
 }
 
-// OldestMeasurement is View.TakenAt for sensors that may be fed, whose values can be far older than their samples.
+// OldestMeasurement dates the evidence that the round may use.
 func (s *Setting) OldestMeasurement(sensors []int32) clock.Time {
 	oldest := clock.Never
 	for _, sensor := range sensors {
-		oldest = min(oldest, s.ageCountsFrom(sensor))
+		_, _, sample := s.Dated(sensor)
+		oldest = min(oldest, s.View.Measured(sensor, sample))
 	}
 	return oldest
-}
-
-func (s *Setting) ageCountsFrom(sensor int32) clock.Time {
-	switch _, _, sample := s.Dated(sensor); {
-	case sample != evidence.NoSample && s.Store.WhenAsked(sensor):
-		return s.View.ReadAt(sample)
-	case sample == evidence.NoSample || !s.Store.Sensor(sensor).Fed():
-		return s.View.TakenAt(sample)
-	case s.SampleGroup.Kind == wire.Live:
-		return s.View.MeasuredFrom(sensor).Add(s.SampleGroup.Period) // That a device may show a value late is no part of a read's age.
-	default:
-		return s.View.MeasuredFrom(sensor)
-	}
 }
 
 // PastOldSample is the round's own instant, unless only a later one can give the sensor a measurement above the floor.

@@ -31,10 +31,12 @@ func (s *Setting) readStatus(sensor int32, have interval.Interval) Status {
 }
 
 // badReadIsOver reports whether a when-asked sensor's bad reading is an earlier round's, and no longer keeps it from being read.
+// Nor does a reading outside the limits block an instant before it, since it bounds the sensor once the round has moved there.
 func (s *Setting) badReadIsOver(sensor int32) bool {
 	last := s.Store.Probe(sensor)
 	lapses, _ := s.View.Period(sensor)
-	return s.Store.WhenAsked(sensor) && (last.InFlight || lapses <= s.Instant.At && !last.ReadSince(s.Instant.At))
+	boundsLater := s.Store.Sensor(sensor).ReadOutside() && s.View.ReadCountsFrom(sensor) > s.Instant.At
+	return s.Store.WhenAsked(sensor) && (last.InFlight || boundsLater || lapses <= s.Instant.At && !last.ReadSince(s.Instant.At))
 }
 
 // JustRead reports whether such a sensor's last read has come, and is new enough for the round.

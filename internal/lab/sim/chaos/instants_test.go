@@ -79,3 +79,24 @@ func TestSampledAfterWaitsOutACacheOnlyIfThereIsOne(t *testing.T) {
 		}
 	}
 }
+
+func TestSampleAgeCountsTheTimeInACache(t *testing.T) {
+	read := func(id string, age time.Duration) meter {
+		return meter{id: id, station: "s", reads: steady(20), timed: slices.Repeat([]sim.Read{{Taken: 5 * time.Millisecond, Answered: 10 * time.Millisecond, Age: age}}, sceneSeconds)}
+	}
+	s := newScene(t, read("cached", 12*time.Second), read("direct", 0))
+	for s.RunUntil(15 * time.Second); s.Now() < 20*time.Second; s.wait(0.23) {
+		for i, id := range []string{"direct", "cached"} {
+			least := int64(12_000 * i)
+			for _, query := range []string{`sum(load{id="` + id + `"})`, `count(load{id="` + id + `"} > 50)`} {
+				for _, maxAgeMs := range []int{0, 500} {
+					ticket := s.Send(1, api.Request{Query: query, Accuracy: api.Within(0), DeadlineMs: 500, MaxAgeMs: maxAgeMs})
+					s.wait(0.1)
+					if r := s.Record(ticket).Reply; r == nil || r.SampleAgeMs < least || r.SampleAgeMs > 2*least+2000 {
+						t.Fatalf("%s gave %+v", query, r)
+					}
+				}
+			}
+		}
+	}
+}

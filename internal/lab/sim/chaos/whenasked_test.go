@@ -192,3 +192,62 @@ func TestWhenAskedReadAgesWhileItsStationsClockStandsStill(t *testing.T) {
 	}
 	s.expectReads(1, 1)
 }
+
+// risingMeter is read when asked. Its load leaves its limits at a second, and rises again 10 s later.
+func risingMeter(period time.Duration, at int) meter {
+	samples := func(second int) int { return int(time.Duration(second) * time.Second / period) }
+	reads := func(sample int) float64 {
+		return turns(turns(20, samples(at), 120)(sample), samples(at+10), 180)(sample)
+	}
+	return meter{
+		id: "m0", station: "s0", reads: reads, truth: func(sample int) float64 { return min(100, reads(sample)) },
+		declare: func(s *inventory.Sensor) { s.Read, s.Period = inventory.WhenAsked, period },
+	}
+}
+
+func TestWhenAskedLimitIsCheckedEachMinuteWhateverItsPeriod(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 50 * time.Second} {
+		s := newScene(t, risingMeter(period, 50))
+		s.keepAsking("count(load > 110)", 0, 60, api.Answer)
+		for s.Now() < 66*time.Second {
+			s.ask("count(load > 110)", 0)
+			s.wait(0.5)
+		}
+		if reply := s.ask("count(load > 110)", 0); reply.High != 1 {
+			t.Errorf("with a period of %v: %+v", period, reply)
+		}
+	}
+}
+
+func TestLapsedReadingOutsideTheLimitsIsNoLimit(t *testing.T) {
+	for _, request := range []api.Request{
+		{Query: "max(load) > 150"}, {Query: "count(load > 150)", Accuracy: api.Within(0)}, {Query: "sum(load)", Accuracy: api.Within(130)},
+		{Query: "max(load) > 150", MaxAgeMs: 5000},
+	} {
+		s := newScene(t, risingMeter(time.Second, 5))
+		s.RunUntil(6 * time.Second)
+		s.ask("sum(load)", 0)
+		for s.wait(0.5); s.Now() < 14*time.Second; s.wait(1.3) {
+			if reply := s.request(request); reply.Status != api.Answer {
+				t.Errorf("at %v, the reading answers %s, and yet: %+v", s.Now(), request.Query, reply)
+			}
+		}
+		s.RunUntil(20 * time.Second)
+		for _, request.DeadlineMs = range []int{20, 500} { // The first has no time for a read.
+			if reply := s.request(request); reply.Status == api.Answer {
+				t.Errorf("%+v: %+v", request, reply)
+			}
+		}
+	}
+}
+
+func TestServerThatReturnsAnswersFromAStandingRead(t *testing.T) {
+	meters := askedMeters(1, twenty)
+	meters[0].declare = func(s *inventory.Sensor) { s.Read, s.Period = inventory.WhenAsked, 2*time.Minute }
+	s := newScene(t, meters...)
+	s.ask("sum(load)", 0)
+	s.strike(10, workload.Fault{Kind: workload.Kill, Server: 3})
+	s.wait(15)
+	s.keepAsking("sum(load)", 0, 22, api.Answer)
+	s.expectReads(1, 1)
+}

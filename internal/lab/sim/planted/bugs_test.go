@@ -517,7 +517,7 @@ var bugs = []bug{
 	},
 	{
 		"a limit counts although its check is overdue",
-		[]edit{{"engine/evidence/former.go", "&& v.awaitsCheck(sensor)", "&& false"}},
+		[]edit{{"engine/evidence/unchecked.go", "case !sensor.ReadOutside() &&", "case false &&"}},
 		catcher{"lab/sim/chaos", "NoReplyRestsOnALimit", "with a budget of"},
 	},
 	{

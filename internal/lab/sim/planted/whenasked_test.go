@@ -14,7 +14,7 @@ var whenAskedBugs = []bug{
 	},
 	{
 		"a when-asked read stands from its reply",
-		[]edit{{"engine/evidence/ondemand.go", "asked, measured = clock.StartOf(measured, wire.LiveSample), from", "asked, measured = left, from"}},
+		[]edit{{"engine/evidence/ondemand.go", "return clock.StartOf(from, wire.LiveSample)", "return left"}},
 		whenAsked("dropped:|wrong:"),
 	},
 	{
