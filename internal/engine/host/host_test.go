@@ -145,3 +145,18 @@ func TestServerAnswersOnlyAfterItsVoteAndEveryHold(t *testing.T) {
 	g.SetLeader(0)
 	expect("during a later election", true)
 }
+
+func TestStallBetweenTheTwoClocksMisdatesNoReply(t *testing.T) {
+	g := newRig()
+	l := testtool.MustGet(g.add())
+	for _, stall := range []time.Duration{0, 200 * time.Millisecond} {
+		g.config.UnixMs = func() int64 {
+			g.now = g.now.Add(stall)
+			return time.Duration(g.now).Milliseconds()
+		}
+		g.now = g.now.Add(wallClockEvery)
+		if l.Turn(); l.Node.Vantage(g.now).WallClockOffsetMs != 0 {
+			t.Errorf("after a stall of %v, replies are dated %d ms late", stall, l.Node.Vantage(g.now).WallClockOffsetMs)
+		}
+	}
+}

@@ -130,8 +130,7 @@ func (r *Runner) Turn() (behind bool) {
 	r.Node.SetLedger(c.Ledger())
 	now := c.Now()
 	if now >= r.nextWallClock {
-		r.Node.SetWallClock(now, c.UnixMs())
-		r.nextWallClock = now.Add(wallClockEvery)
+		r.readWallClock(now)
 	}
 	news := applied.Ballot != r.told.Ballot || applied.Index != r.told.Index || table != r.table
 	if news {
@@ -159,6 +158,17 @@ func (r *Runner) Turn() (behind bool) {
 		h.front.SiteTurned(now, r.Node, r.Node.Grid.Site)
 	}
 	return behind
+}
+
+// readWallClock tries again in the next turn if the loop lost its core between the two clocks, since that would misdate every reply.
+func (r *Runner) readWallClock(now clock.Time) {
+	c := &r.host.config
+	if unixMs := c.UnixMs(); c.Now().Sub(now) < time.Millisecond {
+		r.Node.SetWallClock(now, unixMs)
+		r.nextWallClock = now.Add(wallClockEvery)
+	} else if r.nextWallClock == 0 {
+		r.Node.SetWallClock(now, unixMs)
+	}
 }
 
 func (r *Runner) noteTurn(began, ended clock.Time) {

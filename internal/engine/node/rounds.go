@@ -20,7 +20,9 @@ func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budg
 			a = new(deal.Message) // Its inventory's version would mean something else to the asker.
 		}
 		if a.Partition, a.Round, a.FromReplica, a.Unready = partition, round, true, n.unready() || era != n.Era(); a.Reply != nil {
-			a.Reply.Sent = n.now
+			if a.Reply.Sent = n.now; a.Reply.Reply != nil {
+				n.stamp().Date(a.Reply.Reply, a.Reply.Instant)
+			}
 		}
 		a.Load = n.load
 		send(a)

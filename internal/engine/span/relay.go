@@ -29,9 +29,10 @@ type relayed struct {
 	*Query
 	partition, number uint64
 	sentAt, closeAt   clock.Time
-	// news is nil unless it is held. It left no earlier than leftAt, and its instant was no later than newsAt.
+	// news is nil unless it is held. It left server from no earlier than leftAt, and its instant was no later than newsAt.
 	news           *deal.Reply
 	newsAt, leftAt clock.Time
+	from           int
 	done           bool
 }
 
@@ -135,6 +136,7 @@ func (r *Relay) takeReply(now clock.Time, from int, q *relayed, m *deal.Reply) {
 		return
 	}
 	wasHeld := q.news != nil
+	q.from = from
 	if q.news, q.newsAt, q.leftAt, q.noted = m, m.Instant, q.earliestLeaving(now, m), true; from != r.self {
 		q.newsAt = min(now, clock.NoLater(now, m.Instant.Sub(m.Sent)))
 	}
@@ -155,10 +157,11 @@ func (r *Relay) release(now clock.Time, q *relayed) bool {
 		r.handOn(q)
 	case q.news.Final:
 		r.finish(q)
-		q.send(r.site, r.server, q.forSite(now), q.newsAt)
+		q.send(r.site, r.server, q.forSite(now), q.instant(r.site, r.self))
 	default:
-		r.server.Fallback(q.Query, q.forSite(now), q.newsAt)
-		q.keep(now, q.news.Reply, q.newsAt)
+		instant := q.instant(r.site, r.self)
+		r.server.Fallback(q.Query, q.forSite(now), instant)
+		q.keep(now, q.news.Reply, instant)
 		q.news = nil
 	}
 	return true

@@ -74,13 +74,14 @@ func (s *server) suspend(change int) {
 	}
 }
 
+const timeZeroMs = 1_800_000_000_000
+
 func (s *server) unixMs() int64 {
-	const timeZeroMs = 1_800_000_000_000
 	return timeZeroMs + (s.world.Now() + s.wallError).Milliseconds()
 }
 
 func (s *server) setWallClock(wrongBy time.Duration) {
-	s.wallError = wrongBy
+	s.wallError, s.world.wallWasWrong = wrongBy, s.world.wallWasWrong || wrongBy != 0
 	if l := s.life; l != nil {
 		l.take(func(n *node.Node, now clock.Time) { n.SetWallClock(now, s.unixMs()) })
 	}

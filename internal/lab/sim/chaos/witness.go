@@ -151,6 +151,11 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 	} else if until < c.sent {
 		checkNewest(parts, breachf)
 	}
+	// A server reads its wall clock once a second, in whole milliseconds, and its own clock drifts in between.
+	told := time.Duration(reply.InstantMs-timeZeroMs) * time.Millisecond
+	if doubt := 4*time.Millisecond + (w.Now()-told)/1000; !w.wallWasWrong && w.timeLost == 0 && (told < from-doubt || told > until+doubt) {
+		breachf("misdated: its instant_ms is %v, and its terms are of %v to %v", told, from, until)
+	}
 }
 
 // checkSensors demands a basis for each of the question's partitions. One that did not stand at its limits must have read exactly its own sensors.

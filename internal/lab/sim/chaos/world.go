@@ -123,6 +123,8 @@ type World struct {
 	fieldFaults []workload.Fault
 	// age may give a query a max_age_ms.
 	age func(api.Request) api.Request
+	// wallWasWrong says that some server's wall clock has been.
+	wallWasWrong bool
 	// timeLost is the most by which any clock has stood still.
 	timeLost    time.Duration
 	floor       floor
