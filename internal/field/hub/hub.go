@@ -116,7 +116,7 @@ func (h *Hub) Enrol(now clock.Time, station int, sensorList []wire.Spec, kept []
 func (h *Hub) join(now clock.Time, p *point) {
 	d := h.byName[p.source.Device]
 	if d == nil {
-		d = &device{name: p.source.Device, wake: clock.Never, trip: unknownTrip, endedAt: now}
+		d = &device{name: p.source.Device, wake: clock.Never, trip: unknownTrip, endedAt: now, overdueSince: -clock.Never}
 		h.byName[d.name] = d
 		heap.Push(&h.agenda, d)
 	}

@@ -33,14 +33,24 @@ func (h *Hub) attend(now clock.Time, d *device) (wake clock.Time) {
 		h.expect(now, d, d.endedAt)
 		return d.knock(now)
 	}
-	retries := now >= d.retryAt(h.owedSince(d))
+	owed := h.owedSince(d)
+	retries := now >= d.retryAt(min(owed, d.overdue()))
 	if retries {
-		d.retriedAt, retries = now, h.mayRetry(now)
+		d.overdueSince, d.retriedAt, retries = min(max(owed, d.heardAt), d.overdue()), now, h.mayRetry(now)
+		d.askDue = d.askDue || retries && owed == clock.Never // Any word will do.
 	}
 	wake = h.sendOrders(now, d, retries)
-	owed := h.owedSince(d)
+	owed = min(h.owedSince(d), d.overdue())
 	h.expect(now, d, min(max(owed, d.heardAt), max(d.heardAt, d.sentAt).Add(d.keepAlive+keepAliveGrace)))
 	return min(wake, d.retryAt(owed))
+}
+
+// overdue is Never, or else since when it has been silent with an answer missing. That lasts until it is heard, even if the answer is no longer wanted.
+func (d *device) overdue() clock.Time {
+	if d.overdueSince < d.heardAt {
+		return clock.Never
+	}
+	return d.overdueSince
 }
 
 // mayRetry spends the allowance that all devices share. When the station itself is behind, every answer is late, and retries would only add to its work.

@@ -33,8 +33,8 @@ type device struct {
 	path            Path
 	keepAlive, trip time.Duration
 	heardAt, sentAt clock.Time
-	// retriedAt is when something was last sent again for want of an answer.
-	retriedAt clock.Time
+	// retriedAt is when something was last sent again, for want of an answer that had been missing from overdueSince on.
+	retriedAt, overdueSince clock.Time
 	// endedAt is when it last had a session that it had confirmed.
 	endedAt clock.Time
 	session

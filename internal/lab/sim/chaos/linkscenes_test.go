@@ -129,3 +129,21 @@ func TestKnownBugLinkedDeviceIsRefusedWithTimeLeft(t *testing.T) {
 		}
 	}
 }
+
+// Its band's lease ends while it is away, and with that all that it was asked for.
+func TestLostDeviceIsUnreachableUntilItIsHeard(t *testing.T) {
+	s := linkedScene(t, 2*time.Minute, pole("m", math.Inf(1), steady(50))...)
+	loose := api.Request{Query: "sum(load)", Accuracy: api.Within(20), DeadlineMs: 1000}
+	s.askThroughout(15, loose)
+	s.strike(65, workload.Fault{Kind: workload.Cut, Sensors: []string{"m0"}})
+	back := s.Now() + 65*time.Second
+	for lost := s.Now() + 8*time.Second; s.Now() < back-time.Second; s.wait(0.25) {
+		if reply := s.request(loose); s.Now() > lost && reply.Unreachable != 1 {
+			t.Fatalf("at %v: %+v", s.Now(), reply)
+		}
+	}
+	s.askThroughout(20, loose)
+	if reply := s.request(loose); reply.Status != api.Answer {
+		t.Errorf("20 s after it is back: %+v", reply)
+	}
+}
