@@ -83,7 +83,7 @@ func (s *Store) HoldsBackVouchRequest(at clock.Time, station int32) bool {
 // A process or a link that is behind has yet to come to that one. Another would only keep it from the other sensors.
 func (s *Store) HoldsBackProbe(at clock.Time, sensor int32) bool {
 	p, process := &s.probes[sensor], s.stations[s.StationOf(sensor)].Process
-	if !p.InFlight || p.SentAt > at || process == nil {
+	if !p.InFlight || p.replied || p.SentAt > at || process == nil {
 		return false
 	}
 	// Once the queue has passed the time when its reply should have left, it was lost.

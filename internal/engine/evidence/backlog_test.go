@@ -93,3 +93,14 @@ func TestBriefWaitInTheServersIsNoQueueOnTheLink(t *testing.T) {
 		}
 	}
 }
+
+// A sensor that had no value when it was probed replies with a later sample than was asked for.
+func TestReplyThatBeginsTooLateStillLeavesTheBacklog(t *testing.T) {
+	b := newBench(t)
+	b.RecordProbe(midway(1), ProbeRequest{Sensor: unrated, From: 1, Through: 1})
+	b.process(1).backlog.add(midway(1), 4*mostBacklog)
+	b.hear(3, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 3, Values: []float64{50}}}})
+	if inFlight := b.ProbesInFlight(midway(3)); inFlight > 0 || !b.RecordProbe(midway(4), ProbeRequest{Sensor: unrated, From: 4, Through: 4}) {
+		t.Errorf("%v probes count as in flight, or the next is held back", inFlight)
+	}
+}

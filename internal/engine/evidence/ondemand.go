@@ -147,7 +147,9 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 }
 
 // lostSince is for an on-demand station that has missed its heartbeat. Its link may have gone just after the last.
-func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4) }
+func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat/4 - l.heldLonger) }
+
+func (l *Link) heartbeatDue() clock.Time { return l.SpokeAt.Add(wire.Heartbeat + time.Second) }
 
 // Lapse puts the sensors that are unreachable at their limits. No age does that for one that is read on demand, or whose period is long.
 // It visits the on-demand sensors that are silent, unless they are read only when asked.

@@ -29,7 +29,8 @@ type Probe struct {
 	From, Through  int64
 	Sent, InFlight bool
 	// past says that it asked for nothing after Through.
-	past bool
+	// replied says that a reply has come, although that may have begun too late to end its flight.
+	past, replied bool
 	// The probe before it left at EarlierAt, and asked from earlierFrom through earlierThrough, which count from From.
 	// It overtakes one that was still in flight.
 	overtakes                   bool
@@ -87,6 +88,9 @@ type Link struct {
 	// SpokeAt is when its last frame was applied, or would have been if it had not been held up.
 	// That frame left the station at leftAt.
 	SpokeAt, leftAt clock.Time
+	// It may have been held up for heldLonger more. The first frame after a stop of its clock looks the same, so SpokeAt leaves
+	// the station time to show that it is there.
+	heldLonger time.Duration
 	// VouchedAt is as SpokeAt for its last vouch, and so for its list of the sensors that are behind.
 	VouchedAt clock.Time
 	// HopedUntil is how long to wait for a silent station that has been asked again after a pause.
@@ -123,7 +127,7 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if at = at.Add(r.Wait); p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry && p.SentAt <= at.Add(Slack) {
 		return false
 	}
-	if !p.InFlight {
+	if !p.InFlight || p.replied {
 		s.inFlight.add(asked, 1)
 	}
 	*p = Probe{
@@ -159,8 +163,8 @@ func (s *Station) heldUp(now clock.Time, left Moment, f *wire.Frame) time.Durati
 	if s.firstAt == now && !f.Snapshot { // A server that copied the station has no earlier frame to date this one by.
 		took = left.Latest.Sub(left.Earliest)
 	}
-	// The first frame after a stop of its clock looks the same, so the station is left time to show that it is there.
-	return min(max(0, took-s.Process.RoundTrip-usualDelay), wire.Heartbeat)
+	took += max(0, now.Sub(left.Latest)) // It may also have waited for this server.
+	return max(0, took-s.Process.RoundTrip-usualDelay)
 }
 
 // answers is what a frame means for the field as a whole.
@@ -198,10 +202,12 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 	for i := range f.Health {
 		s.reviseOne(station, own.First+int32(f.Health[i].Sensor))
 	}
-	if now.Sub(state.OwedSince) >= Overdue || state.OnDemand && now.Sub(state.SpokeAt) >= Overdue {
+	if now.Sub(state.OwedSince) >= Overdue || state.OnDemand && now.Sub(state.SpokeAt)+state.heldLonger >= Overdue {
 		s.changed(station)
 	}
-	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now.Add(-state.heldUp(now, left, f))
+	held := state.heldUp(now, left, f)
+	state.OwedSince, state.ReplyDue = clock.Never, clock.Never
+	state.SpokeAt, state.heldLonger = now.Add(-min(held, wire.Heartbeat)), max(0, held-wire.Heartbeat)
 	if f.Vouch != nil {
 		state.VouchedAt = state.SpokeAt
 	}
@@ -220,11 +226,17 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 		}
 		if p := &s.probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
-		} else if p.InFlight && r.Sample >= p.Through-s.samplesShort(sensor, r, p.Through) && r.Sample-int64(len(r.Values)) < p.From {
-			// A push, or the reply to another probe, may begin too late to stand in for this one's.
-			p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
-			s.noteProbe(sensor)
-			a.probes++
+		} else if p.InFlight && r.Sample >= p.Through-s.samplesShort(sensor, r, p.Through) {
+			// A push, or the reply to another probe, may begin too late to stand in for this one's. So does that of a sensor which had no value.
+			ends := r.Sample-int64(len(r.Values)) < p.From
+			if !p.replied && (ends || !r.Pushed) {
+				p.replied = true
+				a.probes++
+			}
+			if ends {
+				p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
+				s.noteProbe(sensor)
+			}
 		}
 	}
 	for _, row := range f.Rows {
@@ -265,7 +277,7 @@ func (s *Store) SilentAt(station int32) (at, since clock.Time) {
 		return -clock.Never, unheardSince
 	}
 	at = max(state.ReplyDue, s.Resumed(p).Add(2*p.RoundTrip+Slack))
-	if overdue := state.SpokeAt.Add(wire.Heartbeat + time.Second); state.OnDemand && overdue < at {
+	if overdue := state.heartbeatDue(); state.OnDemand && overdue < at {
 		return overdue, min(state.OwedSince, state.lostSince())
 	}
 	if overdue := p.OverdueAt(); overdue < at {

@@ -125,7 +125,7 @@ func (v *View) knows(sensor int32) bool {
 
 // Lost reports whether a station has been silent for so long that its sensors are unreachable, once their evidence has ended.
 func (s *Store) Lost(now clock.Time, station int32) bool {
-	if state := &s.stations[station]; state.OnDemand && state.Synced && now.Sub(state.lostSince()) >= Overdue {
+	if state := &s.stations[station]; state.OnDemand && state.Synced && now >= state.heartbeatDue() && now.Sub(state.lostSince()) >= Overdue {
 		return true // It may have been asked for a reply only much later.
 	}
 	at, since := s.SilentAt(station)

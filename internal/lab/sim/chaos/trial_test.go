@@ -186,3 +186,10 @@ func TestStationThatWasLeftBehindFindsItsNewPartition(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// In this seed a paused server holds up the last frames of an on-demand station, which has been cut off meanwhile.
+func TestHeldUpFrameDoesNotPutOffTheLossOfItsStation(t *testing.T) {
+	if _, err := survive(OnDemandSeeds+91000333, nil); err != nil {
+		t.Error(err)
+	}
+}
