@@ -153,7 +153,7 @@ type Report struct {
 	// Refuted changes whenever this replica finds a limit or a rate false at one of the question's stations.
 	Refuted uint64
 	// Stage is the Open's, unless that is fresh. An older replica ignores it, and its report is then of no use.
-	// The others are as in a stills.Plight.
+	// The others are as in a stills.Plight. Only an older coordinator reads Periodic.
 	Stage                uint8
 	Periodic, AskedFresh bool
 	// Took is the time that the replica has spent on the round so far.

@@ -176,7 +176,7 @@ func (p *Planner) sendOn(now clock.Time, r *round, leaves func(*waiter) bool) {
 			continue
 		}
 		if w.stage == stills.AtStill {
-			w.notBefore = max(w.notBefore, stills.Awaited(now, p.still, w.ReplyBy.Sub(now)))
+			w.notBefore = max(w.notBefore, stills.Awaited(now, p.still, &w.Request, w.ReplyBy.Sub(now)))
 		}
 		p.enqueue(now, w)
 	}

@@ -21,7 +21,7 @@ import (
 func (p *Planner) SetStill(at clock.Time) { p.still = at }
 
 func (p *Planner) plightIn(now clock.Time, l *lane) stills.Plight {
-	return stills.Plight{Still: p.still, Periodic: slices.ContainsFunc(l.layouts, func(set *layout) bool { return set.periodic }), AskedFresh: p.freshFor(now, l) > 0}
+	return stills.Plight{Still: p.still, Periodic: l.Question.Periodic, AskedFresh: p.freshFor(now, l) > 0}
 }
 
 // freshFor is how much longer much of a lane is left to fresh queries, or zero if it is not.
@@ -72,7 +72,7 @@ func (p *Planner) beginAged(now clock.Time, r *round) {
 	if r.atStill() {
 		r.slowed = p.slowedIn(r.lane)
 		r.instant.At = min(max(p.still, p.oldestFor(now, r.waiters)), p.confirmed.At)
-		if r.nextInstant, r.leisure = r.instant.At, 0; p.freshFor(now, r.lane) > 0 {
+		if r.nextInstant, r.leisure = r.instant.At, 0; !r.lane.Question.Periodic || p.freshFor(now, r.lane) > 0 {
 			p.sendOn(now, r, func(w *waiter) bool { return w.Gathers })
 		}
 	}

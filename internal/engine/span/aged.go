@@ -170,17 +170,14 @@ func (r *round) attemptOf(q *Query) *stills.Attempt {
 }
 
 // plight lacks the still, which each waiter has.
-func (r *round) plight() (p stills.Plight) {
+func (r *round) plight() stills.Plight {
 	fresh := 0
 	for i := range r.shares {
-		if report := r.shares[i].report; report != nil {
-			if p.Periodic = p.Periodic || report.Periodic; report.AskedFresh {
-				fresh++
-			}
+		if report := r.shares[i].report; report != nil && report.AskedFresh {
+			fresh++
 		}
 	}
-	p.AskedFresh = stills.MuchOf(fresh, 0, len(r.shares))
-	return p
+	return stills.Plight{Periodic: r.Question.Periodic, AskedFresh: stills.MuchOf(fresh, 0, len(r.shares))}
 }
 
 func (q *Query) nextStage(now clock.Time, plight stills.Plight) stills.Stage {
@@ -204,7 +201,7 @@ func (c *Coordinator) sendOn(now clock.Time, r *round, q *Query, afterStill stil
 		q.lookedTwice = true
 		delete(c.answered, r.Question.Key)
 	default:
-		q.Stage, q.Still = q.nextStage(now, r.plight()), stills.Awaited(now, q.Still, q.ReplyBy.Sub(now))
+		q.Stage, q.Still = q.nextStage(now, r.plight()), stills.Awaited(now, q.Still, &q.Request, q.ReplyBy.Sub(now))
 	}
 	// A gathering has told the policy of a question that recurs.
 	q.noted = q.Stage == stills.Quietly || q.Stage == stills.AtStill && q.Recurs

@@ -67,6 +67,9 @@ func (c *Coordinator) admit(now clock.Time, q *Query) bool {
 	if !c.server.Find(q) {
 		return now >= q.ReplyBy
 	}
+	if q.Gathers && !q.Question.Periodic {
+		return true
+	}
 	key := keyOf(q)
 	l := c.lanes[key]
 	if l == nil {

@@ -45,7 +45,8 @@ const None = -clock.Never
 type Plight struct {
 	// Still is the latest.
 	Still clock.Time
-	// Periodic says that some of its sensors are. AskedFresh says that fresh queries keep bringing later evidence of many.
+	// Periodic says that all its sensors are, since a read that is made later says little of a still.
+	// AskedFresh says that fresh queries keep bringing later evidence of many.
 	Periodic, AskedFresh bool
 }
 
@@ -65,8 +66,8 @@ func (p Plight) Next(now clock.Time, request *api.Request) Stage {
 func MuchOf(fresh, beside, all int) bool { return 10*fresh+3*beside > 2*all }
 
 // Awaited is the still for a query that has so long left: the latest, unless the next is so near that the field should be asked once for both.
-func Awaited(now, latest clock.Time, left time.Duration) clock.Time {
-	if next := latest.Add(Every); next > now && next.Sub(now) < min(Every/6, left/4) {
+func Awaited(now, latest clock.Time, request *api.Request, left time.Duration) clock.Time {
+	if next := latest.Add(Every); !request.Hurry && next > now && next.Sub(now) < min(Every/6, left/4) {
 		return next
 	}
 	return latest

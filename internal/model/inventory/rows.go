@@ -50,6 +50,9 @@ func (v *Inventory) List() []Sensor {
 // IsOutOfService reports whether a sensor has such a mark.
 func (v *Inventory) IsOutOfService(sensor int32) bool { return v.marks.at(sensor) != "" }
 
+// IsPeriodic is false for a sensor that is read on demand or when asked.
+func (v *Inventory) IsPeriodic(sensor int32) bool { return v.reads.at(sensor) == "" }
+
 // marked gives the id of each sensor that is out of service, and the reason.
 func (v *Inventory) marked() iter.Seq2[string, string] {
 	return func(yield func(id, reason string) bool) {

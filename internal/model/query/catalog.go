@@ -226,7 +226,7 @@ func (c *Catalog) questionOf(sel *selection, sums []*selection, st *statement, u
 	if err != nil {
 		return nil, err
 	}
-	if q.Aggregate.Ranks() {
+	if q.Periodic = c.allPeriodic(q); q.Aggregate.Ranks() {
 		q.findRankLimits(sel)
 	}
 	q.limitGroups(st)

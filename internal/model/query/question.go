@@ -107,6 +107,8 @@ type Question struct {
 	Size             Size
 	// Respelt says that a matcher spells a number otherwise than the inventory does. Older releases take other sensors for it.
 	Respelt bool
+	// Periodic says that none of its sensors is read on demand or when asked.
+	Periodic bool
 	// Grouped says that the query has a by clause. Without one there is exactly one set.
 	Grouped bool
 	Sets    []*Set

@@ -12,9 +12,9 @@ import (
 // apart in memory, and a pass over them takes ten times as long.
 type sensorColumns struct {
 	lows, highs ranking
-	// outOfService is nil if no sensor is.
-	outOfService bitSet
-	bitmaps      bitmaps
+	// Each of these is nil if no sensor is.
+	outOfService, notPeriodic bitSet
+	bitmaps                   bitmaps
 	// numbers has, by name, a func() *number for each that has been asked about.
 	numbers sync.Map
 }
@@ -28,17 +28,34 @@ type ranking struct {
 func newSensorColumns(v *inventory.Inventory) *sensorColumns {
 	f := new(sensorColumns)
 	lows, highs := make([]float64, v.Len()), make([]float64, v.Len())
+	mark := func(set *bitSet, sensor int32) {
+		if *set == nil {
+			*set = newBitSet(v.Len())
+		}
+		set.add(uint32(sensor))
+	}
 	for i := range int32(v.Len()) {
 		lows[i], highs[i] = v.Numbers(i).Limits.Lo, v.Numbers(i).Limits.Hi
 		if v.IsOutOfService(i) {
-			if f.outOfService == nil {
-				f.outOfService = newBitSet(v.Len())
-			}
-			f.outOfService.add(uint32(i))
+			mark(&f.outOfService, i)
+		}
+		if !v.IsPeriodic(i) {
+			mark(&f.notPeriodic, i)
 		}
 	}
 	f.lows, f.highs = newRanking(lows), newRanking(highs)
 	return f
+}
+
+// allPeriodic needs the question's parts, if it has any.
+func (c *Catalog) allPeriodic(q *Question) bool {
+	if q.Parts != nil {
+		return !slices.ContainsFunc(q.Parts, func(p Part) bool { return !p.Question.Periodic })
+	}
+	others := c.sensorColumns.notPeriodic
+	return others == nil || !slices.ContainsFunc(q.Sets, func(set *Set) bool {
+		return slices.ContainsFunc(set.Members, func(sensor int32) bool { return others.has(uint32(sensor)) })
+	})
 }
 
 func (f *sensorColumns) limits(sensor int32) interval.Interval {

@@ -127,3 +127,63 @@ func TestSilentSensorWidensAgedRepliesBeforeTheNextStill(t *testing.T) {
 		}
 	}
 }
+
+// askFeeders asks about each of twelve in turn, over a link whose round trip is nearly half the deadline.
+// Each has one periodic meter, and one that is read as the test says.
+func askFeeders(t *testing.T, read string, most, maxAgeMs int) (refused, idleReads int) {
+	const feeders = 12
+	meters := loneMeters(2*feeders, time.Second, jumping(20))
+	for i := feeders; i < len(meters); i++ {
+		meters[i].declare = func(s *inventory.Sensor) {
+			if s.Read = read; read == inventory.OnDemand {
+				s.MaxRate = 20
+			}
+		}
+	}
+	s := sceneWith(t, *firstSeed, 3, 2, meters, func(site *Site) {
+		if site.Raised = true; most > 0 {
+			site.Split = inventory.SiteOf(site.Inventory).Split(most)
+		}
+	})
+	s.Weather.Reach = 50 * time.Millisecond
+	s.wait(8)
+	for n := range 4 * feeders {
+		query := fmt.Sprintf(`sum(load{id=~"m%d|m%d"})`, n%feeders, n%feeders+feeders)
+		ticket := s.Send(1+n%3, api.Request{Query: query, Accuracy: api.Within(1), DeadlineMs: 300, MaxAgeMs: maxAgeMs})
+		if s.wait(0.77); s.Record(ticket).Reply.Status != api.Answer {
+			refused++
+		}
+	}
+	before := s.Totals().Probes
+	s.wait(10)
+	return refused, int(s.Totals().Probes - before)
+}
+
+func TestAgeBringsNoRefusalAndNoRead(t *testing.T) {
+	for _, read := range []string{inventory.OnDemand, inventory.WhenAsked} {
+		for name, most := range map[string]int{"whole": 0, "split": 5} {
+			t.Run(read+" "+name, func(t *testing.T) {
+				t.Parallel()
+				freshRefused, freshReads := askFeeders(t, read, most, 0)
+				if refused, reads := askFeeders(t, read, most, 5000); refused > freshRefused+2 || reads > freshReads {
+					t.Errorf("%d were refused, and %d reads followed the last query; with no age, %d and %d", refused, reads, freshRefused, freshReads)
+				}
+			})
+		}
+	}
+}
+
+// Each question is new, so no earlier instant answers it.
+func TestHurriedQueryDoesNotWaitForTheNextStill(t *testing.T) {
+	atStills(t, func(s scene) {
+		s.askAround(5)
+		for i := range 20 {
+			query := fmt.Sprintf(`max(load{id="m%d"})`, i)
+			began := s.Now()
+			if s.request(api.Request{Query: query, Accuracy: api.Within(0), DeadlineMs: 4000, MaxAgeMs: 5000, Hurry: true}); s.Now()-began > 150*time.Millisecond {
+				s.t.Errorf("%s took %v", query, s.Now()-began)
+			}
+			s.RunUntil(began + 1250*time.Millisecond)
+		}
+	})
+}
