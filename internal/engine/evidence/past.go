@@ -18,8 +18,23 @@ func (v *View) MayAskPast(sensor int32) bool {
 
 // SinceNewestReport is when the sample of a periodic sensor's newest report has surely begun, or -Never unless that is after the view's.
 func (v *View) SinceNewestReport(sensor int32) clock.Time {
-	ahead := v.store.sensors[sensor].ReadAt - v.Last
-	if !v.Known || v.sampleGroup.Kind != wire.Periodic || v.store.sensors[sensor].Seq == 0 || ahead <= 0 || ahead > v.sampleGroup.rowMask {
+	if state := &v.store.sensors[sensor]; state.Seq != 0 {
+		return v.sinceLater(state.ReadAt)
+	}
+	return -clock.Never
+}
+
+// SinceLatest is the same for its newest evidence of any kind.
+func (v *View) SinceLatest(sensor int32) clock.Time {
+	if state := &v.store.sensors[sensor]; state.latestSeq != 0 {
+		return v.sinceLater(state.LatestSample)
+	}
+	return -clock.Never
+}
+
+func (v *View) sinceLater(sample int64) clock.Time {
+	ahead := sample - v.Last
+	if !v.Known || v.sampleGroup.Kind != wire.Periodic || ahead <= 0 || ahead > v.sampleGroup.rowMask {
 		return -clock.Never
 	}
 	return clock.NoLater(v.Settled, time.Duration(ahead)*v.sampleGroup.Period).Add(v.Doubt + wire.Tick)

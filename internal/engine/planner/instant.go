@@ -91,6 +91,10 @@ func (m *mover) passSpent(now clock.Time, r *round, g *group, gathered bool) {
 			r.moveTo(later) // Unlike the present, that is the same instant for every round that the report is in the way of.
 		} else if o.Prospect == prospect.Spent && view.First != view.Last && s.SettlesInTime(&view, gathered) {
 			r.moveTo(s.NextClear(sensor, &view))
+		} else if o.Prospect == prospect.Spent && s.Use == evidence.Fresh && view.First == view.Last {
+			if _, basis, _ := s.At(sensor); basis == evidence.Missing {
+				r.moveTo(min(now, view.SinceLatest(sensor))) // A row that answers a probe may begin after the sample that was asked for.
+			}
 		}
 		return true
 	})
