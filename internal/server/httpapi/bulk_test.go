@@ -32,7 +32,7 @@ func feeders(n int) string {
 
 func TestOneTokensDownloadsArePacedAndHoldNoOtherUp(t *testing.T) {
 	h, _ := newHandlerOf(t, nil, feeders(5000))
-	h.bulk, h.IsSiteAdmin = share.NewLimiter(1, 1<<16), func(secret string) bool { return secret == "first" }
+	h.bulk.Limiter, h.IsSiteAdmin = share.NewLimiter(1, 1<<16), func(secret string) bool { return secret == "first" }
 	var greedy admin.IssuedToken
 	exchange(t, h, "POST /v1/tokens", `{"name":"greedy"}`, &greedy, "Authorization", "Bearer first")
 	inVirtualTime(t, func(t *testing.T) {
@@ -62,7 +62,7 @@ func TestOneTokensDownloadsArePacedAndHoldNoOtherUp(t *testing.T) {
 
 func TestAResponseThatIsSlowToMakeLeavesMostOfACore(t *testing.T) {
 	h, _ := newHandler(t, nil)
-	h.bulk = share.NewLimiter(1.2, 1<<16)
+	h.bulk.Limiter = share.NewLimiter(1.2, 1<<16)
 	inVirtualTime(t, func(t *testing.T) {
 		const pieces, each = 200, 5 * ms
 		serve := h.bulky(streamed, func(w http.ResponseWriter, _ *http.Request, _ *registry.Token) error {
@@ -97,6 +97,35 @@ func TestOneTokenHasOnlyAFewVastResponsesInHand(t *testing.T) {
 		}
 		if requests.Wait(); served.Load() < 2 || served.Load() > 8 || h.bulk.Held() != 0 {
 			t.Errorf("%d were served at once, and %d is still held", served.Load(), h.bulk.Held())
+		}
+	})
+}
+
+func TestScrapeIsPromptWhileOtherReadsHaveNoRoom(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	h.Engine, h.bulk.Limiter = quietEngine{h.Engine}, share.NewLimiter(1, 0)
+	if status := exchange(t, h, "GET /metrics", "", nil); status != http.StatusOK {
+		t.Errorf("it got the status %d", status)
+	}
+}
+
+// The page has the size and the pace of making of a site with as many alarms as it may have.
+func TestLargestScrapeEndsInTime(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	inVirtualTime(t, func(t *testing.T) {
+		const megabytes, making = 140, 2 * time.Second
+		piece := []byte(strings.Repeat(`bracket_question_holds{group="feeder",question="overload"} 1`+"\n", 1<<14))
+		scrape := h.paced(forScrapes(share.ForCores(2)), gathered, compressed(func(w http.ResponseWriter, _ *http.Request, _ *registry.Token) error {
+			for range megabytes {
+				time.Sleep(making / megabytes)
+				testtool.MustGet(w.Write(piece))
+			}
+			return nil
+		}))
+		r, began := httptest.NewRequest(http.MethodGet, "/", nil), time.Now()
+		r.Header.Set("Accept-Encoding", "gzip")
+		if testtool.Must(t, scrape(httptest.NewRecorder(), r, local)); time.Since(began) > 4*time.Second {
+			t.Errorf("it took %v", time.Since(began))
 		}
 	})
 }

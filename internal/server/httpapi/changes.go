@@ -16,7 +16,7 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 	h.route(pattern, role, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 		limit := min(bodyLimit, maxBodyBytes)
 		if bodyLimit > maxBodyBytes && (r.ContentLength < 0 || r.ContentLength > maxBodyBytes) {
-			release, err := h.holdRoom(r, who, vast)
+			release, err := h.bulk.holdRoom(r, who, vast)
 			if err != nil {
 				return err
 			}

@@ -42,7 +42,7 @@ func TestClusterThatAwaitsItsRestoreBlamesNoCaller(t *testing.T) {
 func TestFewLargeFilesAreInHandAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, _ := newHandler(t, nil)
-		h.bulk = share.NewLimiter(1, 1<<16)
+		h.bulk.Limiter = share.NewLimiter(1, 1<<16)
 		var requests sync.WaitGroup
 		var refused atomic.Int64
 		for range 40 {

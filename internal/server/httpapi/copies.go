@@ -18,7 +18,7 @@ const stallWait, stallPoll = 400 * time.Millisecond, 10 * time.Millisecond
 // currentState is this server's copy of the registry. With allow_stale it is given even when it may be behind,
 // which is how to save it from a cluster that has lost its majority.
 func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
-	return h.stateUnless(r, h.catchUp(r))
+	return h.stateUnless(r, rpc.Parameters{}, h.catchUp(r))
 }
 
 // catchUp returns why this server's copy of the registry may be behind, or nil.
@@ -37,9 +37,10 @@ func (h *Handler) catchUp(r *http.Request) error {
 }
 
 // stateUnless is currentState, given why this server's copy may be behind.
-func (h *Handler) stateUnless(r *http.Request, unready error) (*registry.State, error) {
+func (h *Handler) stateUnless(r *http.Request, parameters rpc.Parameters, unready error) (*registry.State, error) {
 	var allowStale bool
-	if err := (rpc.Parameters{"allow_stale": &allowStale}).Read(r.URL.RawQuery); err != nil {
+	parameters["allow_stale"] = &allowStale
+	if err := parameters.Read(r.URL.RawQuery); err != nil {
 		return nil, err
 	}
 	if unready == nil || !allowStale {

@@ -83,7 +83,7 @@ type Handler struct {
 
 	mux     *http.ServeMux
 	metrics *metrics
-	bulk    *share.Limiter
+	bulk    *allowance
 	// fileBytes is what the whole inventories and backups in hand may have.
 	fileBytes   atomic.Int64
 	turnstile   *share.Turnstile
@@ -104,7 +104,7 @@ const (
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), bulk: share.ForThisMachine(), turnstile: share.TurnstileForThisMachine(func() { time.Sleep(time.Millisecond) }), connections: newConnections()}
+	h := &Handler{Config: c, mux: http.NewServeMux(), bulk: forDownloads(share.ForThisMachine()), turnstile: share.TurnstileForThisMachine(func() { time.Sleep(time.Millisecond) }), connections: newConnections()}
 	h.metrics, h.denials.to = newMetrics(h), slog.Default()
 	h.Queries = newQueries(&h.Config, h.metrics)
 	h.StandingStatus, h.Scheduler = h.questionStatus, h.scheduler
@@ -132,7 +132,7 @@ func New(c Config) *Handler {
 	h.route("GET /v1/questions/{name}/summary", registry.Reader, h.bulky(vast, h.summarize(history)))
 	h.route("GET /v1/groups", registry.Reader, h.bulky(vast, h.listGroups))
 	h.route("GET /v1/inventory", registry.Reader, h.bulky(streamed, h.exportInventory))
-	h.route(metricsRoute, registry.Reader, compressed(h.bulky(gathered, h.scrape)))
+	h.route(metricsRoute, registry.Reader, h.paced(forScrapes(share.ForThisMachine()), gathered, compressed(h.scrape)))
 	h.route("GET /v1/tokens", registry.Admin, h.listTokens)
 	h.route("GET /v1/audit", registry.Operator, h.bulky(vast, h.searchTrail))
 	h.route(backupRoute, registry.Admin, h.bulky(vast, h.backUp))

@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/standing"
 )
 
@@ -63,26 +64,29 @@ func (h *Handler) keptUp(ctx context.Context) error {
 	return h.Admin.Peers.KeepUp(ctx) // Its readiness may be from before a pause.
 }
 
-// keepUp is keptUp, unless the request allows a stale list.
-func (h *Handler) keepUp(r *http.Request) error {
-	_, err := h.stateUnless(r, h.keptUp(r.Context()))
+// keepUp is keptUp, unless the request allows a stale list. It reads the other parameters too.
+func (h *Handler) keepUp(r *http.Request, parameters rpc.Parameters) error {
+	_, err := h.stateUnless(r, parameters, h.keptUp(r.Context()))
 	return err
 }
 
 func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-	if err := h.keepUp(r); err != nil {
+	var brief bool
+	if err := h.keepUp(r, rpc.Parameters{"brief": &brief}); err != nil {
 		return err
 	}
 	statuses := h.questionStatuses()
 	for i := range statuses {
-		statuses[i].Edition = registry.EditionOf(&statuses[i].Standing)
+		if statuses[i].Edition = registry.EditionOf(&statuses[i].Standing); brief {
+			statuses[i] = briefly(statuses[i])
+		}
 	}
 	writeJSON(w, QuestionList{statuses})
 	return nil
 }
 
 func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-	if err := h.keepUp(r); err != nil {
+	if err := h.keepUp(r, rpc.Parameters{}); err != nil {
 		return err
 	}
 	status, found := h.questionStatus(r.PathValue("name"))

@@ -27,6 +27,12 @@ let rows = [];
 let shownAgeMs;
 /** At a site with no standing questions, no board needs to be told that they are unknown. */
 let siteHasNone = false;
+/** Only the alarms' own view asks for the rows that are quiet. The line above the others needs none of them. */
+let rowsAreWhole = false;
+
+addEventListener("hashchange", () => {
+  if (readPlace().view === "alarms" && !rowsAreWhole) renewAlarms();
+});
 
 filter.addEventListener("input", () => {
   turnToStart("#alarms table");
@@ -43,9 +49,9 @@ export async function pollAlarms() {
 let [readingsAsked, readingShown] = [0, 0];
 
 export async function renewAlarms() {
-  const [ageMs, reading] = [stopwatch(), ++readingsAsked];
+  const [ageMs, reading, whole] = [stopwatch(), ++readingsAsked, readPlace().view === "alarms"];
   /** @type {{questions: Standing[] | null} | Error} */
-  const found = await getJSON("v1/questions", { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((error) => error);
+  const found = await getJSON(whole ? "v1/questions" : "v1/questions?brief=true", { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((error) => error);
   if (reading < readingShown) return;
   readingShown = reading;
   if (found instanceof Error) {
@@ -54,7 +60,7 @@ export async function renewAlarms() {
     return;
   }
   const questions = found.questions ?? [];
-  [shownAgeMs, siteHasNone, rows] = [ageMs, questions.length === 0, rowsOf(questions)];
+  [shownAgeMs, siteHasNone, rows, rowsAreWhole] = [ageMs, questions.length === 0, rowsOf(questions), whole];
   summarize(rows);
   setText("#alarms-note", siteHasNone ? "There are none." : "Pick a name to see its last hours.");
   showAlarmTable();
@@ -133,8 +139,9 @@ export function showAlarmTable() {
   if (place.view !== "alarms" && rows.length > 0) return;
   const severity = (/** @type {Row} */ { question }) => (isAlarm(question) ? severityOf(question) : "");
   const texts = (/** @type {Row} */ row) => [row.name, row.question.query, termsOf(row.question), severity(row), stateText(row), notesOf(row)];
-  const found = wanted ? rows.filter((row) => texts(row).some((text) => text.toLowerCase().includes(wanted))) : rows;
-  setText("#alarms-found", rows.length > 0 && found.length === 0 ? "No row has that text." : "");
+  const all = rowsAreWhole ? rows : [];
+  const found = wanted ? all.filter((row) => texts(row).some((text) => text.toLowerCase().includes(wanted))) : all;
+  setText("#alarms-found", all.length > 0 && found.length === 0 ? "No row has that text." : "");
   showTable("#alarms table", ["Name", "State", "Raised", "Severity", "Question", "Interval", "Notes", ...(isOperator() ? [""] : [])], found,
     (row) => {
       const { question, question: { name, reply, age_ms = 0 }, part: { group = "" } } = row;

@@ -95,7 +95,7 @@ test("groups are in natural order, paged and counted", async () => {
 
 test("an all-clear is not shown beside a lost connection", async () => {
   let silent = false;
-  await page.route("**/v1/questions", (route) => silent || route.fulfill({ json: { questions: [{ name: "over", query: "max(load) > 9", parts: [{ state: "no" }] }] } }));
+  await page.route(/v1\/questions(\?|$)/, (route) => silent || route.fulfill({ json: { questions: [{ name: "over", query: "max(load) > 9", parts: [{ state: "no" }] }] } }));
   await shows("#holding", "No alarm holds");
   silent = true;
   await page.route(/v1\/status|readyz/, (route) => route.abort());
@@ -542,7 +542,7 @@ test("a list of sensors that is cut says so", async () => {
 test("a long history is read page by page, has only its own question's replies, and says where it stops", async () => {
   const question = { name: "a", query: "sum(load)", every_ms: 20, deadline_ms: 20, parts: [{ state: "answered" }] };
   const newest = Date.now();
-  await page.route("**/v1/questions", (route) => route.fulfill({ json: { questions: [question] } }));
+  await page.route(/v1\/questions(\?|$)/, (route) => route.fulfill({ json: { questions: [question] } }));
   let records = Array.from({ length: 70_000 }, (_, i) => (
     { at_ms: newest - 20 * i, question: i === 5 ? "b" : "a", query: i === 6 ? "max(load)" : question.query, status: "answer", low: 1, high: 2 }));
   await page.route("**/v1/replies?*", (route) => {
@@ -568,7 +568,7 @@ function alarm(name, more = {}) {
 
 /** @param {Standing[]} questions may be changed later */
 function serveQuestions(questions) {
-  return page.route("**/v1/questions", (route) => route.fulfill({ json: { questions } }));
+  return page.route(/v1\/questions(\?|$)/, (route) => route.fulfill({ json: { questions } }));
 }
 
 /**
@@ -585,6 +585,11 @@ async function serveRecord(ages, more = () => ({})) {
   });
   return record;
 }
+
+test("only the alarms' own view asks for the rows that are quiet", async () => {
+  await page.waitForRequest("**/v1/questions?brief=true");
+  await Promise.all([page.waitForRequest("**/v1/questions"), page.click("nav >> text=Alarms")]);
+});
 
 test("an alarm that leaves sensors out says so in its row, its chart and the line above", async () => {
   const partial = { skipped: ["m1", "m2"], low: 2500, high: 2510 };
@@ -663,7 +668,7 @@ test("coming back to the alarms is not taken for trouble, unless they then stay 
   const hide = (/** @type {boolean} */ value) => page.evaluate((value) => void Object.defineProperty(document, "hidden", { value, configurable: true }), value);
   await hide(true);
   await page.waitForTimeout(4500);
-  await page.route("**/v1/questions", () => {});
+  await page.route(/v1\/questions(\?|$)/, () => {});
   await hide(false);
   await shows("#holding", "Asking for the alarms");
   await shows("#holding", "The alarms are not known");

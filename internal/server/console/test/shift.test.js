@@ -102,7 +102,7 @@ test("alarms say since when they hold, and their history outlasts a reload", asy
   await page.reload();
   await shows("#history-note", /: [1-9]\d* answers? within/);
   assert.equal(await page.locator("main img").count(), 0);
-  await page.route("**/v1/questions", (route) => route.abort());
+  await page.route(/v1\/questions(\?|$)/, (route) => route.abort());
   await shows("#holding", "The alarms are not known");
   assert.equal(await page.locator("#alarms td").count(), 0);
   await page.unrouteAll();
