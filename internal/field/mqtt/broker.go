@@ -37,7 +37,7 @@ const (
 var (
 	// ErrRenamed says why a source has no value although its broker works.
 	ErrRenamed      = errors.New("the broker delivers messages under topics that were not asked for, so it may be renaming this one")
-	errMayBeMounted = errors.New("its topic ends with another source's, and may be that one behind a mount point; it counts once any other topic has had a message")
+	errMayBeMounted = errors.New("its topic ends with another source's, and may be that one behind a mount point; it counts once a second connection has shown otherwise, or any other topic has had a message")
 	errSilent       = errors.New("the broker does not answer")
 	errRefused      = errors.New("the broker refuses the subscription; let this user read the topic")
 	errNotMQTT      = errors.New("what the broker sent is not MQTT 3.1.1")
@@ -103,10 +103,11 @@ type broker struct {
 	// left has the filters that have been removed, while messages may still come for them.
 	left map[string]bool
 
-	lookout lookout
-	trial   trial
-	errand  errand
-	bridges bridges
+	lookout   lookout
+	trial     trial
+	errand    errand
+	bridges   bridges
+	nameCheck nameCheck
 	// session is nil until retryAt. failure is what ended the last, until another is accepted.
 	session *session
 	failure error
@@ -119,7 +120,7 @@ func newBroker(c *Client, at source.Broker) *broker {
 		Broker: at, identity: identity{Identity: feed.Identity{Name: source.PlainAddress(at.Address)}, recallAt: clock.Never}, client: c, config: &c.Config,
 		subscriptions: map[string]*subscription{}, dotted: map[string]string{}, left: map[string]bool{}, pingEvery: longestPingGap,
 		lookout: lookout{aside: newAside()}, trial: trial{aside: newAside()}, errand: errand{aside: newAside()}, bridges: newBridges(),
-		retryAt: -clock.Never, retryIn: firstRetry,
+		nameCheck: nameCheck{aside: newAside()}, retryAt: -clock.Never, retryIn: firstRetry,
 	}
 }
 
@@ -181,6 +182,7 @@ func (b *broker) close() {
 	b.trial.close()
 	b.errand.close()
 	b.bridges.close()
+	b.nameCheck.close()
 	b.session, b.trial.trying = nil, 0
 }
 
@@ -200,6 +202,7 @@ func (b *broker) tick(now clock.Time) (next clock.Time) {
 	b.sendChanges()
 	b.errand.tick(now, b.dial, nil)
 	b.bridges.tick(now, b.dial, func(string) bool { return true })
+	b.tickNameCheck(now)
 	b.lookout.tick(now, b.dial, b.lookout.wants)
 	if b.tryNext(now); !b.birthWouldCount(now) || len(b.session.settling) > 0 {
 		b.session.dating.pingBy(now.Add(feed.LookEvery))
@@ -234,6 +237,8 @@ func (b *broker) take(now clock.Time, e *Event) {
 		b.errand.take(now, e)
 	case is(b.bridges.session):
 		b.takeFromBridges(now, e)
+	case is(b.nameCheck.session):
+		b.takeFromNameCheck(now, e)
 	case is(b.session):
 		if e.Peer != "" {
 			b.reach(e.Peer)
@@ -279,6 +284,7 @@ func (b *broker) takePacket(now clock.Time, e *Event, packet packets.ControlPack
 // deliver lets any retained message pass, since that gives no value.
 func (b *broker) deliver(filter string, to *subscription, m *message) {
 	if to.mayBeAnothers = !b.isTrueName(m.topic) && !m.retained; to.mayBeAnothers {
+		b.nameCheck.topic = cmp.Or(b.nameCheck.topic, m.topic)
 		b.config.Unused(m.topic, errMayBeMounted)
 		return
 	}

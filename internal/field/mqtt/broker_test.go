@@ -26,6 +26,8 @@ type oddBroker struct {
 	retained map[string]string
 	unmarked bool
 	private  string
+	// mount is left before each topic.
+	mount string
 	// Each link carries a message in so many steps, and its answers overtake those that wait.
 	pace, steps int
 }
@@ -58,7 +60,7 @@ func (b *oddBroker) Send(id uint64, data []byte) {
 func (b *oddBroker) publish(topic, payload string) {
 	for _, l := range b.links {
 		if l.filters[topic] {
-			l.queue = append(l.queue, publication(strings.ReplaceAll(topic, ".", "/"), []byte(payload)))
+			l.queue = append(l.queue, publication(b.mount+strings.ReplaceAll(topic, ".", "/"), []byte(payload)))
 		}
 	}
 }
@@ -220,5 +222,21 @@ func TestTopicThatMayBeAnothersUnderAMountPointWaitsForOneThatIsNot(t *testing.T
 	}
 	if y.tell(Received, append(publication("u", []byte("200")), publication("a/u", []byte("300"))...)); y.shown("mqtt://b/a/u") != "300 of 0s" {
 		t.Errorf("once the broker had kept a name, it gave %s", y.shown("mqtt://b/a/u"))
+	}
+}
+
+func TestTopicThatEndsLikeASilentOneIsReadUnlessItIsThatOneBehindAMountPoint(t *testing.T) {
+	for _, c := range []struct{ mount, published, want string }{{"", "a/u", "200"}, {"a/", "u", "nothing"}, {"a/", "u a/u", "nothing"}} {
+		b := newOddBroker("mqtt://b/u", "mqtt://b/a/u")
+		b.mount = c.mount
+		for range 10 {
+			b.run(time.Second)
+			for topic := range strings.FieldsSeq(c.published) {
+				b.publish(topic, "200")
+			}
+		}
+		if b.expect(t, "mqtt://b/a/u", c.want); c.mount == "" && len(b.links) > 1 {
+			t.Errorf("it keeps %d connections", len(b.links))
+		}
 	}
 }
