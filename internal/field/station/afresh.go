@@ -57,6 +57,28 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 	s.idle = true
 }
 
+// bearableStop leaves a read the rest of the 5 s for which a sample may be overdue.
+const bearableStop = 2 * time.Second
+
+// dropOverdueSamples follows the proof of a stop. This clock would take up to a period to reach the next read of a polled device.
+// A sample is taken only once in an incarnation, so the station begins another, as if it had restarted. That stays below any rival's.
+func (h *Host) dropOverdueSamples(now clock.Time) {
+	for index := range h.stations {
+		s, sampling, since := &h.stations[index], h.Driver.Sampling(index, now), clock.Never
+		for i := range s.members {
+			if m := &s.members[i]; m.reads > 0 && m.heartbeat == 0 && !m.linked {
+				since = min(since, m.lastAsked)
+			}
+		}
+		if since == clock.Never || h.stoodSince(now, now.Add(since.Sub(sampling))) < bearableStop {
+			continue
+		}
+		if h.readAfresh(index, sampling); s.welcomed {
+			s.incarnation, h.due[index] = s.incarnation+1, now
+		}
+	}
+}
+
 func (s *station) readsDevices() bool {
 	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" })
 }

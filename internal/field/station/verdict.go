@@ -42,6 +42,7 @@ func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Dow
 	if h.stops += stops.Proven() - proven; stops.Proven() > proven {
 		h.excuseJumps(now)
 		h.showStop(now)
+		h.dropOverdueSamples(now)
 	}
 }
 

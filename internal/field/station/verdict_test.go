@@ -1,6 +1,7 @@
 package station
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -119,6 +120,27 @@ func TestKnownBugStopAndARestartMarkASoundRate(t *testing.T) {
 			t.Error("the stop alone marked the rate")
 		} else if restarts && !broken {
 			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	}
+}
+
+func TestProvenStopEndsTheSamplesThatItMakesOverdue(t *testing.T) {
+	for stop, dropped := range map[time.Duration]bool{time.Second: false, 20 * time.Second: true} {
+		y := newYard()
+		s, driver := &y.stations[0], &rereads{yard: y}
+		meter := wire.Spec{ID: "m", Max: 100, Period: time.Hour, MaxRate: math.Inf(1), Source: "modbus://meter"}
+		y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{meter}}})
+		y.Driver = driver
+		y.Reading(y.now, 0, 0, y.now.Sample(time.Hour), y.now, 0, 10)
+		y.Tick(y.now)
+		for _, lost := range []time.Duration{0, stop} {
+			down := status(y.inUse)
+			down.Sent, down.Orders = y.now.Add(lost), []wire.Order{{Station: "s", Ack: s.sent}}
+			y.Receive(y.now, y.inUse, down)
+			y.now = y.now.Add(time.Second / 2)
+		}
+		if anew := s.incarnation > firstIncarnation+1 && s.snapshotDue; anew != dropped || driver.any != dropped || (s.members[0].reads == 0) != dropped {
+			t.Errorf("after a stop of %v, a new incarnation is %v, and a new read %v", stop, anew, driver.any)
 		}
 	}
 }
