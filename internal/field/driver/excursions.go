@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,6 +58,17 @@ func (f *excursionFiles) load(stations []string) map[string][]keptBreach {
 		}
 	}
 	return kept
+}
+
+// ForgetExcursions is for stations that have been taken from the process, once it no longer runs them.
+// Another may read their sensors in range, so a reading that it kept would be old if they came back. A broken rate stays broken.
+func ForgetExcursions(dir string, stations []string) {
+	f := newExcursionFiles(dir)
+	for station, all := range f.load(stations) {
+		if err := f.save(station, slices.DeleteFunc(all, func(b keptBreach) bool { return b.Rate == nil })); err != nil {
+			slog.Warn("an old reading outside its limits cannot be forgotten", "file", f.path(station), "cause", err)
+		}
+	}
 }
 
 func (f *excursionFiles) keep(station string, all []keptBreach) {

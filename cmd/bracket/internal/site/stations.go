@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/base/durable"
+	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/transport/creds"
 	"halden.example/bracket/internal/transport/fieldlink"
@@ -99,6 +100,11 @@ func (l *stationList) host(ctx context.Context, run func(context.Context, []stri
 		err = run(hosting, hosted)
 		stop()
 		<-looked
+		kept := l.current()
+		driver.ForgetExcursions(filepath.Dir(l.path), slices.DeleteFunc(slices.Clone(hosted), func(name string) bool {
+			_, stays := slices.BinarySearch(kept, name)
+			return stays
+		}))
 	}
 	return err
 }
