@@ -168,7 +168,7 @@ func (d *driver) take(s sample) {
 		if s.Unanswered {
 			d.host.Unanswered(now, c.station, c.index, s.number)
 		}
-		d.host.Reading(now, c.station, c.index, s.number, s.Asked, max(r.Age, r.Cached), r.Value)
+		d.host.Reading(now, c.station, c.index, s.number, s.Asked, r.Lag(s.from.period), r.Value)
 		if signal, report := c.Sample(s.number, r.Value); report != nil {
 			d.host.Report(now, c.station, report)
 		} else {

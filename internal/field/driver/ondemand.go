@@ -27,11 +27,14 @@ func (d *driver) readOrRepeat(p *poller, probe *wire.Command) {
 	for i, c := range p.channels {
 		request[i] = c.whenAsked
 	}
-	if stands, free := sensor.Serve(probe, request); !stands || p.busy {
+	standing, free := sensor.Serve(probe, request)
+	if free != clock.Never {
 		d.read(p, free)
+	} else if p.busy {
 		return
 	}
-	for _, c := range p.channels {
+	for _, i := range standing {
+		c := p.channels[i]
 		d.replies = append(d.replies, reply{c.station, c.whenAsked.Report(c.index), max(p.took, 1)})
 	}
 }
@@ -62,7 +65,10 @@ func (d *driver) takeRead(s sample) {
 	p.busy, p.took = false, s.Answered.Sub(s.Asked)
 	p.logChange(s.Readings)
 	for i, c := range p.channels {
-		if c.whenAsked != nil {
+		if c.whenAsked != nil && c.whenAsked.Keeps(s.Asked) {
+			d.host.Read(clock.Now(), c.station, c.whenAsked.Report(c.index), p.took)
+			continue
+		} else if c.whenAsked != nil {
 			c.whenAsked.Requested(s.Asked)
 		}
 		if !s.Unanswered {
@@ -73,7 +79,7 @@ func (d *driver) takeRead(s sample) {
 
 func (c *channel) reportOf(asked clock.Time, r device.Reading) *wire.Report {
 	if c.whenAsked != nil {
-		c.whenAsked.Answered(r.Value, max(r.Age, r.Cached))
+		c.whenAsked.Answered(r.Value, r.Lag(c.poller.period))
 		return c.whenAsked.Report(c.index)
 	}
 	// A device may show a value up to a period late.

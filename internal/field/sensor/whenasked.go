@@ -25,15 +25,24 @@ func NewWhenAsked(spec wire.Spec) *WhenAsked {
 }
 
 // Serve says how to answer a probe of the sensors that one request reads. Their latest readings do if they stand,
-// since the probe has then crossed their reports, or comes from a server that lacks those. Otherwise a request is due from free on.
-func Serve(probe *wire.Command, request []*WhenAsked) (stands bool, free clock.Time) {
-	stands, free = true, -clock.Never
-	for _, s := range request {
-		ends := s.requested.Add(s.period)
-		stands, free = stands && s.answered && probe.Through < ends.Sample(wire.LiveSample), max(free, ends)
+// since the probe has then crossed their reports, or comes from a server that lacks those. For the others a request is due from free on.
+// That is at once for one that an edit has added.
+func Serve(probe *wire.Command, request []*WhenAsked) (standing []int, free clock.Time) {
+	free = clock.Never
+	for i, s := range request {
+		if s.answered && probe.Through < s.ends().Sample(wire.LiveSample) {
+			standing = append(standing, i)
+		} else {
+			free = min(free, s.ends())
+		}
 	}
-	return stands, free
+	return standing, free
 }
+
+func (s *WhenAsked) ends() clock.Time { return s.requested.Add(s.period) }
+
+// Keeps reports whether the sensor takes no part in a request that is made for its neighbours, since its own reading still stands.
+func (s *WhenAsked) Keeps(at clock.Time) bool { return s.answered && at < s.ends() }
 
 // Requested notes a request, whether or not it is answered.
 func (s *WhenAsked) Requested(at clock.Time) { s.requested, s.answered = at, false }

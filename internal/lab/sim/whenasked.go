@@ -57,12 +57,15 @@ func (f *Field) readWhenAsked(station int, r *askedRequest, probe *wire.Command)
 	for i, index := range r.sensors {
 		all[i] = s.devices[index].whenAsked.WhenAsked
 	}
-	stands, free := sensor.Serve(probe, all)
-	switch {
-	case r.busy:
-	case stands:
-		f.during(station, r, 0, func() { f.reportAsked(station, r) })
-	default:
+	standing, free := sensor.Serve(probe, all)
+	if len(standing) > 0 && (free != clock.Never || !r.busy) {
+		f.during(station, r, 0, func() {
+			for _, i := range standing {
+				f.reportAsked(station, r, r.sensors[i])
+			}
+		})
+	}
+	if free != clock.Never && !r.busy {
 		dearest := slices.MaxFunc(r.sensors, func(a, b int) int { return cmp.Compare(accounts[a].cost, accounts[b].cost) })
 		f.meter.command(station, &wire.Command{Sensor: uint16(dearest), Probe: true})
 		r.busy = true
@@ -73,10 +76,13 @@ func (f *Field) readWhenAsked(station int, r *askedRequest, probe *wire.Command)
 func (f *Field) request(station int, r *askedRequest) {
 	s := &f.sites[station]
 	requested, latency, cut := f.now.Add(-s.phase), time.Duration(0), false
+	var renewed []int
 	for _, index := range r.sensors {
 		d := &s.devices[index]
-		d.whenAsked.Requested(requested)
-		d.whenAsked.previous, d.whenAsked.latest = d.whenAsked.latest, requested
+		if !d.whenAsked.Keeps(requested) {
+			d.whenAsked.Requested(requested)
+			renewed, d.whenAsked.previous, d.whenAsked.latest = append(renewed, index), d.whenAsked.latest, requested
+		}
 		latency, cut = max(latency, d.latency), cut || d.cut || d.series == nil
 	}
 	oneWay := func() time.Duration {
@@ -88,7 +94,7 @@ func (f *Field) request(station int, r *askedRequest) {
 		return
 	}
 	f.during(station, r, r.took, func() {
-		for _, index := range r.sensors {
+		for _, index := range renewed {
 			d := &s.devices[index]
 			read := AskedRead{requested, d.whenAsked.previous, requested.Add(there).Sample(d.period)}
 			if d.whenAsked.Answered(d.valueOf(read.Sample), 0); f.config.Answered != nil {
@@ -96,15 +102,15 @@ func (f *Field) request(station int, r *askedRequest) {
 			}
 		}
 		r.busy = false
-		f.reportAsked(station, r)
+		for _, index := range r.sensors {
+			f.reportAsked(station, r, index)
+		}
 	})
 }
 
-func (f *Field) reportAsked(station int, r *askedRequest) {
-	for _, index := range r.sensors {
-		f.meter.report(station, uint16(index), false)
-		f.host.Read(f.now, station, f.sites[station].devices[index].whenAsked.Report(uint16(index)), r.took)
-	}
+func (f *Field) reportAsked(station int, r *askedRequest, index int) {
+	f.meter.report(station, uint16(index), false)
+	f.host.Read(f.now, station, f.sites[station].devices[index].whenAsked.Report(uint16(index)), max(r.took, 1))
 }
 
 // during does something after a time, if the request is still the station's.

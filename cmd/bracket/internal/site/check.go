@@ -77,6 +77,8 @@ type checked struct {
 	load float64
 	// quicker ends the note on a slow line, if the source has a way to take less of it.
 	quicker string
+	// beatsTake is how long a sensor that is not polled waits for its heartbeat after a pause.
+	beatsTake time.Duration
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
@@ -130,6 +132,8 @@ func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {
 		case r.Value < spec.Min || r.Value > spec.Max:
 			text = fmt.Sprintf("OUT OF RANGE: %v is not within its limits, %g to %g", r.Value, spec.Min, spec.Max)
 			failed++
+		case r.beatsTake > 0:
+			text += fmt.Sprintf(" (after a pause, a query waits about %.1f s for its heartbeat)", r.beatsTake.Seconds())
 		case r.load > 1:
 			text += fmt.Sprintf(" (slow: its line needs periods %.1f times as long to give every sample%s)", math.Ceil(10*r.load)/10, r.quicker)
 		}
@@ -181,7 +185,7 @@ func readAll(ctx context.Context, devices *device.Network, byLine map[source.Lin
 
 func quickerWay(sources ...source.Source) string {
 	for _, s := range sources {
-		if r, ok := s.(source.Register); ok && !r.Path.OneMaster {
+		if r, ok := s.(source.Register); ok && !r.Path.OneMaster && !r.Facts.Has(source.SoleMaster) {
 			return "; if no other master reads the unit, add masters=one to halve its requests"
 		}
 	}
@@ -193,6 +197,7 @@ func readLine(ctx context.Context, devices *device.Network, requests []source.Re
 	for _, request := range requests {
 		reader := devices.Open(request)
 		defer reader.Close() // Open readers keep the line's connection.
+		began := time.Now()
 		reply := reader.Read(ctx)
 		// Some devices fail their first read, and a station would try again. One that was silent has had its time.
 		if !reply.HasValue() && reply.Answered.Sub(reply.Asked) < time.Second {
@@ -204,6 +209,9 @@ func readLine(ctx context.Context, devices *device.Network, requests []source.Re
 		}
 		for i, sensor := range request.Sensors {
 			results[sensor] = checked{Reading: reply.Readings[i], took: took, quicker: quickerWay(request.Sources...)}
+			if request.Kind != wire.Periodic && reply.Readings[i].BeatAfter != 0 {
+				results[sensor].beatsTake = time.Since(began)
+			}
 		}
 	}
 	for _, request := range requests {

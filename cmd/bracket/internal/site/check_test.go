@@ -49,3 +49,28 @@ func TestCheckSaysWhatToDo(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckGivesTheWaitForAHeartbeatOnlyIfQueriesMeetIt(t *testing.T) {
+	server := devicetest.Modbus(t)
+	server.Do("set 1 holding 0 uint16 abcd 10")
+	for _, kind := range []wire.Kind{wire.Periodic, wire.Live} {
+		spec := wire.Spec{ID: "a", Max: 250, Period: time.Second, MaxRate: 1, Kind: kind, Source: "modbus://" + server.Address + "/holding/0?type=uint16&heartbeat=holding/9&heartbeat_ms=2000"}
+		results, read := make([]checked, 1), make(chan struct{})
+		go func() {
+			defer close(read)
+			readLine(t.Context(), device.NewNetwork(device.Options{}), source.Group([]wire.Spec{spec}), results)
+		}()
+		for beat, reading := 1, true; reading; beat++ {
+			server.Do("set 1 holding 9 uint16 abcd %d", beat)
+			select {
+			case <-read:
+				reading = false
+			case <-time.After(50 * time.Millisecond):
+			}
+		}
+		var out strings.Builder
+		if err := printChecked(&out, []wire.Spec{spec}, results); err != nil || strings.Contains(out.String(), "for its heartbeat") != (kind == wire.Live) {
+			t.Errorf("kind %d gave %v and %s", kind, err, &out)
+		}
+	}
+}

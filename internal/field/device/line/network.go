@@ -59,6 +59,8 @@ type Reading struct {
 	Margin time.Duration
 	// Cached is how long before the request a gateway may have taken the value from its device.
 	Cached time.Duration
+	// Dated says that those two leave nothing out, by the word of the device or of its source.
+	Dated bool
 	// Takes is how long its request holds a sound line when the values have changed. If it is zero, the reply's own time says so.
 	Takes time.Duration
 	// HeldUp is how long the turn had gone on, at least, before this value was asked for.
@@ -72,6 +74,14 @@ type Reading struct {
 	BeatAfter clock.Time
 	// Node is what an OPC UA server took the source for.
 	Node string
+}
+
+// Lag is how long before its request the value may have been measured. Unless it is dated, a device may show it a period late.
+func (r Reading) Lag(period time.Duration) time.Duration {
+	if r.Dated {
+		period = 0
+	}
+	return max(r.Age, r.Cached, period)
 }
 
 func Unknown(cause error) Reading { return Reading{Value: math.NaN(), Err: cause} }

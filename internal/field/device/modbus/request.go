@@ -81,7 +81,7 @@ func (q *modbusRequest) ask(ctx context.Context, readings []line.Reading) error 
 		err = q.readIfLive(ctx, readings)
 	}
 	for i := range readings {
-		if readings[i].Takes = q.takes; q.onDemand {
+		if readings[i].Takes, readings[i].Dated = q.takes, q.registers[i].GivesPoll; q.onDemand {
 			readings[i].Age = readings[i].Cached
 		}
 	}

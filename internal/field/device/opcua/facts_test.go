@@ -81,3 +81,36 @@ func TestDeclaredStampShowsEveryFreeze(t *testing.T) {
 		}
 	}
 }
+
+func TestValueIsDatedOnlyByTwoStampsThatAgree(t *testing.T) {
+	now := time.Unix(1e9, 1e8)
+	for _, c := range []struct {
+		stamps    string
+		sourceAge time.Duration
+		dated     bool
+	}{{"source", 0, true}, {"source", time.Millisecond, false}, {"reads", 0, true}, {"reads", time.Hour, false}, {"server", 0, false}, {"changes", 0, false}} {
+		q := requestOn(newNetwork(line.Options{}), "plc?node=i=1&stamps="+c.stamps)
+		data := &ua.DataValue{Value: ua.MustVariant(1.0), SourceTimestamp: now.Add(-c.sourceAge), ServerTimestamp: now}
+		if r := q.readingOf(0, "i=1", data, serverClock{repliedAt: now}); r.Err != nil || r.Dated != c.dated {
+			t.Errorf("%+v was read as %+v", c, r)
+		}
+	}
+}
+
+func TestSourceClockThatIsAheadHidesNoCache(t *testing.T) {
+	const ahead, pollEvery = 800 * time.Millisecond, 870 * time.Millisecond
+	for _, copiesStamp := range []bool{false, true} {
+		q, start := requestOn(newNetwork(line.Options{}), "plc?node=i=1&stamps=source"), time.Unix(1e9, 1e6)
+		for since := time.Second; since < time.Minute; since += time.Second {
+			polled := since.Truncate(pollEvery)
+			data := &ua.DataValue{Value: ua.MustVariant(1.0), SourceTimestamp: start.Add(polled + ahead), ServerTimestamp: start.Add(since)}
+			if copiesStamp {
+				data.ServerTimestamp = data.SourceTimestamp
+			}
+			r := q.readingOf(0, "i=1", data, serverClock{asked: clock.Time(since), repliedAt: start.Add(since)})
+			if r.Err != nil || r.Lag(time.Second) < since-polled {
+				t.Fatalf("at %v, a value that is %v old was read as %+v", since, since-polled, r)
+			}
+		}
+	}
+}

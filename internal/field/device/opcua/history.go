@@ -42,7 +42,10 @@ func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, per
 		return line.Unknown(fmt.Errorf("%w: its timestamp is %v ahead of the server's clock", ErrUndated, age.Abs().Round(time.Millisecond)))
 	}
 	if node.Stamps != source.StampsReads {
-		sincePoll, cached = 0, 0
+		sincePoll = 0
+	}
+	if node.Stamps == source.StampsServer {
+		cached = 0
 	}
 	if age = kept.of(stamp, age, c); node.Facts.Has(source.ReportsLoss) {
 		// The stamps need not show a freeze, and only tell how much of a period the value has spent in a cache.
@@ -68,5 +71,7 @@ func (h *history) judge(data *ua.DataValue, node source.Node, c serverClock, per
 		}
 	}
 	r.Age, r.Cached = max(0, age, sincePoll), cached
+	// The server's stamp alone may be the time of the read, and the source's alone may be of a clock that is ahead.
+	r.Dated = node.Stamps != source.StampsServer && data.SourceTimestamp.Equal(data.ServerTimestamp) && age >= -c.roundTrip
 	return r
 }

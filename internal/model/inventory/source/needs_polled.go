@@ -10,7 +10,7 @@ func (r Register) needs(spec wire.Spec) (needs []Need) {
 	switch {
 	case r.Heartbeat.Within == 0:
 		needs = append(needs, Need{"a gateway may go on serving a dead meter's last value", "heartbeat=TABLE/ADDRESS&poll_ms=LONGEST_GAP", ReportsLoss})
-	case !r.givesPoll:
+	case !r.GivesPoll:
 		needs = append(needs, Need{"a gateway may poll the value less often than its heartbeat", "poll_ms=LONGEST_GAP", ReportsLoss})
 	case r.Poll > 0 && !r.Heartbeat.ShowsEveryStop(spec.Kind, spec.Period):
 		needs = append(needs, Need{

@@ -94,8 +94,9 @@ type Register struct {
 	Facts     Facts
 	// Poll is the longest gap between a gateway's polls of it. It is 0 if none is given, or if it is polled with each beat.
 	Poll time.Duration
+	// GivesPoll says that the source has that option, even as 0.
+	GivesPoll bool
 
-	givesPoll            bool
 	scaling              Scaling
 	kind                 numberType
 	swapWords, swapBytes bool
@@ -228,7 +229,7 @@ func parseRegister(u *url.URL, o options) (Source, error) {
 	r.Heartbeat, errs[6] = parseHeartbeat(o)
 	r.Path, errs[7] = parsePath(o, framing == 1)
 	poll, errs[8] = o.whole("poll_ms", 0, 3_600_000, 0)
-	r.Poll, r.givesPoll = time.Duration(poll)*time.Millisecond, o["poll_ms"] != ""
+	r.Poll, r.GivesPoll = time.Duration(poll)*time.Millisecond, o["poll_ms"] != ""
 	r.Unit, r.Gateway = uint8(unit), Gateway{strings.ToLower(r.Gateway.Address), framing == 1}
 	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, err
