@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/field/device/dnp3/link"
 	"halden.example/bracket/internal/testkit/testtool"
@@ -40,6 +41,13 @@ type Outstation struct {
 	ConfirmedLink bool
 	// While Stalled, its replies queue as at a gateway, which gives them to whoever is connected when that ends.
 	Stalled bool
+	// Variation, unless it is nil, chooses the one in which it gives a point. With AllOrNothing, it gives none if it lacks one.
+	Variation    func(group, asked byte) byte
+	AllOrNothing bool
+	// Noise comes before each fragment.
+	Noise []byte
+	// IdleLimit, unless it is zero, is how long it keeps a connection on which no frame comes.
+	IdleLimit time.Duration
 	// Traffic is every frame, and Reads counts the requests.
 	Traffic []Sent
 	Reads   int
@@ -117,7 +125,7 @@ func (o *Outstation) SendLink(function byte) {
 // Send sends a fragment to a master.
 func (o *Outstation) Send(master uint16, fragment []byte) {
 	frames := o.splitter.Append(nil, link.Frame{Control: link.Primary | link.Data, To: master, From: OutstationAddress}, fragment)
-	if !o.ConfirmedLink {
+	if o.queued = append(o.queued, o.Noise...); !o.ConfirmedLink {
 		o.queued = append(o.queued, frames...)
 		return
 	}
@@ -138,9 +146,12 @@ func (o *Outstation) Overhear(request []byte) { o.lastRequest, o.reply = request
 func (o *Outstation) LastRequest() []byte { return slices.Clone(o.lastRequest) }
 
 func (o *Outstation) serve(conn net.Conn) {
+	defer conn.Close()
 	for f, err := link.Read(conn); err == nil; f, err = link.Read(conn) {
 		o.Do(func() {
-			o.Traffic = append(o.Traffic, Sent{true, f.Append(nil)})
+			if o.Traffic = append(o.Traffic, Sent{true, f.Append(nil)}); o.IdleLimit > 0 {
+				_ = conn.SetReadDeadline(time.Now().Add(o.IdleLimit))
+			}
 			if f.To == OutstationAddress && f.Control == link.FromMaster|link.Primary|link.Data {
 				o.take(f.From, o.joiner.Take(f.Data))
 			}
@@ -177,7 +188,9 @@ func (o *Outstation) answer(request []byte) (fragments [][]byte) {
 		if width == 2 {
 			first, last = int(binary.LittleEndian.Uint16(rest[3:])), int(binary.LittleEndian.Uint16(rest[5:]))
 		}
-		rest = rest[3+2*width:]
+		if rest = rest[3+2*width:]; o.Variation != nil {
+			header = []byte{header[0], o.Variation(header[0], header[1]), header[2]}
+		}
 		// stopAt is where the open header has its last index, or 0.
 		for stopAt := 0; first <= last; first++ {
 			p, exists := o.Point(header[0], first)
@@ -196,6 +209,9 @@ func (o *Outstation) answer(request []byte) (fragments [][]byte) {
 			copy(body[stopAt:], index)
 			bodies[len(bodies)-1] = o.appendPoint(body, header[0], header[1], p)
 		}
+	}
+	if o.AllOrNothing && errs&badParameter != 0 {
+		bodies = [][]byte{nil}
 	}
 	for i, body := range bodies {
 		control := (request[0] + byte(i)) & 0x0f
@@ -217,7 +233,11 @@ func (o *Outstation) appendPoint(to []byte, group, variation byte, p Point) []by
 		to[len(to)-1] |= byte(p.Value) << 7
 	case [2]byte{20, 1}, [2]byte{30, 1}:
 		to = binary.LittleEndian.AppendUint32(to, uint32(int64(p.Value)))
-	case [2]byte{30, 2}:
+	case [2]byte{20, 5}, [2]byte{30, 3}:
+		to = binary.LittleEndian.AppendUint32(to[:len(to)-1], uint32(int64(p.Value)))
+	case [2]byte{20, 6}, [2]byte{30, 4}:
+		to = binary.LittleEndian.AppendUint16(to[:len(to)-1], uint16(int64(p.Value)))
+	case [2]byte{20, 2}, [2]byte{30, 2}:
 		to = binary.LittleEndian.AppendUint16(to, uint16(int64(p.Value)))
 	case [2]byte{30, 5}:
 		to = binary.LittleEndian.AppendUint32(to, math.Float32bits(float32(p.Value)))

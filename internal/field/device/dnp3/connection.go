@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/internal/field/device/dnp3/link"
@@ -43,9 +45,15 @@ type connection struct {
 	open      context.Context
 	fragments chan fragment
 
-	// mu guards ends, and writing. Only associations that have been sent something have an end.
-	mu   sync.Mutex
-	ends map[source.Association]*end
+	// garbled says that bytes have been passed over since the last request.
+	garbled atomic.Bool
+	listed  *associations
+
+	// mu guards ends, writing and the timer, which asks for a link's status after testAfter of quiet, unless that is zero.
+	mu        sync.Mutex
+	ends      map[source.Association]*end
+	testAfter time.Duration
+	quiet     *time.Timer
 }
 
 // end is the master's, of one association.
@@ -58,11 +66,13 @@ type end struct {
 }
 
 // newConnection calls ended once, with the cause, before open ends.
-func newConnection(conn net.Conn, wait time.Duration, ended func(cause error)) *connection {
+func newConnection(conn net.Conn, wait, testAfter time.Duration, listed *associations, ended func(cause error)) *connection {
 	open, lose := context.WithCancelCause(context.Background())
-	c := &connection{conn: conn, wait: wait, open: open, fragments: make(chan fragment, fragmentsHeld), ends: map[source.Association]*end{}}
+	c := &connection{conn: conn, wait: wait, open: open, fragments: make(chan fragment, fragmentsHeld), ends: map[source.Association]*end{}, listed: listed, testAfter: testAfter}
+	c.quiet = time.AfterFunc(math.MaxInt64, c.test)
 	go func() {
 		cause := c.listen()
+		c.quiet.Stop()
 		ended(cause)
 		_ = conn.Close()
 		lose(cause)
@@ -77,8 +87,11 @@ func (c *connection) close() {
 
 func (c *connection) listen() error {
 	for from := bufio.NewReader(c.conn); ; {
-		f, err := link.Read(from)
-		if errors.Is(err, link.ErrGarbled) || errors.Is(err, net.ErrClosed) {
+		f, err := link.Find(from)
+		if errors.Is(err, link.ErrGarbled) {
+			c.garbled.Store(true)
+			continue
+		} else if errors.Is(err, net.ErrClosed) {
 			return err
 		} else if err != nil {
 			return errClosed
@@ -98,10 +111,10 @@ func (c *connection) listen() error {
 func (c *connection) takeFrame(a source.Association, f *link.Frame) ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e := c.ends[a]
-	if e == nil || f.Control&(link.FromMaster|link.Primary) != link.Primary {
+	if !c.listed.has(a) || f.Control&(link.FromMaster|link.Primary) != link.Primary {
 		return nil, nil
 	}
+	e := c.endOf(a)
 	answer, data := byte(link.Ack), []byte(nil)
 	switch f.Function() {
 	case link.Data:
@@ -139,15 +152,33 @@ func (c *connection) takeFragment(function byte, f fragment) error {
 func (c *connection) send(to source.Association, control, function byte, objects []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ends[to] == nil {
-		c.ends[to] = new(end)
-	}
 	like := link.Frame{Control: link.FromMaster | link.Primary | link.Data, To: to.Outstation, From: to.Master}
-	return c.write(c.ends[to].Append(nil, like, append([]byte{control, function}, objects...)))
+	return c.write(c.endOf(to).Append(nil, like, append([]byte{control, function}, objects...)))
+}
+
+func (c *connection) endOf(a source.Association) *end {
+	if c.ends[a] == nil {
+		c.ends[a] = new(end)
+	}
+	return c.ends[a]
+}
+
+// test keeps the connection from seeming idle. Hanging up first would do too, but would hide another master that keeps taking it.
+func (c *connection) test() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for a := range c.ends {
+		// A failure ends the connection, which listen tells of.
+		_ = c.write((&link.Frame{Control: link.FromMaster | link.Primary | link.RequestStatus, To: a.Outstation, From: a.Master}).Append(nil))
+		return
+	}
 }
 
 func (c *connection) write(frames []byte) error {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(c.wait)) // It fails only if the write will.
 	_, err := c.conn.Write(frames)
+	if err == nil && c.testAfter > 0 {
+		c.quiet.Reset(c.testAfter)
+	}
 	return err
 }

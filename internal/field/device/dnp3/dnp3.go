@@ -12,9 +12,11 @@ package dnp3
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"halden.example/bracket/internal/field/device/dnp3/link"
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/model/inventory/source"
 )
@@ -25,11 +27,7 @@ const noFunction, noObject, badParameter, corruptSettings = 0x01, 0x02, 0x04, 0x
 // mostFragments keeps a reply that never ends from holding the line.
 const mostFragments = 256
 
-var (
-	errNoPoint  = errors.New("the outstation has no such point, or cannot give it as that type")
-	errSettings = errors.New("the outstation says that its configuration is corrupt")
-	errBacklog  = errors.New("the outstation is still replying to earlier requests")
-)
+var errBacklog = errors.New("the outstation is still replying to earlier requests")
 
 // channel is one address on the network: an outstation, or a gateway to several.
 type channel struct {
@@ -38,6 +36,7 @@ type channel struct {
 	guard       *line.MasterGuard
 	parts       *line.Parts[source.Association]
 	outstations map[source.Association]*outstation
+	inUse       *associations
 	*connection
 }
 
@@ -55,6 +54,7 @@ func Speak(n *line.Network, to source.Line) (line.Protocol, *line.Lock) {
 	return &channel{
 		network: n, address: address, guard: line.NewMasterGuard(address, n),
 		parts: line.NewParts[source.Association](n.Options.Wait), outstations: map[source.Association]*outstation{},
+		inUse: &associations{requests: map[source.Association]int{}},
 	}, line.NewLock(n, address)
 }
 
@@ -72,7 +72,7 @@ func (c *channel) Connect(ctx context.Context) error {
 	c.guard.Accepted()
 	c.forget()
 	guard := c.guard
-	c.connection = newConnection(conn, c.network.Options.Wait, func(cause error) { guard.Ended(errors.Is(cause, errClosed)) })
+	c.connection = newConnection(conn, c.network.Options.Wait, guard.TestAfter(), c.inUse, func(cause error) { guard.Ended(errors.Is(cause, errClosed)) })
 	go guard.WatchApproval(c.open, c.close)
 	return nil
 }
@@ -94,16 +94,20 @@ func (c *channel) forget() {
 	}
 }
 
-func (c *channel) Prepare(request *source.Request) line.Asker {
-	points := line.SourcesOf[source.Static](request)
-	to, ranges := points[0].Association, appendRanges(nil, points)
+func (c *channel) Prepare(prepared *source.Request) line.Asker {
+	q := &request{points: line.SourcesOf[source.Static](prepared)}
+	to := q.points[0].Association
+	c.inUse.add(to, 1)
 	return func(ctx context.Context, readings []line.Reading) error {
 		part, began := c.parts.Get(to), time.Now()
 		if err := part.Resting(); err != nil {
 			return err
 		}
 		defer c.guard.Used()
-		err := c.readPoints(ctx, points, ranges, c.parts.WaitFor(part), readings)
+		t := turn{request: q, readings: readings, exchange: func(points []source.Static) (reply, error) {
+			return c.readPoints(ctx, points, began, c.parts.WaitFor(part))
+		}}
+		err := t.readAll()
 		if err == nil {
 			c.parts.Answered(part, began)
 		} else if errors.Is(err, line.ErrLate) {
@@ -113,8 +117,13 @@ func (c *channel) Prepare(request *source.Request) line.Asker {
 	}
 }
 
-func (c *channel) readPoints(ctx context.Context, points []source.Static, ranges []byte, wait time.Duration, readings []line.Reading) error {
-	to, began := points[0].Association, time.Now()
+// Release is for a request that will not be made again.
+func (c *channel) Release(prepared *source.Request) {
+	c.inUse.add(prepared.Sources[0].(source.Static).Association, -1)
+}
+
+func (c *channel) readPoints(ctx context.Context, points []source.Static, began time.Time, wait time.Duration) (reply, error) {
+	to := points[0].Association
 	if c.outstations[to] == nil {
 		c.outstations[to] = &outstation{last: byte(rand.Uint32()) & sequence}
 	}
@@ -122,30 +131,19 @@ func (c *channel) readPoints(ctx context.Context, points []source.Static, ranges
 	for range len(c.fragments) {
 		c.stray(<-c.fragments)
 	}
-	if err := c.clearWay(ctx, to, points[0].Form, wait); err != nil {
-		return err
+	if !o.clear {
+		if err := c.clearWay(ctx, to, points[0].Form, wait); err != nil {
+			return reply{}, err
+		}
+		wait = c.network.Options.Wait // A short wait is for an outstation that may be dead, and this one has just answered.
 	}
 	heldUp := time.Since(began)
 	o.last = (o.last + 1) & sequence
 	o.lastRead = o.last
-	reply, err := c.exchange(ctx, to, ranges, wait)
-	if err != nil {
-		o.clear = false
-		return err
-	}
-	for i, p := range points {
-		switch raw, given := reply.points[place{p.Form, p.Index}]; {
-		case reply.errors&corruptSettings != 0:
-			readings[i] = line.Unknown(errSettings)
-		case given:
-			readings[i] = readingOf(p, raw)
-		case reply.errors&(noFunction|noObject|badParameter) != 0:
-			readings[i] = line.Unknown(errNoPoint)
-		}
-		readings[i].HeldUp, readings[i].Takes = heldUp, time.Since(began)-heldUp
-	}
-	o.clear = o.clear && len(reply.points) > 0 // It may have been a marker's.
-	return nil
+	r, err := c.exchange(ctx, to, appendRanges(nil, points), wait)
+	r.heldUp, r.takes = heldUp, time.Since(began)-heldUp
+	o.clear = o.clear && err == nil && len(r.points) > 0 // An empty reply may have been a marker's.
+	return r, err
 }
 
 // clearWay sends markers until one is answered with no other reply before it.
@@ -178,14 +176,17 @@ func (c *channel) stray(f fragment) {
 }
 
 type reply struct {
-	points map[place][]byte
+	points found
 	errors byte
+	// heldUp and takes are as in a line.Reading.
+	heldUp, takes time.Duration
 }
 
 // exchange sends a read with the outstation's last number, and gathers the fragments of its reply.
 func (c *channel) exchange(ctx context.Context, to source.Association, ranges []byte, wait time.Duration) (reply, error) {
-	r, number := reply{points: map[place][]byte{}}, c.outstations[to].last
+	r, number := reply{points: found{}}, c.outstations[to].last
 	c.network.Requests.Add(1)
+	c.garbled.Store(false)
 	if err := c.send(to, first|final|number, read, ranges); err != nil {
 		return r, line.Broken{Cause: errClosed}
 	}
@@ -224,6 +225,9 @@ func (c *channel) await(ctx context.Context, from source.Association, isFirst bo
 				return fragment{}, context.Cause(c.open)
 			}
 		case <-late.C:
+			if c.garbled.Load() {
+				return fragment{}, fmt.Errorf("%w: %w", line.ErrLate, link.ErrGarbled)
+			}
 			return fragment{}, line.ErrLate
 		case <-ctx.Done():
 			return fragment{}, ctx.Err()

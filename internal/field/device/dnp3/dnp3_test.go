@@ -239,12 +239,12 @@ func FuzzReplyIsParsedOrRefused(f *testing.F) {
 	f.Add([]byte{30, 5, longRange, 0, 0, 0xff, 0xff, online})
 	f.Add([]byte{30, 2, shortRange, 3, 2})
 	f.Fuzz(func(t *testing.T, objects []byte) {
-		found := map[place][]byte{}
-		if parseObjects(objects, found) != nil {
+		all := found{}
+		if parseObjects(objects, all) != nil {
 			return
 		}
-		for at, raw := range found {
-			if len(raw) != sizes[at.Form] || !bytes.Contains(objects, raw) {
+		for at, raw := range all {
+			if len(raw) != sizes[at.Form] || !bytes.Contains(objects, raw) && (raw[0]&^binaryState != online || !bytes.Contains(objects, raw[1:])) {
 				t.Errorf("%v is % x", at, raw)
 			}
 		}

@@ -2,6 +2,8 @@
 package link
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -32,7 +34,7 @@ const (
 	start                   = "\x05\x64"
 )
 
-// ErrGarbled leaves the reader at no known place in the stream.
+// ErrGarbled is for bytes that are no sound frame.
 var ErrGarbled = errors.New("the reply is not DNP3, or has a wrong checksum")
 
 // Frame is one link frame.
@@ -59,7 +61,27 @@ func appendBlock(to, block []byte) []byte {
 	return binary.LittleEndian.AppendUint16(append(to, block...), checksum(block))
 }
 
-// Read returns the next frame.
+// Find is Read for a line that may add or damage bytes. After ErrGarbled it has passed over one byte, and can go on.
+func Find(from *bufio.Reader) (*Frame, error) {
+	for size := 1; ; {
+		ahead, err := from.Peek(size)
+		if err != nil {
+			return nil, err
+		}
+		rest := bytes.NewReader(ahead)
+		f, err := Read(rest)
+		if errors.Is(err, ErrGarbled) || ahead[0] != start[0] {
+			_, _ = from.Discard(1) // What has been peeked at is there.
+			return nil, ErrGarbled
+		} else if err == nil {
+			_, err = from.Discard(size - rest.Len())
+			return f, err
+		}
+		size = max(size+1, from.Buffered())
+	}
+}
+
+// Read returns the frame that begins at the next byte.
 func Read(from io.Reader) (*Frame, error) {
 	header, err := readBlock(from, headerSize)
 	if err != nil {

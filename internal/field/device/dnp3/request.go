@@ -1,0 +1,141 @@
+package dnp3
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/field/device/line"
+	"halden.example/bracket/internal/model/inventory/source"
+)
+
+// An outstation may refuse a whole range, or a whole read, for one point that it lacks.
+// Such points are found by halving, and are then left out and tried apart.
+
+const (
+	// mostReads bounds one turn. The next goes on where it stopped.
+	mostReads = 40
+	// retryEvery is how often the points that are left out are tried again.
+	retryEvery = 5 * time.Second
+)
+
+var (
+	errNoPoint  = errors.New("the outstation has no such point, or cannot give it as that type")
+	errRefused  = errors.New("the outstation refuses some of the points that are read with it, which are being sought")
+	errSettings = errors.New("the outstation says that its configuration is corrupt")
+)
+
+// request is the points of one association that are read together, in order.
+type request struct {
+	points []source.Static
+	// leftOut has their places in points, with the next to be tried alone first.
+	leftOut   []int
+	retriedAt time.Time
+}
+
+// turn is one reading of a request.
+type turn struct {
+	*request
+	// exchange reads some of its points.
+	exchange func([]source.Static) (reply, error)
+	readings []line.Reading
+	reads    int
+}
+
+func (t *turn) readAll() error {
+	var usual []int
+	for i := range t.points {
+		if slices.Contains(t.leftOut, i) {
+			t.readings[i] = line.Unknown(errNoPoint)
+		} else {
+			usual = append(usual, i)
+		}
+	}
+	due := len(t.leftOut) > 0 && (len(usual) == 0 || time.Since(t.retriedAt) >= retryEvery)
+	if err := t.seek(usual, true); err != nil || !due {
+		return err
+	}
+	return t.retry()
+}
+
+// seek reads some points, and then each half of those whose refusal may be for another's sake.
+func (t *turn) seek(places []int, whole bool) error {
+	if len(places) == 0 || t.reads >= mostReads {
+		return nil
+	}
+	refused, err := t.read(places)
+	suspects := t.suspects(places, refused)
+	if err != nil {
+		return err
+	} else if len(suspects) == 0 && !whole && len(refused) > 0 {
+		t.leftOut, t.retriedAt = append(t.leftOut, refused...), time.Now()
+	}
+	for _, i := range suspects {
+		t.readings[i].Err = errRefused
+	}
+	if err := t.seek(suspects[:len(suspects)/2], false); err != nil {
+		return err
+	}
+	return t.seek(suspects[len(suspects)/2:], false)
+}
+
+// suspects leaves out a point that was refused by itself, or beside a neighbour that was given.
+func (t *turn) suspects(places, refused []int) (all []int) {
+	if len(refused) == len(places) && len(places) > 1 {
+		return refused
+	}
+	for first, i := 0, 0; i < len(places) && len(refused) > 0; i++ {
+		if i+1 < len(places) && t.points[places[i+1]].Adjoins(t.points[places[i]]) {
+			continue
+		}
+		run := places[first : i+1]
+		if first = i + 1; len(run) > 1 && !slices.ContainsFunc(run, func(p int) bool { return !slices.Contains(refused, p) }) {
+			all = append(all, run...)
+		}
+	}
+	return all
+}
+
+// retry asks for all that are left out, and then for the one that has waited longest, in case the rest hide it.
+func (t *turn) retry() error {
+	t.retriedAt = time.Now()
+	for _, places := range [][]int{slices.Sorted(slices.Values(t.leftOut)), {t.leftOut[0]}} {
+		refused, err := t.read(places)
+		if err != nil {
+			return err
+		}
+		t.leftOut = slices.DeleteFunc(t.leftOut, func(p int) bool { return slices.Contains(places, p) && !slices.Contains(refused, p) })
+		if len(refused) < len(places) || len(t.leftOut) == 1 {
+			return nil
+		}
+	}
+	t.leftOut = append(t.leftOut[1:], t.leftOut[0])
+	return nil
+}
+
+// read makes one request.
+func (t *turn) read(places []int) (refused []int, err error) {
+	points := make([]source.Static, len(places))
+	for k, i := range places {
+		points[k] = t.points[i]
+	}
+	t.reads++
+	r, err := t.exchange(points)
+	if err != nil {
+		return nil, err
+	}
+	for k, i := range places {
+		switch form, raw := r.points.find(points[k]); {
+		case r.errors&corruptSettings != 0:
+			t.readings[i] = line.Unknown(errSettings)
+		case raw != nil:
+			t.readings[i] = readingOf(form, raw, points[k].Scaling)
+		case r.errors&(noFunction|noObject|badParameter) != 0:
+			t.readings[i], refused = line.Unknown(errNoPoint), append(refused, i)
+		case r.points.hasAnother(points[k]):
+			t.readings[i] = line.Unknown(errNoPoint)
+		}
+		t.readings[i].HeldUp, t.readings[i].Takes = r.heldUp, r.takes
+	}
+	return refused, nil
+}
