@@ -45,7 +45,9 @@ func (r *round) meets(q *Query) bool {
 		}
 	}
 	// A verdict is withheld instead, and only if that partition could overturn it.
-	return !r.any(func(s *share) bool { return s.report == nil && !s.hopeless || s.owesLimits && q.Question.Decision == nil })
+	return !r.any(func(s *share) bool {
+		return s.report == nil && !s.hopeless || s.owesLimits && q.Question.Decision == nil
+	})
 }
 
 // tightest is the round's answer or refusal, unless the waiter has an earlier one that is better.

@@ -88,12 +88,13 @@ func (c *connection) close() {
 func (c *connection) listen() error {
 	for from := bufio.NewReader(c.conn); ; {
 		f, err := link.Find(from)
-		if errors.Is(err, link.ErrGarbled) {
+		switch {
+		case errors.Is(err, link.ErrGarbled):
 			c.garbled.Store(true)
 			continue
-		} else if errors.Is(err, net.ErrClosed) {
+		case errors.Is(err, net.ErrClosed):
 			return err
-		} else if err != nil {
+		case err != nil:
 			return errClosed
 		}
 		a := source.Association{Outstation: f.From, Master: f.To}
