@@ -117,7 +117,8 @@ func (c *stationClock) firstRead(reading, ran clock.Time) clock.Time {
 		first = min(first, then)
 	}
 	for _, old := range c.ceilings {
-		if then := reading.Add(-old.ahead); old.set && then < old.until {
+		// It may have stood at the very reading that ended a ceiling, which the link rounds down.
+		if then := reading.Add(-old.ahead); old.set && then < old.until && reading < old.reading.Add(wire.Tick) {
 			first = min(first, then)
 		}
 	}

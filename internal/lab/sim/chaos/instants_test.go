@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/inventory"
 )
 
@@ -96,6 +97,21 @@ func TestSampleAgeCountsTheTimeInACache(t *testing.T) {
 						t.Fatalf("%s gave %+v", query, r)
 					}
 				}
+			}
+		}
+	}
+}
+
+func TestSampledAfterIsAnsweredSoonAfterAStationsClockStoodStill(t *testing.T) {
+	for name, meters := range map[string][]meter{"polled": loneMeters(1, 0, twenty), "when asked": askedMeters(1, twenty)} {
+		s := newScene(t, meters...)
+		s.wait(2) // Every server has then timed the station.
+		s.keepAsking("sum(load)", 0, 6, api.Answer)
+		s.strike(8, workload.Fault{Kind: SuspendField})
+		s.wait(9)
+		for s.ask("sum(load)", 0); s.Now() < 22*time.Second; s.wait(0.3) {
+			if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), SampledAfter: "now", DeadlineMs: 3000}); reply.Status != api.Answer {
+				t.Errorf("%s, at %v: %+v", name, s.Now(), reply)
 			}
 		}
 	}

@@ -220,22 +220,28 @@ func TestWhenAskedLimitIsCheckedEachMinuteWhateverItsPeriod(t *testing.T) {
 }
 
 func TestLapsedReadingOutsideTheLimitsIsNoLimit(t *testing.T) {
-	for _, request := range []api.Request{
-		{Query: "max(load) > 150"}, {Query: "count(load > 150)", Accuracy: api.Within(0)}, {Query: "sum(load)", Accuracy: api.Within(130)},
-		{Query: "max(load) > 150", MaxAgeMs: 5000},
-	} {
-		s := newScene(t, risingMeter(time.Second, 5))
-		s.RunUntil(6 * time.Second)
-		s.ask("sum(load)", 0)
-		for s.wait(0.5); s.Now() < 14*time.Second; s.wait(1.3) {
-			if reply := s.request(request); reply.Status != api.Answer {
-				t.Errorf("at %v, the reading answers %s, and yet: %+v", s.Now(), request.Query, reply)
+	for _, split := range []bool{false, true} {
+		for _, request := range []api.Request{
+			{Query: "max(load) > 150"}, {Query: "count(load > 150)", Accuracy: api.Within(0)}, {Query: "sum(load)", Accuracy: api.Within(130)},
+			{Query: "max(load) > 150", MaxAgeMs: 5000},
+		} {
+			s := sceneWith(t, *firstSeed, 3, 2, []meter{risingMeter(time.Second, 5), {id: "m1", station: "s1", reads: steady(0)}}, func(site *Site) {
+				if split {
+					site.Split = inventory.SiteOf(site.Inventory).Split(1)
+				}
+			})
+			s.RunUntil(6 * time.Second)
+			s.ask("sum(load)", 0)
+			for s.wait(0.5); s.Now() < 14*time.Second; s.wait(1.3) {
+				if reply := s.request(request); reply.Status != api.Answer {
+					t.Errorf("split: %v: at %v, the reading answers %s, and yet: %+v", split, s.Now(), request.Query, reply)
+				}
 			}
-		}
-		s.RunUntil(20 * time.Second)
-		for _, request.DeadlineMs = range []int{20, 500} { // The first has no time for a read.
-			if reply := s.request(request); reply.Status == api.Answer {
-				t.Errorf("%+v: %+v", request, reply)
+			s.RunUntil(20 * time.Second)
+			for _, request.DeadlineMs = range []int{20, 30, 500} { // The first two have no time for a read.
+				if reply := s.request(request); reply.Status == api.Answer {
+					t.Errorf("split: %v: %+v: %+v", split, request, reply)
+				}
 			}
 		}
 	}
