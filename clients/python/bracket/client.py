@@ -12,6 +12,7 @@ from typing import Any
 from . import _forks, _threads
 from ._race import Race
 from ._server import Server
+from ._sign_ins import saved_token
 from ._trust import Trust
 from .replies import Answer, Refusal, RequestError
 
@@ -25,7 +26,8 @@ class Client:
     """Asks a cluster, leaves a server that fails or falls silent, and returns by the deadline.
 
     Arguments default to BRACKET_SERVER, BRACKET_TOKEN, BRACKET_CA, BRACKET_CLIENT and BRACKET_NEAR, and then
-    to the servers of `bracket up`. HOST:PORT means HTTPS, except on loopback with no `ca`. The names under
+    to the servers of `bracket up` and the token of `bracket login`.
+    HOST:PORT means HTTPS, except on loopback with no `ca`. The names under
     one token share its time fairly. `near` lists those of the servers that stand in this centre, and are
     asked first. Threads may share one client, and forked processes may go on using it.
     """
@@ -43,10 +45,13 @@ class Client:
             servers = os.environ.get("BRACKET_SERVER", SANDBOX_SERVERS)
         if not servers:
             raise ValueError("no server address was given")
-        token, ca = token or os.environ.get("BRACKET_TOKEN"), ca or os.environ.get("BRACKET_CA")
+        addresses = _addresses(servers)
+        token, ca = (
+            token or os.environ.get("BRACKET_TOKEN") or saved_token(addresses),
+            ca or os.environ.get("BRACKET_CA"),
+        )
         if token and not (token.isascii() and token.strip().isprintable()):
             raise ValueError("the token holds a character that no token has")
-        addresses = _addresses(servers)
         self._near = set(_addresses((os.environ.get("BRACKET_NEAR") if near is None else near) or []))
         if strangers := self._near.difference(addresses):
             raise ValueError(f"the near server {min(strangers)!r} is not one of the servers")

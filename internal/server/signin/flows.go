@@ -155,10 +155,11 @@ func explain(err error, secrets ...string) error {
 		return providerFault("it answered " + answer.Response.Status)
 	case Pending, SlowDown:
 		return rpc.Mistake(answer.ErrorCode, "the person has not yet signed in at the provider")
-	case "invalid_grant", "access_denied", "expired_token":
-		return refuse("the provider refused the sign-in (%.300s)", said)
+	case "server_error", "temporarily_unavailable":
+		return providerFault(said)
 	case "invalid_client":
-		return providerFault(said + "; check --oidc-client-id and --oidc-secret-file")
+		said += "; check --oidc-client-id and --oidc-secret-file"
 	}
-	return providerFault(said)
+	// RFC 8628 has a device stop at any other error.
+	return refuse("the provider refused the sign-in (%.300s)", said)
 }

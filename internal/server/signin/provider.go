@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,7 @@ type Config struct {
 	CA          string `name:"ca" placeholder:"FILE" help:"The provider's certificate authority, if the system does not trust it."`
 	NameClaim   string `placeholder:"CLAIM" help:"The claim that names a person. The default is preferred_username, or else email, or else sub."`
 	GroupsClaim string `placeholder:"CLAIM" help:"The claim that lists a person's groups. The default is groups."`
+	Scopes      string `placeholder:"SCOPE,..." help:"The scopes to ask for beside openid. The default is profile, email and groups, as far as the provider lists them."`
 }
 
 // Provider is safe for concurrent use.
@@ -143,14 +145,18 @@ func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	var offered struct {
+	// A provider need not list its scopes, and then has the standard's.
+	offered := struct {
 		Scopes []string `json:"scopes_supported"`
-	}
+	}{[]string{"profile", "email"}}
 	if err := provider.Claims(&offered); err != nil {
 		return nil, err
 	}
 	// Some providers refuse a scope that they do not know.
 	scopes := slices.DeleteFunc([]string{"profile", "email", "groups"}, func(scope string) bool { return !slices.Contains(offered.Scopes, scope) })
+	if p.Scopes != "" {
+		scopes = slices.DeleteFunc(strings.Fields(strings.ReplaceAll(p.Scopes, ",", " ")), func(scope string) bool { return scope == oidc.ScopeOpenID })
+	}
 	return &discovery{provider, append([]string{oidc.ScopeOpenID}, scopes...), time.Now()}, nil
 }
 
