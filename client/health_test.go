@@ -168,10 +168,17 @@ func TestQueriesEndSoonerInAnOutageAndJustAfter(t *testing.T) {
 			testtool.MustGet(newRace(p, aQuestion, deadline).run(t.Context()))
 			return time.Until(deadline)
 		}
-		minority, blackout, after := spare(down, unready, silent), spare(down, down, down), spare(ready, ready, ready)
+		minority := spare(down, unready, silent)
+		p.races.size.Add(5000)
+		blackout, after := spare(down, down, down), spare(ready, ready, ready)
 		time.Sleep(recovery)
 		if later := spare(); max(minority, later) > longestMargin || min(blackout, after) < longestOutageMargin {
 			t.Errorf("spare time is %v with a minority lost, %v in a blackout, %v just after, and %v later", minority, blackout, after, later)
+		}
+		spare(down, down, down)
+		p.races.size.Store(200)
+		if starting, over := spare(ready, unready, down), spare(ready, ready, down); starting < longestOutageMargin || over > longestMargin {
+			t.Errorf("with the backlog gone, spare time is %v while one server is ready, and %v once most are", starting, over)
 		}
 	})
 }
