@@ -46,10 +46,11 @@
 //
 //   - A retained message, which the broker had stored: It gives no value, since it may have been replaced. If it differs from the
 //     station's value, the sensor is unknown until the next one.
-//   - A message that is stamped earlier than the last, or JSON that lacks the value's field: It is ignored.
-//   - null, a bad quality, text such as offline, or an empty payload: The sensor is unknown until the next value.
+//   - null, a bad quality, text such as offline, or an empty payload: The sensor is unknown until the next value. That holds with any
+//     timestamp, since a last will has an old one, and for a mark beside the place of a value that is left out.
+//   - Any other message that is stamped earlier than the last, or that lacks the value's field: It is ignored.
 //   - A timestamp that is missing, unreadable, or over a second in the future: The sensor is unknown until the next value.
-//   - The connection to the broker is lost: The last value stands for the rest of its heartbeat.
+//   - The connection to the broker is lost: The sensor is unknown until the next value.
 //
 // A source with neither time nor prompt_delivery gets some rough checks instead. It may ignore a retained message that follows a long
 // silence, and a busy one takes a second connection.
@@ -63,12 +64,12 @@
 // marks still count, except for numeric qualities. A value is not used in these cases:
 //
 //   - Any of those below: It begins with bad, uncertain, invalid, questionable, stale, offline, disconnected, not connected,
-//     unavailable, timeout or error.
-//   - q: It is false. A number is taken for reactive power, so state a q that is a code.
-//   - valid, isValid, good, isGood, online, connected: It is false or 0.
-//   - validity: It is false, or any number but 0.
+//     unavailable, timeout, error, fault or fail.
+//   - q: It is false or no. A number is taken for reactive power, so state a q that is a code.
+//   - valid, isValid, good, isGood, online, connected: It is false, no or 0.
+//   - validity: It is false, no, or any number but 0.
 //   - status, statusCode: It is an OPC UA code for bad or uncertain.
-//   - quality, qual, qualityCode, opcQuality, dataQuality: It is false, or any number.
+//   - quality, qual, qualityCode, opcQuality, dataQuality: It is false, no, or any number.
 //
 // # Sparkplug messages
 //

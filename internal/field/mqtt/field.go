@@ -42,44 +42,69 @@ type tie struct {
 	some, differ bool
 }
 
+// take gives no value unless the message has one, but heeds any word that the meter is bad.
 func (f *field) take(m *message, content *document) (skipped error) {
 	if unreadable := content.check(f.Field); unreadable != nil {
 		return f.takeValue(m, 0, unreadable, time.Time{})
 	}
-	// Some devices publish each field in a message of its own.
-	values, skipped := content.find(f.Field), lacking(f.Field)
-	for i, value := range values {
+	var olderBad error
+	entries, isNews := content.approach(f.Field), false
+	skipped = lacking(f.Field)
+	for i, value := range entries {
 		// A list may have several values of one tag, each with its own time and quality.
 		beside := func(path string) trail {
 			if path == "" {
 				return nil
-			} else if found := value.branch(f.Field, path); len(found) == 1 || len(found) == len(values) {
+			} else if found := value.branch(f.Field, path); len(found) == 1 || len(found) == len(entries) {
 				return found[i%len(found)]
 			}
 			return nil
 		}
-		skipped = f.takeEntry(m, value, beside(f.TimeField), beside(f.QualityField))
+		when := beside(f.TimeField)
+		number, bad := f.read(value, beside(f.QualityField))
+		if value.isMissing() && bad == nil {
+			continue // Some devices publish each field in a message of its own.
+		}
+		if skipped = f.takeEntry(m, value, when, number, bad); errors.Is(skipped, errEarlier) {
+			olderBad = cmp.Or(olderBad, bad)
+		} else {
+			isNews = true
+		}
+	}
+	// A last will is stamped when its device connects, and so before the values that it ends.
+	if olderBad != nil && !isNews && f.stands {
+		f.withdraw(m.now, olderBad)
 	}
 	return skipped
+}
+
+// read fails for a missing value only if something says that it is bad.
+func (f *field) read(value, quality trail) (number float64, bad error) {
+	if value.isMissing() {
+		return 0, cmp.Or(value.checkHolder(), f.checkQuality(value, quality))
+	}
+	number, bad = value.end().number(len(value) == 1)
+	return number, cmp.Or(bad, f.checkRivals(value.end()), f.checkQuality(value, quality))
 }
 
 // isUndated reports whether the station must look for copies and backlogs by itself.
 func (f *field) isUndated() bool { return f.TimeField == "" && !f.Facts.Has(source.PromptDelivery) }
 
 func (f *field) isIn(content *document) bool {
-	return content.check(f.Field) == nil && content.find(f.Field) != nil
+	return content.check(f.Field) == nil && len(content.find(f.Field)) > 0
 }
 
 func lacking(path string) error { return fmt.Errorf("%w %q", errNoField, path) }
 
-func (f *field) takeEntry(m *message, value, when, quality trail) (skipped error) {
-	if crossed := cmp.Or(f.checkNames(f.Field, value), f.checkNames(f.TimeField, when)); crossed != nil {
-		f.withdraw(m.now, crossed)
-		return nil
+func (f *field) takeEntry(m *message, value, when trail, number float64, bad error) (skipped error) {
+	if !value.isMissing() {
+		if crossed := cmp.Or(f.checkNames(f.Field, value), f.checkNames(f.TimeField, when)); crossed != nil {
+			f.withdraw(m.now, crossed)
+			return nil
+		}
 	}
-	number, bad := value.end().number(len(value) == 1)
 	stamp, undated := f.stampOf(m, when)
-	return f.takeValue(m, number, cmp.Or(bad, f.checkRivals(value.end()), f.checkQuality(value, quality), undated), stamp)
+	return f.takeValue(m, number, cmp.Or(bad, undated), stamp)
 }
 
 func (f *field) stampOf(m *message, when trail) (stamp time.Time, undated error) {

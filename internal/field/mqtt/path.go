@@ -14,6 +14,8 @@ type step struct {
 	chosen bool
 	// left is how much of the path follows a chosen one.
 	left int
+	// missing says that the message lacks it, so that it has only a name.
+	missing bool
 }
 
 // trail leads from a payload to a field.
@@ -21,17 +23,24 @@ type trail []step
 
 func (t trail) end() *document { return t[len(t)-1].document }
 
+func (t trail) isMissing() bool { return t[len(t)-1].missing }
+
 // find returns each field that a path leads to. Only a choice, as in values[id=t1].v, can lead to several.
-func (d *document) find(path string) []trail { return trail{{document: d}}.follow(path) }
+func (d *document) find(path string) []trail {
+	return slices.DeleteFunc(d.approach(path), trail.isMissing)
+}
+
+// approach also returns the places where the field would be, if a message has only the start of its path.
+func (d *document) approach(path string) []trail { return trail{{document: d}}.follow(path) }
 
 // branch finds another path, within each entry that it chooses just as this trail's own does.
 func (t trail) branch(own, other string) []trail {
 	for i, s := range slices.Backward(t) {
 		if rest, shared := strings.CutPrefix(other, own[:len(own)-s.left]); s.chosen && shared {
-			return t[:i+1].follow(rest)
+			return slices.DeleteFunc(t[:i+1].follow(rest), trail.isMissing)
 		}
 	}
-	return t[:1].follow(other)
+	return t[0].find(other)
 }
 
 func (t trail) follow(path string) []trail {
@@ -44,14 +53,26 @@ func (t trail) follow(path string) []trail {
 	if d.members[path] != nil {
 		return t.enter(path, "")
 	}
+	var near []trail
 	for i, r := range path {
 		if (r == '.' || r == '[') && d.members[path[:i]] != nil {
-			if found := t.enter(path[:i], path[i:]); found != nil {
+			found := t.enter(path[:i], path[i:])
+			if slices.ContainsFunc(found, func(to trail) bool { return !to.isMissing() }) {
 				return found
 			}
+			near = append(near, found...)
 		}
 	}
+	if near != nil {
+		return near
+	}
 	return t.choose(path)
+}
+
+// lacks ends a trail with the names that a mark of the missing field may begin with.
+func (t trail) lacks(path string) []trail {
+	first, _, _ := strings.Cut(strings.Replace(path, "[", ".", 1), ".")
+	return []trail{append(slices.Clip(t), step{document: &document{name: first}, missing: true}, step{document: &document{name: path}, missing: true})}
 }
 
 func (t trail) enter(name, rest string) []trail {
@@ -66,16 +87,25 @@ func (t trail) choose(path string) (found []trail) {
 	choice, rest, closes := strings.Cut(choice, "].")
 	member, name, equals := strings.Cut(choice, "=")
 	if !opens || !closes || !equals {
-		return nil
+		return t.lacks(path)
 	}
-	for _, entry := range t.end().entriesBy(member)[name] {
+	entries := t.end().entriesBy(member)
+	for _, entry := range entries[name] {
 		to := t
 		if entry != t.end() {
 			to = append(slices.Clip(t), step{document: entry, chosen: true, left: len(rest)})
 		}
 		found = append(found, to.follow(rest)...)
 	}
-	return found
+	switch holders := t[:len(t)-1]; {
+	case entries[name] != nil:
+		return found
+	case len(entries) == 0 || t.end().list != nil:
+		return t.lacks(rest)
+	case len(holders) > 0:
+		return holders.lacks(rest) // It is another's entry, so only the marks of what holds it count.
+	}
+	return nil
 }
 
 // entriesBy takes an object for a list of one. It makes an index, since each sensor of a long list looks for its own entry.

@@ -14,7 +14,7 @@ var (
 	// Classic OPC says good by 192 and bad by 0. IEC 104 has it the other way round.
 	errUnstatedCode = errors.New("its quality is a number, which gateways use in different ways; say which is good, as in quality=FIELD&good=192, or add quality=none")
 	qualityNames    = []string{"q", "quality", "qual", "qualitycode", "opcquality", "dataquality", "status", "statuscode", "validity", "valid", "isvalid", "good", "isgood", "online", "connected"}
-	badWord         = regexp.MustCompile(`(?i)^(status)?(bad|uncertain)|\bstatus(bad|uncertain)|^(invalid|questionable|stale|offline|disconnected|not.?connected|unavailable|timeout|error)`)
+	badWord         = regexp.MustCompile(`(?i)^(status)?(bad|uncertain)|\bstatus(bad|uncertain)|^(invalid|questionable|stale|offline|disconnected|not.?connected|unavailable|timeout|error|fault|fail)`)
 )
 
 // checkQuality fails unless nothing that the publisher says casts doubt on a value.
@@ -24,6 +24,7 @@ func (f *field) checkQuality(value, stated trail) error {
 		return nil
 	case f.QualityField == "":
 		return marks{}.checkUsual(value, nil)
+	case stated == nil && value.isMissing():
 	case stated == nil, f.Good != "" && !slices.Contains(strings.Split(f.Good, ","), stated.end().word()):
 		return errNotGood
 	case f.Good == "":
@@ -32,6 +33,16 @@ func (f *field) checkQuality(value, stated trail) error {
 		}
 	}
 	return marks{skipsCodes: true}.checkUsual(value, stated)
+}
+
+// checkHolder fails if text such as offline stands where the object with a missing value should be.
+func (t trail) checkHolder() error {
+	holder := t[slices.IndexFunc(t, func(s step) bool { return s.missing })-1]
+	if holder.members != nil {
+		return nil
+	}
+	_, err := holder.number(false)
+	return err
 }
 
 // kindOfStated takes a number for a code of quality, unless the mark's name says what it means.
@@ -85,7 +96,7 @@ func (t trail) stemsAt(i int) []string {
 func (t trail) marksAt(i int, stems []string, name string) (found []*document) {
 	for _, stem := range stems {
 		for _, q := range t[i].allUsual(stem + name) {
-			if q.parse(); i+2 < len(t) && q != t[i+1].document && q.list != nil && len(q.list) == len(t[i+1].list) {
+			if q.parse(); i+2 < len(t) && !t[i+2].missing && q != t[i+1].document && q.list != nil && len(q.list) == len(t[i+1].list) {
 				q = q.list[slices.Index(t[i+1].list, t[i+2].document)]
 			}
 			found = append(found, q)
@@ -116,7 +127,7 @@ func (f marks) checkWord(name, word string) error {
 	isBad, hasCodes := false, strings.Contains(name, "qual")
 	switch code, err := codeOf(word); {
 	case err != nil:
-		isBad = badWord.MatchString(word) || name != "status" && strings.EqualFold(word, "false")
+		isBad = badWord.MatchString(word) || name != "status" && (strings.EqualFold(word, "false") || strings.EqualFold(word, "no"))
 	case name == "q":
 	case code >= 1<<30 || code <= -1<<30: // OPC UA's codes for uncertain and bad.
 		isBad = true

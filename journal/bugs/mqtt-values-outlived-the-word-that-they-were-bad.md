@@ -1,0 +1,17 @@
+# MQTT values outlived the word that they were bad
+
+**Found by** the check of the connectors and clients, with Mosquitto.
+
+**How it showed.** A dead meter was answered as exactly 412 until its heartbeat ended. Its gateway had said `{"quality":"bad"}` with no value, as OPC UA's JSON and Go's `omitempty` do. Or its last will had said `null`, with a timestamp.
+
+**Cause.** Two filters ran before anything asked whether a message was bad. One dropped a message that lacked the value. The other dropped one that was stamped before the last, as every will is, since it is written when its device connects.
+
+**Fix.** A path now also leads to the place where a missing value would be, and the one check of marks runs there. An entry with another name is left out, so one tag's mark does not blind its neighbours. A bad message ends the value whatever its stamp, unless that same message has a newer entry. `fault`, `fail` and `no` now count as marks too.
+
+Sparkplug had neither hole, and now has a test of that.
+
+**Cost.** A bad message that is merely late costs a refusal until the next value. A device that sends each field apart, with a plain `quality`, blinds its other fields with a bad one, since nothing shows whose mark it is.
+
+**Left.** A message that leaves out a value of 0, with a good quality, looks like one about another field. The manual now lists that as taken on trust.
+
+**Tests.** `TestWordThatAMeterIsBadCountsWithAnyValueAndStamp` walks eight shapes of payload, with messages that must end the value and others that must not. `TestLastWillsAndBareMarksEndValues` is a new search. The searches had missed it because their bad messages always had a value and a new stamp, and no judge asked whether a value had ended.
