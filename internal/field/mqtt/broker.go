@@ -348,6 +348,7 @@ func (b *broker) takeGrants(at arrival, filters []string, codes []byte) error {
 			s.granted(at)
 		default:
 			s.state, b.session.refused, b.session.refusedAt = refused, append(b.session.refused, filter), at.now
+			s.interrupt(at.now, errRefused)
 			b.config.Unused(filter, errRefused)
 		}
 	}

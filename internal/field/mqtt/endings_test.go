@@ -123,3 +123,14 @@ func TestSparkplugMetricEndsInTheSameWays(t *testing.T) {
 		}
 	}
 }
+
+func TestValueEndsIfItsSubscriptionIsRefused(t *testing.T) {
+	const steady, slow = "mqtt://b/t?json=v&time=t&heartbeat_ms=60000", "mqtt://b/t?json=w"
+	y := newYard(steady, slow)
+	y.pass(10 * time.Second)
+	y.refusing = true
+	y.hear(`{"v": 5, "w": 1, "t": $T}`, "1799999999") // After such a silence, the station subscribes again to see what is retained.
+	if y.pass(time.Second); y.shown(steady) != errRefused.Error() {
+		t.Errorf("it has %s", y.shown(steady))
+	}
+}
