@@ -53,10 +53,10 @@ func TestNoteIsToldOfAnAddressThatOnlyTheLeadersFlagsHad(t *testing.T) {
 	const address = "moved:1"
 	leader.config.Servers[server] = address
 	var told []string
-	note := func(_ int, old string, _ bool) []byte {
+	note := Note(func(_ int, old string, _ bool) []byte {
 		told = append(told, old)
 		return nil
-	}
+	})
 	for range 2 {
 		check(w.call(time.Second, func(done func(error)) { leader.AddServerNoted(server, address, note, done) }))
 	}

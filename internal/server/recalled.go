@@ -64,7 +64,7 @@ func (s *server) recall(c *Config, replay func(cluster.LogReader)) error {
 	r.blocked = r.damage != nil
 	r.marks.reserve()
 	logged, _ := stateOf(replay) // What cannot be read is left for the registry to report.
-	warnUnsaved(r.keep(logged.Breaches.Amended(r.marks.read(logged.Site).Under(logged.Site))))
+	warnUnsaved(r.keep(logged.KnownBreaches().Amended(r.marks.read(logged.Site).Under(logged.Site))))
 	r.atStart = r.held
 	s.engine.Node.SetRecalled(r.held, &breach.Ledger{Breaches: old})
 	return nil
@@ -76,7 +76,7 @@ func (r *recalled) keepLog(replay func(cluster.LogReader)) error {
 		return r.keep(nil)
 	}
 	logged, _ := stateOf(replay)
-	return r.keep(logged.Breaches)
+	return r.keep(logged.KnownBreaches())
 }
 
 func (r *recalled) keep(l *breach.Ledger) error {
@@ -212,7 +212,7 @@ func (s *server) tendRecalled(ctx context.Context, c *Config) {
 		wasLed := led
 		switch led = s.engine.Leader() != 0; {
 		case wasLed && !led:
-			warnUnsaved(s.recalled.keep(s.registry.State().Breaches))
+			warnUnsaved(s.recalled.keep(s.registry.State().KnownBreaches()))
 		case led:
 			if s.recalled.setDamageAside(); s.recalled.dropIf(served) {
 				dropRecalled(c.oldReadingsFile())

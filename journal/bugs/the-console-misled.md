@@ -15,5 +15,9 @@
 | New cards took the last card's age. | The form kept it. | It is cleared with the question. |
 | `station-3` was lost among stations 30 to 39. | Only a whole id came first. | So does a whole station. |
 | A small wall had text of 8 px. | Text was sized only to its card. | It is at least 11 px. |
+| Someone in two groups with scopes was offered no meter. | The search read their joined scopes as one selector. | It tries each. |
+| An operator kept an alarm that an administrator had edited, against the manual. | The form sent `owner` back, and a test demanded that. | It is left out, as the command leaves it. |
 
-**Tests.** The console's `console.test.js` and `operate.test.js`, `TestQuestionThatSkipsAllItsSensorsCanBeEdited`, and `TestSensorsAreFoundWithWhatTheCallerMayChange`.
+The last two were found by the check of the connectors and clients.
+
+**Tests.** The console's `console.test.js` and `operate.test.js`, `TestQuestionThatSkipsAllItsSensorsCanBeEdited`, `TestPersonMayChangeTheSensorsOfAllTheirGroups`, and `TestSensorsAreFoundWithWhatTheCallerMayChange`.

@@ -45,3 +45,14 @@ func TestBreachThatAnEditOfItsSourceMissedIsLoggedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestRecalledBreachFollowsAnEditThatItsServerMissed(t *testing.T) {
+	const meter = "modbus://gw/holding/1?type=int16"
+	g := rigReading(t, 1, math.NaN())
+	g.editSource(meter + "&masters=one")
+	recalled := ledgerOf(150)
+	recalled.Breaches[0].Source = meter
+	g.servers[2].SetRecalled(recalled)
+	g.pass(400 * rigTick)
+	g.expectStretched(1)
+}

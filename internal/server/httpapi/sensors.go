@@ -97,16 +97,18 @@ func changeableBy(who *registry.Token, site *inventory.Site) func(partition uint
 	if who.Scope == "" {
 		return func(uint64, int32) bool { return who.Role.Covers(registry.Operator) }
 	}
-	scope, err := query.ParseScope(who.Scope)
-	var bound query.SiteScope
-	if err == nil {
-		bound, err = scope.In(site)
+	var scopes []query.SiteScope
+	for _, text := range who.Scopes() {
+		scope, _ := query.ParseScope(text) // It was checked when the token was made.
+		// One that no longer fits the inventory has no sensors.
+		if bound, err := scope.In(site); err == nil {
+			scopes = append(scopes, bound)
+		}
 	}
 	return func(partition uint64, sensor int32) bool {
-		if err != nil { // A scope that no longer fits the inventory has no sensors.
-			return false
-		}
-		inside, _ := bound.Keep(partition, []int32{sensor})
-		return len(inside) == 1
+		return slices.ContainsFunc(scopes, func(scope query.SiteScope) bool {
+			inside, _ := scope.Keep(partition, []int32{sensor})
+			return len(inside) == 1
+		})
 	}
 }

@@ -27,7 +27,21 @@ func (s *State) amended(data []byte) (State, error) {
 	_, err := a.UnmarshalMsg(data)
 	a.Breaches = append(a.Breaches, s.carried(a.Breaches)...)
 	next.Breaches = s.Breaches.AmendedInLog(a.Under(s.Site), s.LevelInForce())
+	next.strand(a.Breaches)
 	return next, err
+}
+
+// strand keeps those of these breaches that the ledger lacks under their sources' present spellings. Older servers drop them,
+// so the ledger must too. The nodes log them again, but a restart could come first.
+func (s *State) strand(earlier []breach.Breach) {
+	all := breach.Amendment{Breaches: slices.Concat(s.stranded, breach.Carried(s.stranded, s.Site), breach.Carried(earlier, s.Site))}
+	known := &breach.Ledger{Inventory: s.InventoryVersion, Breaches: new(breach.Ledger).Amended(all.Under(s.Site)).Breaches}
+	s.stranded = s.Breaches.Lacking(known).Breaches
+}
+
+// KnownBreaches is the ledger, and what it has dropped by mistake. It is no revision of the log.
+func (s *State) KnownBreaches() *breach.Ledger {
+	return s.Breaches.Amended(&breach.Amendment{Breaches: s.stranded})
 }
 
 // Restate is for cluster.Config. At level 1 it keeps an amendment from weakening a stretch that its proposer had not yet seen in the log.

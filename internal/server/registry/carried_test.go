@@ -36,6 +36,14 @@ func TestBreachThatCrossesAnEditOfItsSourceIsKeptFromLevel2(t *testing.T) {
 			if kept := ledger.Find(breach.Key{ID: "a", Source: edited}).Stretch != nil; kept != (level >= wire.Level2) || len(ledger.Breaches) > 1 {
 				t.Errorf("at level %d, with the breach first: %v, the log has %+v", level, breachFirst, ledger)
 			}
+			r.Restore(r.Snapshot())
+			known := r.State().KnownBreaches()
+			if len(known.Breaches) != 1 || known.Breaches[0].Source != edited {
+				t.Errorf("at level %d, with the breach first: %v, a server that restarts knows %+v", level, breachFirst, known)
+			}
+			if r.Apply(EncodeAmendment(&breach.Amendment{Breaches: known.Breaches})); len(r.State().stranded) > 0 {
+				t.Errorf("the log has it again, and %+v is still kept aside", r.State().stranded)
+			}
 		}
 	}
 }

@@ -92,7 +92,9 @@ type State struct {
 	Level uint32
 	Trail trail.Trail
 
-	byHash map[Hash]*Token
+	// stranded has the breaches that a ledger of level 1 dropped when their sources were respelt, until it has them again.
+	stranded []breach.Breach
+	byHash   map[Hash]*Token
 	// asked says who asked for the step that is being applied. It is nil once that is done.
 	asked *trail.Head
 }
@@ -216,6 +218,7 @@ type snapshot struct {
 	Processes        []Process
 	NoneAssigned     bool
 	GroupEdits       GroupEdits
+	Stranded         []breach.Breach
 	Custody          custody.Ledger
 }
 
@@ -299,7 +302,7 @@ func (r *Registry) Snapshot() []byte {
 		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 		Trail: s.Trail, Alarms: s.Alarms, Acknowledgements: s.Acknowledgements, SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,
 		Groups: s.Site.Groups(), GroupsVersion: s.GroupsVersion, Hold: s.Hold, Processes: s.Processes.All(),
-		NoneAssigned: s.NoneAssigned && s.Level >= wire.Level2, GroupEdits: s.GroupEdits, Custody: s.Custody,
+		NoneAssigned: s.NoneAssigned && s.Level >= wire.Level2, GroupEdits: s.GroupEdits, Stranded: s.stranded, Custody: s.Custody,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -382,7 +385,9 @@ func (s *State) after(data []byte) (State, error) {
 	if next.Site != s.Site {
 		next.InventoryVersion++
 	}
-	next.Breaches = next.breachesAfter(&c)
+	if next.Breaches = next.breachesAfter(&c); next.Site != s.Site {
+		next.strand(s.Breaches.Breaches)
+	}
 	if c.Restore != nil && len(c.Restore.Edits) > 0 {
 		next.Inherited = History{}.with(c.Restore.Edits...)
 	}
@@ -438,7 +443,7 @@ func restore(data []byte, held *inventory.Site) (State, error) {
 	}
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Site: site.WithGroups(s.Groups), History: s.History,
-		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,
+		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches, stranded: s.Stranded,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 		SignIns: s.SignIns, Mappings: s.Mappings, EverMapped: s.EverMapped,

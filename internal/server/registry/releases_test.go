@@ -38,6 +38,7 @@ func TestLogAtLevel1GivesTheStatesOfTheLastRelease(t *testing.T) {
 // comparableSnapshot encodes the sensors again, since gob numbers its types anew in each process.
 func comparableSnapshot(t *testing.T, data []byte) (s snapshot) {
 	testtool.Must(t, decode(data, &s))
+	s.Stranded = nil // No entry's effect depends on it.
 	var err error
 	s.Inventory, s.Slices, err = marshalSite(testtool.MustGet(restore(data, inventory.SiteOf(testtool.MustGet(inventory.New(nil, nil))))).Site, nil)
 	testtool.Must(t, err)

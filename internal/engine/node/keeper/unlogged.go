@@ -95,6 +95,8 @@ func (k *Keeper) takeRecalled() {
 		}
 	}
 	k.recalled, k.unlogged.ends = nil, append(k.unlogged.ends, lost.Ends...)
+	// A source may have been respelt while this server was away.
+	lost.Breaches = append(lost.Breaches, breach.Carried(lost.Breaches, k.node.Site())...)
 	k.Learn(&Findings{Amendment: breach.Amendment{Breaches: lost.Breaches}})
 }
 

@@ -10,7 +10,7 @@ var auditBugs = []bug{
 	},
 	{
 		"a restore adds the entries that the site has",
-		[]edit{{"server/trail/trail.go", "if !seen[r.Head.ID] {", "if true {"}, {"server/admin/audit.go", "state.Trail.Lacking(kept) > 0", "true"}},
+		[]edit{{"server/trail/trail.go", "if !seen[r.Head.ID] {", "if true {"}, {"server/admin/parts.go", "if len(lacking) == 0 {", "if false {"}},
 		changes("has 2 entries for a confirmed change"),
 	},
 	{

@@ -4,8 +4,8 @@ import { change, ChangeDialog, confirmation, report } from "./change.js";
 import { find, findAs } from "./dom.js";
 import { Mistake } from "./http.js";
 
-/** These are of its state. All else is kept through an edit, whether or not the form shows it. */
-const STATE_FIELDS = ["edition", "server", "parts", "reply", "problem", "age_ms", "acknowledged"];
+/** The servers set these, and an operator loses an alarm that an administrator edits. All else is kept through an edit, whether or not the form shows it. */
+const STATE_FIELDS = ["edition", "owner", "server", "parts", "reply", "problem", "age_ms", "acknowledged"];
 
 /** @type {Record<string, string>} */
 const CAPTIONS = { every_ms: "Ask every", for_ms: "Raise after", deadline_ms: "Deadline", clear_margin: "Clear this far inside the limit" };

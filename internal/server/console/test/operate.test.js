@@ -122,15 +122,15 @@ test("an alarm that goes blind names its blocker and why, and keeps the time whe
   await shows(reader, "#alarms table", `overload● HOLDS${raised}`);
 });
 
-test("an edit keeps the owner and the chart's past, undoes nobody else's, and a cleared alarm says that it held", async () => {
+test("an operator's edit keeps the owner and the chart's past, undoes nobody else's, and a cleared alarm says that it held", async () => {
   const { ann, head } = as;
   await ann.getByLabel("Edit overload").click();
   await head.getByLabel("Edit overload").click();
-  await submit(head, { query: 'sum(load{id!="dead"}) > 900' });
+  await submit(ann, { query: 'sum(load{id!="dead"}) > 900' });
   await shows(head, "#alarms table", /overload◌ CLEAREDLast at \d.*> 900/);
-  await submit(ann, { for: "60" });
-  await shows(ann, "#alarm-form .notice", "someone has changed overload");
-  await ann.click("dialog[open] .cancel");
+  await submit(head, { for: "60" });
+  await shows(head, "#alarm-form .notice", "someone has changed overload");
+  await head.click("dialog[open] .cancel");
   assert.deepEqual((await stored()).map(({ owner, for_ms }) => [owner, for_ms]), [["ann", 1500]]);
   await head.getByRole("link", { name: "overload", exact: true }).click();
   await shows(head, "#history-note", /and [1-9]\d* refusals?\. An upright line marks each change: until .* it asked sum.* > 700/);
@@ -209,6 +209,17 @@ test("an alarm that was edited meanwhile is neither removed nor acknowledged", a
     await page.click("dialog[open] .cancel");
   }
   await bracket("question", "remove", "edited");
+});
+
+test("an operator loses an alarm that an administrator edits", async () => {
+  const { ann, head } = as;
+  await ann.click("#add-alarm");
+  await submit(ann, { name: "taken", query: "max(load) > 900" });
+  await head.getByLabel("Edit taken").click();
+  await submit(head, { query: "max(load) > 800" });
+  await shows(head, "#changed", "Saved taken");
+  assert.deepEqual((await stored()).filter(({ name }) => name === "taken").map(({ owner }) => owner), [undefined]);
+  await bracket("question", "remove", "taken");
 });
 
 test("an alarm is removed once that is confirmed", async () => {
