@@ -114,13 +114,14 @@ groups:
   # The alerts read the servers' own series. Records only remember, so they may come late.
   - name: bracket-questions
     rules:
-      # Before "and" are each alarm's labels: the question's own, those that are remembered while no server is heard, or none.
+      # Before "and" are each alarm's labels: the latest that a server has given, those that are remembered while none is heard, or none.
       # After it come an alarm that is on, and a hold that came and went unseen, which fires until it is remembered.
       # The last line is for servers that have not been upgraded, and count nothing.
       - alert: BracketQuestionHolds
         expr: >-
           group without (part) (label_replace(label_replace(
-          (group without (job, instance, group) (last_over_time(bracket_question_alert_labels[2m])
+          (group without (job, instance, group) (last_over_time(bracket_question_alert_labels{severity!=""}[2m])
+          == on (site, question, part) group_left () max by (site, question, part) (last_over_time(bracket_question_alert_labels[2m]))
           or last_over_time(bracket:alarm:labels[1d]) == on (site, question, part) group_left () max by (site, question, part) (last_over_time(bracket:alarm:labels[1d]))
           unless on (site, question, part) max_over_time(bracket_question_transitions[2m]))
           or on (site, question, part) group by (site, question, part) (max_over_time(bracket_question_transitions[2m]) or last_over_time(bracket:alarm:remembered[1d])))
@@ -135,6 +136,8 @@ groups:
           label_replace(bracket_question_holds == 1 unless on (job, instance) bracket_question_transitions, "group", "$1", "exported_group", "(?s)(.+)"))
         labels:
           severity: '{{ or $labels.severity "critical" }}'
+          # Alertmanager's stock rule lets a critical alert mute each warning of the same name and service.
+          service: '{{ if $labels.service }}{{ $labels.service }}{{ else }}{{ or $labels.site "bracket" }}/{{ $labels.question }}{{ end }}'
         annotations:
           summary: 'The decision {{ $labels.question }} {{ or $labels.group $labels.sensor "" }} holds. `bracket question show {{ $labels.question }}` says more.'
           interval: >-
@@ -146,10 +149,12 @@ groups:
         expr: >-
           label_replace(max by (site, question, part) (max_over_time(bracket_question_transitions[2m]) + 1
           and max_over_time(bracket_question_transitions[2m]) % 2 == 1), "by", "alert", "", "")
-      # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
+      # These two take the question's labels, if it has any. Without honor_labels, a target's label group renames Bracket's to exported_group.
       - alert: BracketQuestionCannotTell
         expr: >-
-          group by (site, question, group) (label_replace(max by (site, question, group, exported_group, sensor) (bracket_question_answered) == 0,
+          group without (job, instance, exported_group, sensor) (label_replace(
+          bracket_question_unknown_labels and on (site, question, group, exported_group) max by (site, question, group, exported_group, sensor) (bracket_question_answered) == 0
+          or on (site, question, group, exported_group) max by (site, question, group, exported_group, sensor) (bracket_question_answered) == 0,
           "group", "$1", "exported_group", "(?s)(.+)"))
         for: 30s
         labels: {severity: warning}
@@ -158,8 +163,10 @@ groups:
       # The whole cannot be told, but the sensors that can be reached say yes. This neither raises nor ends BracketQuestionHolds.
       - alert: BracketQuestionYesWhereReachable
         expr: >-
-          group by (site, question, group) (label_replace(
-          bracket_question_reachable_yes == 1 unless on (site, question, group, exported_group) bracket_question_answered == 1,
+          group without (job, instance, exported_group) (label_replace(
+          (bracket_question_unknown_labels and on (site, question, group, exported_group) bracket_question_reachable_yes == 1
+          or on (site, question, group, exported_group) group by (site, question, group, exported_group) (bracket_question_reachable_yes == 1))
+          unless on (site, question, group, exported_group) bracket_question_answered == 1,
           "group", "$1", "exported_group", "(?s)(.+)"))
         for: 30s
         labels: {severity: warning}
@@ -184,9 +191,13 @@ groups:
           or label_replace(min_over_time(bracket_question_yes{group!=""}[1m]) == 0, "part", "$1", "exported_group", "(?s)(.*)")))
           or (last_over_time(bracket:alarm:remembered[1d]) % 2 > 0) * 0
       # An alert whose labels changed would end, and another would begin. The value tells the latest labels from earlier ones.
+      # An alarm that has lost its labels is recorded with none. Like the count, they are read from before the servers were lost.
       - record: bracket:alarm:labels
         expr: >-
-          time() * group without (job, instance, group) (bracket_question_alert_labels
+          time() * group without (job, instance, group) (last_over_time(bracket_question_alert_labels{severity!=""}[2m])
+          == on (site, question, part) group_left () max by (site, question, part) (last_over_time(bracket_question_alert_labels[2m]))
+          or on (site, question, part) group by (site, question, part) (max_over_time(bracket_question_transitions[2m]))
+          and on (site, question, part) last_over_time(bracket:alarm:labels{severity!=""}[1d])
           or last_over_time(bracket:alarm:labels[1d]) == on (site, question, part) group_left () max by (site, question, part) (last_over_time(bracket:alarm:labels[1d]))
           and on (site, question, part) last_over_time(bracket:alarm:remembered[1d]) % 2 == 1
-          unless on (site, question, part) bracket_question_transitions)
+          unless on (site, question, part) max_over_time(bracket_question_transitions[2m]))

@@ -29,9 +29,10 @@ alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
 scrape_configs:
   - job_name: bracket
     scheme: https
+    honor_labels: true
     tls_config: {ca_file: %q}
     authorization: {credentials: %q}
-    static_configs: [{targets: [%q]}]
+    static_configs: [{targets: [%q], labels: {team: platform}}]
 `
 
 func TestRulesAndMetricsPassPromtool(t *testing.T) {
@@ -70,12 +71,12 @@ func (s *site) startProgram(name, config string, args ...string) {
 func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, true)
-	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 10"}`, nil)
+	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 10", "labels": {"desk": "north"}}`, nil)
 	address := s.startPrometheus(freeAddresses(t, 1)[0])
 	// No field is running, so that alert must be on its way.
 	wanted := regexp.MustCompile(`bracket_\w+`).FindAllString(string(testtool.MustGet(os.ReadFile(alertRules))), -1)
 	wanted = slices.DeleteFunc(wanted, func(name string) bool { return name == "bracket_question_ended" }) // That takes ten minutes.
-	wanted = append(wanted, `ALERTS{alertname="BracketStationsMissing"}`)
+	wanted = append(wanted, `ALERTS{alertname="BracketStationsMissing"}`, `ALERTS{alertname="BracketQuestionCannotTell",desk="north"}`)
 
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
@@ -102,7 +103,9 @@ func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 	await(true)
 }
 
+// alertmanagerConfig has the inhibition that Debian's package installs.
 const alertmanagerConfig = `
+inhibit_rules: [{source_match: {severity: critical}, target_match: {severity: warning}, equal: [alertname, cluster, service]}]
 route:
   receiver: nobody
   routes:
@@ -112,23 +115,40 @@ receivers:
   - {name: hook, webhook_configs: [{url: %q}]}
 `
 
-func TestAnAlarmGoesFromASensorToAWebhookAndOnlyANoEndsIt(t *testing.T) {
-	t.Parallel()
-	var latest atomic.Value
+// startMonitoring returns Prometheus's address, and the latest notice that a webhook has had.
+func (s *site) startMonitoring() (prometheus string, latest *atomic.Value) {
+	latest = new(atomic.Value)
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var notice struct {
-			Status      string
-			GroupLabels struct{ Question string }
+			Status       string
+			CommonLabels struct{ Question, Team string }
 		}
 		if json.NewDecoder(r.Body).Decode(&notice) == nil {
-			latest.Store(notice.GroupLabels.Question + " " + notice.Status)
+			latest.Store(strings.TrimSpace(notice.CommonLabels.Question + " " + notice.Status + " " + notice.CommonLabels.Team))
 		}
 	}))
-	t.Cleanup(hook.Close)
-	s, alertmanager := newSite(t, 1, true), freeAddresses(t, 1)[0]
+	s.t.Cleanup(hook.Close)
+	alertmanager := freeAddresses(s.t, 1)[0]
 	s.startProgram("prometheus-alertmanager", fmt.Sprintf(alertmanagerConfig, hook.URL),
-		"--storage.path", t.TempDir(), "--web.listen-address", alertmanager, "--cluster.listen-address", "")
-	prometheus := s.startPrometheus(alertmanager)
+		"--storage.path", s.t.TempDir(), "--web.listen-address", alertmanager, "--cluster.listen-address", "")
+	return s.startPrometheus(alertmanager), latest
+}
+
+func TestAWarningReachesItsOwnTeamWhileAnotherAlarmIsCritical(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, true)
+	_, latest := s.startMonitoring()
+	s.startFieldWith(9)
+	s.do(1, "PUT /v1/questions/grave", `{"query": "sum(load) > 10"}`, nil)
+	testtool.Eventually(t, "the critical alarm is sent", func() bool { return latest.Load() == "grave firing" })
+	s.do(1, "PUT /v1/questions/mild", `{"query": "sum(load) > 5", "severity": "warning", "labels": {"team": "dispatch"}}`, nil)
+	testtool.Eventually(t, "the warning is sent", func() bool { return latest.Load() == "mild firing dispatch" })
+}
+
+func TestAnAlarmGoesFromASensorToAWebhookAndOnlyANoEndsIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, true)
+	prometheus, latest := s.startMonitoring()
 	shows := func(series string) {
 		t.Helper()
 		testtool.Eventually(t, "Prometheus has "+series, func() bool { return hasSeries(prometheus, series) })

@@ -69,7 +69,7 @@ func (s *server) tradeAlarms() func(*alarms.Amendment, standing.Condition) {
 		for _, server := range c.Others {
 			post(server, a)
 		}
-		if c.LogsAlarms && len(a.Counted)+len(a.Forgotten) > 0 {
+		if c.LogsAlarms && a.ChangesLog() {
 			go s.cluster.ProposeAside(registry.EncodeAlarms(a))
 		}
 	}

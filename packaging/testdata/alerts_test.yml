@@ -11,7 +11,7 @@ tests:
       - eval_time: 80s
         alertname: BracketQuestionHolds
         exp_alerts:
-          - exp_labels: {severity: critical, question: over, group: "17"}
+          - exp_labels: {severity: critical, question: over, service: bracket/over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
       - eval_time: 80s
         alertname: BracketQuestionCannotTell
@@ -30,7 +30,7 @@ tests:
       - eval_time: 70m
         alertname: BracketQuestionHolds
         exp_alerts:
-          - exp_labels: {severity: critical, question: over, group: "17"}
+          - exp_labels: {severity: critical, question: over, service: bracket/over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
   - name: a target gets a new label, and its old no lingers while the feeder holds and is then lost
     interval: 10s
@@ -48,7 +48,7 @@ tests:
       - eval_time: 20s
         alertname: BracketQuestionHolds
         exp_alerts:
-          - exp_labels: {severity: critical, question: over, group: "17"}
+          - exp_labels: {severity: critical, question: over, service: bracket/over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
   - name: feeders 17 and 18 each have a dead meter, the others of 17 say yes, and all of 19 does
     interval: 10s
@@ -111,7 +111,7 @@ tests:
       - {series: 'up{job="bracket", instance="one"}', values: 1x9 0x200}
       - {series: 'bracket_question_transitions{instance="one", group="production", question="hot", part="t\"1"}', values: 5x9 stale}
       - {series: 'bracket_question_alert_labels{instance="one", group="production", question="hot", part="t\"1", sensor="t\"1", severity="warning", desk="south"}', values: 1x2 stale}
-      - {series: 'bracket_question_alert_labels{instance="one", group="production", question="hot", part="t\"1", sensor="t\"1", severity="warning", desk="{{ 1 }}"}', values: _x3 1x6 stale}
+      - {series: 'bracket_question_alert_labels{instance="one", group="production", question="hot", part="t\"1", sensor="t\"1", severity="warning", desk="{{ 1 }}"}', values: _x3 2x6 stale}
       - {series: 'bracket_question_transitions{instance="one", question="over", part="17"}', values: 5x9 stale}
       - {series: 'bracket_question_alarm_low{instance="one", question="over", part="17"}', values: 401.5x9 stale}
       - {series: 'bracket_question_alarm_high{instance="one", question="over", part="17"}', values: 410x9 stale}
@@ -119,16 +119,16 @@ tests:
       - eval_time: 10s
         alertname: BracketQuestionHolds
         exp_alerts:
-          - exp_labels: {severity: warning, question: hot, sensor: t"1, desk: south}
+          - exp_labels: {severity: warning, question: hot, service: bracket/hot, sensor: t"1, desk: south}
             exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question show hot` says more.", interval: unknown}
-          - exp_labels: {severity: critical, question: over, group: "17"}
+          - exp_labels: {severity: critical, question: over, service: bracket/over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: 401.5 to 410}
       - eval_time: 30m
         alertname: BracketQuestionHolds
         exp_alerts:
-          - exp_labels: {severity: warning, question: hot, sensor: t"1, desk: "{{ 1 }}"}
+          - exp_labels: {severity: warning, question: hot, service: bracket/hot, sensor: t"1, desk: "{{ 1 }}"}
             exp_annotations: {summary: "The decision hot t\"1 holds. `bracket question show hot` says more.", interval: unknown}
-          - exp_labels: {severity: critical, question: over, group: "17"}
+          - exp_labels: {severity: critical, question: over, service: bracket/over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question show over` says more.", interval: unknown}
   - name: after a rebuild, a sensor that cannot pass ends its alert, and one that may does not
     interval: 1m
@@ -148,5 +148,46 @@ tests:
       - eval_time: 15m
         alertname: BracketQuestionHolds
         exp_alerts:
-          - exp_labels: {severity: critical, question: hot, sensor: t2}
+          - exp_labels: {severity: critical, question: hot, service: bracket/hot, sensor: t2}
             exp_annotations: {summary: "The decision hot t2 holds. `bracket question show hot` says more.", interval: unknown}
+  - name: an alarm loses its labels, while one server still gives the old ones and another has not been upgraded
+    interval: 10s
+    input_series:
+      - {series: 'up{job="bracket", instance="one"}', values: 1x30 0x100}
+      - {series: 'bracket_question_transitions{instance="one", question="over"}', values: 5x30 stale}
+      - {series: 'bracket_question_alert_labels{instance="one", question="over", severity="info", desk="test"}', values: 4x5 stale}
+      - {series: 'bracket_question_alert_labels{instance="one", question="over"}', values: _x6 9x24 stale}
+      - {series: 'bracket_question_alert_labels{instance="behind", question="over", severity="info", desk="test"}', values: 4x30 stale}
+      - {series: 'bracket_question_alert_labels{instance="old", question="over", severity="info", desk="test"}', values: 1x8 stale}
+    promql_expr_test:
+      - {expr: &holds 'count by (severity, desk, service) (ALERTS{alertname="BracketQuestionHolds"})', eval_time: 50s,
+         exp_samples: [{labels: '{severity="info", desk="test", service="bracket/over"}', value: 1}]}
+      - {expr: *holds, eval_time: 60s, exp_samples: &critical [{labels: '{severity="critical", service="bracket/over"}', value: 1}]}
+      - {expr: *holds, eval_time: 6m, exp_samples: *critical}
+      - {expr: *holds, eval_time: 20m, exp_samples: *critical}
+  - name: no server has been upgraded, and an alarm keeps a service of its own until it loses its labels
+    interval: 10s
+    input_series:
+      - {series: 'up{job="bracket", instance="old"}', values: 1x30 0x100}
+      - {series: 'bracket_question_transitions{instance="old", question="over"}', values: 5x30 stale}
+      - {series: 'bracket_question_alert_labels{instance="old", question="over", severity="info", service="grid"}', values: 1x5 stale}
+    promql_expr_test:
+      - {expr: *holds, eval_time: 50s, exp_samples: [{labels: '{severity="info", service="grid"}', value: 1}]}
+      - {expr: *holds, eval_time: 4m, exp_samples: *critical}
+      - {expr: *holds, eval_time: 20m, exp_samples: *critical}
+  - name: a desk is told once that its feeder is blind, and likely over its limit, although one server gives no labels
+    interval: 10s
+    input_series:
+      - {series: 'bracket_question_answered{instance="old", question="low", group="17"}', values: 0x6}
+      - {series: 'bracket_question_reachable_yes{instance="old", question="low", group="17"}', values: 1x6}
+      - {series: 'bracket_question_unknown_labels{instance="one", question="low", group="17", desk="south"}', values: 1x6}
+      - {series: 'bracket_question_unknown_labels{instance="two", question="low", group="17", desk="south"}', values: 1x6}
+      - {series: 'bracket_question_unknown_labels{instance="two", question="low", group="18", desk="south"}', values: 1x6}
+      - {series: 'bracket_question_answered{instance="one", question="low", group="18"}', values: 1x6}
+      - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="18"}', values: 1x6}
+    promql_expr_test:
+      - expr: count by (alertname, severity, group, desk) (ALERTS{alertstate="firing", question="low"})
+        eval_time: 60s
+        exp_samples:
+          - {labels: '{alertname="BracketQuestionCannotTell", severity="warning", group="17", desk="south"}', value: 1}
+          - {labels: '{alertname="BracketQuestionYesWhereReachable", severity="warning", group="17", desk="south"}', value: 1}

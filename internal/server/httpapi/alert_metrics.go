@@ -10,7 +10,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/server/standing"
-	"halden.example/bracket/internal/server/standing/alarms"
 )
 
 // These series are of alarms. They call a group or a sensor a part, since Prometheus renames a label that the target has too.
@@ -31,23 +30,49 @@ func writeAlarms(page *bufio.Writer, report standing.AlarmReport) {
 }
 
 // writeAlertLabels has a series for each alarm, since a rule can join only labels whose names it knows.
-func writeAlertLabels(page *bufio.Writer, statuses []api.StandingStatus, news []alarms.Alarm) {
-	write := questionMetric(page, "alert_labels", "1, with the labels of an alarm's alert, if its question has a severity, labels or each.")
-	for _, a := range news {
-		i, found := slices.BinarySearchFunc(statuses, a.Question, func(s api.StandingStatus, name string) int { return strings.Compare(s.Name, name) })
-		if !found || statuses[i].Severity == "" && len(statuses[i].Labels) == 0 && !statuses[i].Each {
+// One with no severity says that the alarm has no labels, which must replace any that it had.
+func writeAlertLabels(page *bufio.Writer, report standing.AlarmReport) {
+	write := questionMetric(page, "alert_labels", "Has the labels of an alarm's alert, with a severity if there are any. Of two series for one alarm, the greater is the later.")
+	for _, a := range report.News {
+		q, known := report.Editions[a.Question]
+		if !known {
 			continue
 		}
-		s := &statuses[i]
-		labels := []string{label("part", a.Group), label("severity", cmp.Or(s.Severity, "critical"))}
-		if s.Each {
-			labels = append(labels, label("sensor", a.Group))
+		labels := label("part", a.Group)
+		if q.Severity != "" || len(q.Labels) > 0 || q.Each {
+			labels += label("severity", cmp.Or(q.Severity, standing.Severities[0]))
 		}
-		for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
-			labels = append(labels, label(name, s.Labels[name]))
+		if q.Each {
+			labels += label("sensor", a.Group)
 		}
-		write(strings.Join(labels, ""), a.Question, 1)
+		write(labels+ownLabels(q.Standing), a.Question, float64(q.Revision))
 	}
+}
+
+// writeUnknownLabels names groups as question_answered does, to which it is joined.
+func writeUnknownLabels(page *bufio.Writer, statuses []api.StandingStatus) {
+	write := questionMetric(page, "unknown_labels", "1, with its question's labels if there are any, for each group that cannot be told.")
+	for _, s := range statuses {
+		if len(s.Labels) == 0 {
+			continue
+		}
+		labels := ownLabels(&s.Standing)
+		for _, part := range s.Parts {
+			if part.State == api.StateUnknown {
+				if write(label("group", part.Group)+labels, s.Name, 1); s.Each {
+					break
+				}
+			}
+		}
+	}
+}
+
+func ownLabels(q *api.Standing) string {
+	var labels strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(q.Labels)) {
+		labels.WriteString(label(name, q.Labels[name]))
+	}
+	return labels.String()
 }
 
 // alarmGauges are given only for the alarms that are on, and only where they are finite.

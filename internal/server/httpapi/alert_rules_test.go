@@ -50,10 +50,13 @@ type alarmSite struct {
 	targetLabels               string
 	servers                    []*alarmServer
 	questions                  []api.Standing
+	revision                   uint64
 	form                       int
 	verdicts                   map[string]api.Verdict
 	relabelled                 map[string]bool
 	groups                     map[string]*alarmGroup
+	// desks draws the label that each edit gives the question.
+	desks *rand.Rand
 	// samples has each series' values, by the second.
 	samples map[string][]string
 }
@@ -77,6 +80,8 @@ type alarmGroup struct {
 	excusedAt, goneSince clock.Time
 	// A server that had shown these was then scraped. The hold was news at learnedAt.
 	heldAt, clearedAt, learnedAt clock.Time
+	// desk is the label that the question had when this alarm's count was last scraped.
+	desk string
 	// seenOn says that the rules have run between that hold and its end.
 	seenOn bool
 	// Only Prometheus knows of a hold from before a rebuild. It learns of its end by orphanUntil.
@@ -96,6 +101,7 @@ func newAlarmSite(seed uint64) *alarmSite {
 	s := &alarmSite{
 		Rand: rand.New(rand.NewPCG(seed, 0)), verdicts: map[string]api.Verdict{}, relabelled: map[string]bool{},
 		groups: map[string]*alarmGroup{"": {}, "17": {}, "18": {}, "19": {}}, samples: map[string][]string{},
+		desks: rand.New(rand.NewPCG(seed, 1)),
 	}
 	s.scrapeEvery, s.evaluateEvery = oneOf(s, 5*time.Second, 15*time.Second, time.Minute), oneOf(s, 5*time.Second, 15*time.Second)
 	s.logs, s.hearsField = s.IntN(4) > 0, s.IntN(2) == 0
@@ -146,7 +152,11 @@ func (s *alarmSite) put(form int) {
 		s.questions = []api.Standing{{Name: "over", Request: api.Request{Query: fmt.Sprint("form ", form), DeadlineMs: 200}, EveryMs: 300, ForMs: 500}}
 		s.questions[0].Accuracy.Given = form == len(alarmForms)-1
 		s.questions[0].ForMs += s.IntN(2)
+		if desk := s.desks.IntN(3); desk > 0 {
+			s.questions[0].Labels = map[string]string{"desk": fmt.Sprint(desk)}
+		}
 	}
+	s.revision++
 }
 
 func (s *alarmSite) disturb() {
@@ -234,7 +244,7 @@ func (s *alarmSite) reply() *api.Reply {
 func (s *alarmSite) tick(m *alarmServer) {
 	others := slices.DeleteFunc([]int{1, 2, 3}[:len(s.servers)], func(id int) bool { return id == m.id })
 	m.Use(func() (clock.Time, standing.Listing) {
-		return s.now, standing.Listing{Questions: s.questions, Alarms: s.ledger}
+		return s.now, standing.Listing{Revision: s.revision, Questions: s.questions, Alarms: s.ledger}
 	})
 	m.NoteClocks(func() (clock.Time, standing.Clocks) {
 		clocks := standing.Clocks{Watch: clock.Watch{Vacant: true, Since: -clock.Never, Until: clock.Instant{At: -clock.Never}}}
@@ -342,6 +352,11 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 			s.sample(m, began, words[0], words[1])
 		}
 	}
+	for _, alarm := range m.Alarms(s.now).News {
+		if s.questions != nil {
+			s.groups[alarm.Group].desk = s.questions[0].Labels["desk"]
+		}
+	}
 	current := s.look(m)
 	for name, g := range s.groups {
 		held, no := m.heldAt[name], m.noAt[name]
@@ -389,6 +404,9 @@ func (s *alarmSite) expectations() (tests []any) {
 		fires, certain := s.verdict(g)
 		if fires && g.heldAt <= g.excusedAt {
 			alert = fmt.Sprintf("last_over_time(%s[%dms])", alert, (s.now.Sub(g.heldAt) + s.evaluateEvery).Milliseconds())
+			alert = "group by (group) (" + alert + ")"
+		} else if fires {
+			alert = fmt.Sprintf(`%[1]s and on () %[2]s,desk=%[3]q}`, alert, strings.TrimSuffix(alert, "}"), g.desk)
 		}
 		if certain {
 			tests = append(tests, map[string]any{

@@ -88,7 +88,7 @@ func questionMetric(page *bufio.Writer, name, help string) func(labels, question
 	}
 }
 
-// scrapeQuestions gives only counts as true unless this server has kept up, since the greatest count wins.
+// scrapeQuestions gives only counts and labels as true unless this server has kept up, since the greatest of those wins.
 // One that knows of newer questions leaves the rest to the servers that have them.
 func (h *Handler) scrapeQuestions(page *bufio.Writer, keptUp bool) error {
 	statuses, report := h.questionStatuses(), h.alarmReport()
@@ -96,7 +96,7 @@ func (h *Handler) scrapeQuestions(page *bufio.Writer, keptUp bool) error {
 		statuses, keptUp = nil, false
 	}
 	if !keptUp {
-		report = standing.AlarmReport{News: report.News}
+		report = standing.AlarmReport{News: report.News, Editions: report.Editions}
 		for i := range statuses {
 			statuses[i].Reply = nil
 			for j, part := range statuses[i].Parts {
@@ -107,10 +107,10 @@ func (h *Handler) scrapeQuestions(page *bufio.Writer, keptUp bool) error {
 	return writeQuestionMetrics(page, statuses, report)
 }
 
-// writeQuestionMetrics takes statuses that are sorted by name.
 func writeQuestionMetrics(page *bufio.Writer, statuses []api.StandingStatus, report standing.AlarmReport) error {
 	writeAlarms(page, report)
-	writeAlertLabels(page, statuses, report.News)
+	writeAlertLabels(page, report)
+	writeUnknownLabels(page, statuses)
 	writeAlarmsOn(page, statuses)
 	return writeQuestionGauges(page, statuses)
 }

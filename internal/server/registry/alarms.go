@@ -25,7 +25,7 @@ func (s *State) counted(data []byte) (State, error) {
 
 // count changes a state that nobody has seen yet.
 func (s *State) count(a *alarms.Amendment) {
-	if len(a.Counted)+len(a.Forgotten) > 0 {
+	if a.ChangesLog() {
 		s.Alarms = s.Alarms.Amended(a)
 		s.Acknowledgements = s.acknowledgementsInForce()
 	}

@@ -127,6 +127,14 @@ type AlarmReport struct {
 	// They have no counts to show how old they are, so only a ready server gives them.
 	Ended   []alarms.Alarm
 	Removed []string
+	// Editions has the questions of News that this server knows, by name.
+	Editions map[string]Edition
+}
+
+// Edition is a question as one server has it. Of two that differ, the later has the greater Revision.
+type Edition struct {
+	*api.Standing
+	Revision uint64
 }
 
 // Alarms leaves out the holds that may have ended while this server was out of touch.
@@ -138,10 +146,16 @@ func (b *Scheduler) Alarms(now clock.Time) AlarmReport {
 		heldSince = -clock.Never
 	}
 	news, ended := b.book.Report(heldSince)
-	if b.caughtUpAt < now.Add(-lostAfter) {
-		return AlarmReport{News: news}
+	report := AlarmReport{News: news, Editions: map[string]Edition{}}
+	for _, alarm := range news {
+		if e := b.byName[alarm.Question]; e != nil {
+			report.Editions[alarm.Question] = Edition{&e.question, e.since}
+		}
 	}
-	return AlarmReport{news, ended, slices.Collect(maps.Keys(b.removed))}
+	if b.caughtUpAt >= now.Add(-lostAfter) {
+		report.Ended, report.Removed = ended, slices.Collect(maps.Keys(b.removed))
+	}
+	return report
 }
 
 // Unsaved signals that Save has something new.

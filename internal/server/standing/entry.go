@@ -18,6 +18,8 @@ const holdersWait = grace / 2
 // entry is one question at one server.
 type entry struct {
 	question api.Standing
+	// since is the revision of the registry at which this server first had it.
+	since uint64
 	// digest is of the whole question. hash is of the query, so that questions which differ only in accuracy are asked
 	// together and share their probes.
 	digest, hash uint64

@@ -38,6 +38,7 @@ func (b *Scheduler) useQuestions(now clock.Time, questions []api.Standing) {
 		e := before[q.Name]
 		if e == nil || !e.question.Equal(q) {
 			e = newEntry(q)
+			e.since = b.revision
 			e.own, e.prior = first(e.hash, b.asking) == b.self, b.priorAfter(e, before[q.Name])
 			b.book.Relearn(now, q.Name) // Another server may have asked this edition before the last round of the old one.
 			delete(b.removed, q.Name)

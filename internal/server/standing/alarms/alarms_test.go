@@ -76,7 +76,7 @@ func TestAStormIsLoggedInEntriesOfBoundedSize(t *testing.T) {
 
 func TestANoFromBeforeALearnedHoldDoesNotEndIt(t *testing.T) {
 	b := NewBook()
-	b.Hear(10, &Amendment{Counted: []Alarm{{"q", "a", 7, 1}}})
+	b.Hear(10, &Amendment{Counted: []Alarm{{"q", "a", 7, 1, false}}})
 	for _, asked := range []clock.Time{9, 11} {
 		if b.Review(round(asked), saysNo); news(b)[0].IsOn() != (asked == 9) {
 			t.Errorf("after a no of %d, it is %+v", asked, news(b))
@@ -142,7 +142,7 @@ func TestWhatTheLogLacksOutlastsARestart(t *testing.T) {
 }
 
 func TestAHoldThatTheLogHasLostIsToldAgain(t *testing.T) {
-	b, on := NewBook(), Alarm{"q", "a", 7, 1}
+	b, on := NewBook(), Alarm{"q", "a", 7, 1, false}
 	b.Use(0, Ledger{on})
 	b.Use(1, nil)
 	if told := b.Untold(true, false); told == nil || !slices.Equal(told.Counted, []Alarm{on}) {
@@ -151,7 +151,7 @@ func TestAHoldThatTheLogHasLostIsToldAgain(t *testing.T) {
 }
 
 func TestAnEndIsKeptWhileAServerMayNotKnowOfIt(t *testing.T) {
-	b, hold := NewBook(), Alarm{"q", "a", 1, 1}
+	b, hold := NewBook(), Alarm{"q", "a", 1, 1, false}
 	b.Hold(round(1), "a", 1)
 	b.Review(round(2), saysNo)
 	b.Serve(3 * endLasts)
@@ -164,8 +164,8 @@ func TestAnEndIsKeptWhileAServerMayNotKnowOfIt(t *testing.T) {
 
 func TestAServerThatLacksTheLogLearnsOfALoggedEnd(t *testing.T) {
 	behind, other := NewBook(), NewBook()
-	behind.Use(0, Ledger{{"q", "a", 7, 1}, {"q", "b", 7, 1}})
-	other.Use(0, Ledger{{"q", "a", 8, 1}})
+	behind.Use(0, Ledger{{"q", "a", 7, 1, false}, {"q", "b", 7, 1, false}})
+	other.Use(0, Ledger{{"q", "a", 8, 1, false}})
 	other.Hear(1, behind.Untold(true, true))
 	if behind.Hear(2, other.Untold(true, false)); !slices.Equal(behind.On("q"), []string{"b"}) || other.On("q") != nil {
 		t.Errorf("they have %v and %v on", behind.On("q"), other.On("q"))
@@ -196,11 +196,43 @@ func TestAnEndIsNewsAfterARestartOnlyIfItWasBefore(t *testing.T) {
 }
 
 func TestTheCountsOfAnEditAreToldOnceAlthoughTheLogHasThem(t *testing.T) {
-	b, counted := NewBook(), []Alarm{{"q", "a", 9, 1}}
+	b, counted := NewBook(), []Alarm{{"q", "a", 9, 1, false}}
 	b.Use(0, counted)
 	b.Tell(1, counted)
 	told := b.Untold(true, false)
 	if b.Serve(time.Minute); told == nil || !slices.Equal(told.Counted, counted) || b.Untold(true, false) != nil {
 		t.Errorf("it told %+v", told)
+	}
+}
+
+func TestAnOldEndInTheLogIsNoNewsToAServerThatStarts(t *testing.T) {
+	b := NewBook()
+	b.Hold(round(1), "a", 1)
+	b.Review(round(2), saysNo)
+	ledger := Ledger{}.Amended(b.Untold(true, false))
+	b.Use(3, ledger)
+	started := func() (news, ended []Alarm) {
+		next := NewBook()
+		next.Use(0, ledger)
+		return next.Report(-clock.Never)
+	}
+	if news, _ := started(); b.Forget(true) != nil || len(news) != 1 {
+		t.Error("a recent end is no news")
+	}
+	b.Serve(newsLasts)
+	if aged := b.Forget(true); aged != nil {
+		ledger = ledger.Amended(aged)
+	}
+	if news, ended := started(); news != nil || len(ended) != 1 {
+		t.Errorf("it gives %v as news, and %v as ended", news, ended)
+	}
+	if b.Use(4, ledger); b.Forget(true) != nil || b.Untold(true, false) != nil {
+		t.Error("the log is told again")
+	}
+	b.Hold(round(5), "a", 3)
+	b.Review(round(6), saysNo)
+	ledger = ledger.Amended(b.Untold(true, false)).Amended(&Amendment{Aged: []Alarm{{"q", "a", 2, 1, false}}})
+	if news, _ := started(); len(news) != 1 {
+		t.Error("its next end is no news")
 	}
 }

@@ -89,7 +89,7 @@ func (b *Book) write(p *page, transitions, query uint64) {
 }
 
 func (b *Book) compareWithLog(p *page) {
-	if p.Alarm == p.logged {
+	if p.Transitions == p.logged.Transitions && p.Query == p.logged.Query {
 		delete(b.unlogged, p)
 	} else {
 		b.unlogged[p] = true
@@ -215,7 +215,9 @@ func (b *Book) Use(now clock.Time, ledger Ledger) {
 		if p.logged = logged; logged.Transitions == p.Transitions {
 			p.Query = logged.Query
 		}
-		b.compareWithLog(b.learn(now, logged))
+		if b.compareWithLog(b.learn(now, logged)); logged.Old && logged.Transitions == p.Transitions {
+			p.changedAt = min(p.changedAt, b.served-newsLasts)
+		}
 	})
 	b.ledger = ledger
 }

@@ -9,12 +9,13 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Alarm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Question)
 	o = msgp.AppendString(o, z.Group)
 	o = msgp.AppendUint64(o, z.Transitions)
 	o = msgp.AppendUint64(o, z.Query)
+	o = msgp.AppendBool(o, z.Old)
 	return
 }
 
@@ -59,6 +60,14 @@ func (z *Alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Old, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Old")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -73,15 +82,15 @@ func (z *Alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Alarm) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Question) + msgp.StringPrefixSize + len(z.Group) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Question) + msgp.StringPrefixSize + len(z.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Amendment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Counted)))
 	for za0001 := range z.Counted {
 		o, err = z.Counted[za0001].MarshalMsg(o)
@@ -103,6 +112,14 @@ func (z *Amendment) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Doubted[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Doubted", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Aged)))
+	for za0004 := range z.Aged {
+		o, err = z.Aged[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Aged", za0004)
 			return
 		}
 	}
@@ -181,6 +198,27 @@ func (z *Amendment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Aged")
+			return
+		}
+		if cap(z.Aged) >= int(zb0005) {
+			z.Aged = (z.Aged)[:zb0005]
+		} else {
+			z.Aged = make([]Alarm, zb0005)
+		}
+		for za0004 := range z.Aged {
+			bts, err = z.Aged[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Aged", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -206,6 +244,10 @@ func (z *Amendment) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Doubted {
 		s += z.Doubted[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Aged {
+		s += z.Aged[za0004].Msgsize()
 	}
 	return
 }

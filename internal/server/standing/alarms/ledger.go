@@ -22,6 +22,8 @@ type Alarm struct {
 	Transitions uint64
 	// Query is the hash of the last that had this group.
 	Query uint64
+	// Old is set only in a Ledger, for an end that is no longer news.
+	Old bool
 }
 
 // IsOn reports whether the last transition was a hold.
@@ -38,7 +40,12 @@ type Amendment struct {
 	Forgotten []Alarm
 	// Doubted is alarms that are on at a server which lacks the latest log. Whoever has a later count is to tell it.
 	Doubted []Alarm
+	// Aged is ends that are no longer news, so that a server which reads them from the log does not take them for new ones.
+	Aged []Alarm
 }
+
+// ChangesLog reports whether it has anything for the log.
+func (a *Amendment) ChangesLog() bool { return len(a.Counted)+len(a.Forgotten)+len(a.Aged) > 0 }
 
 // Ledger is the alarms in the log, sorted by question and group. It is never changed.
 type Ledger []Alarm
@@ -68,6 +75,11 @@ func (l Ledger) Amended(a *Amendment) Ledger {
 		}
 	}
 	next = append(next, l...)
+	for _, alarm := range a.Aged {
+		if i, found := slices.BinarySearchFunc(next, alarm, compare); found && next[i].Transitions == alarm.Transitions {
+			next[i].Old = true
+		}
+	}
 	for _, alarm := range a.Forgotten {
 		if i, found := slices.BinarySearchFunc(next, alarm, compare); found && next[i].Transitions <= alarm.Transitions {
 			next[i].Transitions = 0

@@ -38,7 +38,7 @@ func (b *Book) Save(wall time.Time) (saved []Saved) {
 // Load takes what an earlier start saved.
 func (b *Book) Load(now clock.Time, wall time.Time, saved []Saved) {
 	for _, s := range saved {
-		a := Alarm{s.Question, s.Group, CountAt(s.Held.UnixMilli()), s.Digest}
+		a := Alarm{Question: s.Question, Group: s.Group, Transitions: CountAt(s.Held.UnixMilli()), Query: s.Digest}
 		if s.Cleared.IsZero() {
 			b.learn(now, a)
 		} else if a.Transitions++; wall.Sub(s.Cleared) < endLasts {

@@ -89,7 +89,7 @@ func (b *Book) Copy(now clock.Time, told Alarm) {
 	}
 }
 
-// Forget drops the alarms that ended long ago. Those that the log has are returned for it to drop first.
+// Forget drops the alarms that ended long ago. Those that the log has are returned for it to drop first, with the ends that it is to mark as old.
 // While some server may not know of them they are kept, since it would bring their holds back.
 func (b *Book) Forget(allKnow bool) (logged *Amendment) {
 	a, room := new(Amendment), MaxAmendment
@@ -99,7 +99,11 @@ func (b *Book) Forget(allKnow bool) (logged *Amendment) {
 				b.noteUnsaved()
 			}
 			switch {
-			case b.isNews(p) || (b.served-p.changedAt < endLasts || !allKnow) && b.size <= crowded:
+			case b.isNews(p):
+			case (b.served-p.changedAt < endLasts || !allKnow) && b.size <= crowded:
+				if !b.unlogged[p] && !p.logged.Old && room > 0 {
+					a.Aged, room = append(a.Aged, p.Alarm), room-p.Msgsize()
+				}
 			case p.logged.Transitions == 0:
 				b.drop(p)
 			case room > 0:
@@ -107,7 +111,7 @@ func (b *Book) Forget(allKnow bool) (logged *Amendment) {
 			}
 		}
 	}
-	if a.Forgotten == nil {
+	if !a.ChangesLog() {
 		return nil
 	}
 	return a
