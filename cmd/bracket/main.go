@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	_ "time/tzdata" // The image has no zone files.
 
 	"github.com/alecthomas/kong"
 

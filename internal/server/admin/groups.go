@@ -76,10 +76,7 @@ func (g *GroupNumbers) cells() (all []inventory.GroupNumber, _ error) {
 }
 
 func (a *Admin) patchGroups(ctx context.Context, call *rpc.Call) (any, error) {
-	wanted, exported, err := sheet.ReadGroups(bytes.NewReader(call.Body), func(name string) bool {
-		_, err := query.ValuesOf(a.Registry.State().Site, name)
-		return err == nil
-	})
+	wanted, exported, err := sheet.ReadGroups(a.Registry.State().Site, bytes.NewReader(call.Body))
 	if err == nil && len(wanted) == 0 {
 		err = errors.New("the file has a header and no groups")
 	}

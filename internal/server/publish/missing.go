@@ -8,11 +8,14 @@ import (
 	"halden.example/bracket/internal/server/publish/board"
 )
 
-// Missing returns an error for the first row that is unknown for one of these causes, which are NoQuestion and NoGroup.
+// Missing returns an error for the first row that is unknown for one of these causes, which are NoQuestion and NoGroup,
+// or that names a unit which its answer lacks.
 func (f *Follower) Missing(causes ...board.Cause) error {
 	for _, row := range f.rows {
 		if reading, _ := f.Read(row.Point); slices.Contains(causes, reading.Cause) {
 			return row.explain(reading.Cause)
+		} else if err := row.checkMeasure(reading.Unit); err != nil {
+			return err
 		}
 	}
 	return nil

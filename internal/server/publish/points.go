@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/server/publish/board"
 )
@@ -23,6 +25,8 @@ const (
 type Row struct {
 	board.Block
 	Unit, Line int
+	// measure is the unit in which the file expects its value, if it names one.
+	measure sheet.Setting
 }
 
 // ReadPoints reads CSV with the columns question, group, address and unit_id. Only Modbus needs addresses.
@@ -31,7 +35,7 @@ func ReadPoints(file io.Reader, addressed bool) (rows []Row, _ error) {
 	if addressed {
 		required = 2
 	}
-	err := sheet.ReadList(file, []string{"question", "address", "group", "unit_id"}, required, func(line int, cells []string) (err error) {
+	err := sheet.ReadList(file, []string{"question", "address", "group", "unit_id"}, required, func(line int, cells []string, unapplied []sheet.Setting) (err error) {
 		row := Row{Block: board.Block{Point: board.Point{Question: cells[0], Group: cells[2]}}, Line: line}
 		if row.Question == "" {
 			return errors.New("question is empty")
@@ -41,6 +45,9 @@ func ReadPoints(file io.Reader, addressed bool) (rows []Row, _ error) {
 			row.Address, err = whole(numbers, line, "address", cells[1], 0, lastAddress)
 			row.Unit, unitErr = whole(numbers, line, "unit_id", cmp.Or(cells[3], strconv.Itoa(firstUnit)), firstUnit, maxUnit)
 			err = cmp.Or(err, unitErr)
+		}
+		for _, s := range unapplied {
+			err = cmp.Or(err, row.heed(s, addressed))
 		}
 		rows = append(rows, row)
 		return err
@@ -53,6 +60,41 @@ func ReadPoints(file io.Reader, addressed bool) (rows []Row, _ error) {
 		err = checkOverlaps(byAddress(rows))
 	}
 	return rows, err
+}
+
+var highFirst = regexp.MustCompile(`(?i)^(abcd|big|ms[bw]|high|no|false|0$)`)
+
+// heed refuses a setting unless it says what is done anyway.
+func (r *Row) heed(s sheet.Setting, addressed bool) error {
+	switch {
+	case s.Name == sheet.SettingMeasure:
+		r.measure = s
+	case s.Name == sheet.SettingSensor:
+		return s.Refusal("a point shows a whole question or group, and never one sensor")
+	case s.Name == "group":
+		return s.Refusal("only a column named group chooses one")
+	case s.Name == "offset" && addressed && s.Cell == strconv.Itoa(r.Address):
+	case s.Name == "scale", s.Name == "offset", s.Name == "deadband":
+		return s.Refusal("a value is published as it is answered")
+	case !addressed:
+	case s.Name == "unit", s.Name == "unit_id":
+		if s.Cell != strconv.Itoa(r.Unit) {
+			return s.Refusal("only a column named unit_id chooses the unit")
+		}
+	case s.Name == "order" && highFirst.MatchString(s.Cell), s.Name == "type" && strings.HasPrefix(strings.ToLower(s.Cell), "f") && strings.Contains(s.Cell, "32"):
+	default:
+		return s.Refusal("every point has the same registers, with 32-bit floats whose high word is first")
+	}
+	return nil
+}
+
+// checkMeasure is given the unit of the point's answer, which is empty until there is one.
+func (r *Row) checkMeasure(unit string) error {
+	stated := inventory.ColumnName(r.measure.Cell)
+	if unit == "" || stated == "" || stated == inventory.ColumnName(unit) {
+		return nil
+	}
+	return fmt.Errorf("line %d: %w", r.Line, r.measure.Refusal(fmt.Sprintf("the question %s is answered in %s", r.Question, unit)))
 }
 
 func whole(numbers *sheet.Numbers, line int, column, cell string, least, most int) (int, error) {

@@ -40,33 +40,19 @@ func ReadNumber(name, text string) (*float64, error) {
 	return &v, cmp.Or(err, numbers.settle())
 }
 
-// ReadGroups takes CSV in which one column is a label, and the others are numbers. An empty cell gives an empty number.
+// ReadGroups takes CSV in which one column is a label, and the others are numbers or remarks. An empty cell gives an empty number.
 // exported is the digest in an export's stamp, and otherwise zero.
-func ReadGroups(r io.Reader, isLabel func(name string) bool) (all []inventory.GroupNumber, exported inventory.Digest, _ error) {
+func ReadGroups(site *inventory.Site, r io.Reader) (all []inventory.GroupNumber, exported inventory.Digest, _ error) {
 	in := Text(r)
-	h, place, err := findGroupHeader(in, isLabel)
+	h, err := findGroupHeader(site, in)
 	if err == nil {
-		all, err = readGroupRows(in, h, place)
+		all, err = readGroupRows(in, &h)
 	}
 	return all, h.exportedFrom.Digest, err
 }
 
-// numbersOnly leaves out of a row the label and the stamp.
-func numbersOnly[T any](row []T, label, stamp int) (rest []T) {
-	for i, cell := range row {
-		if i != label && i != stamp {
-			rest = append(rest, cell)
-		}
-	}
-	return rest
-}
-
-func readGroupRows(in *bufio.Reader, h header, place int) (all []inventory.GroupNumber, _ error) {
-	label := h.columns[place].name
-	names, err := groupNumberNames(numbersOnly(h.columns, place, h.stamp))
-	if err != nil {
-		return nil, atLine(h.line, err)
-	}
+func readGroupRows(in *bufio.Reader, h *groupHeader) (all []inventory.GroupNumber, _ error) {
+	label := h.columns[h.label].name
 	var numbers numberReader
 	lines := map[string]int{}
 	for rows := h.rows(in); ; {
@@ -87,9 +73,8 @@ func readGroupRows(in *bufio.Reader, h header, place int) (all []inventory.Group
 		if len(cells) < h.width() || len(cells) > h.width()+h.spare || !isBlank(cells[h.width():]) {
 			return nil, atLine(numbers.line, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator", h.width(), len(cells)))
 		}
-		group := inventory.Group{Label: label, Value: unguard(Tidy(cells[place]))}
-		cells = numbersOnly(cells, place, h.stamp)
-		switch {
+		group := inventory.Group{Label: label, Value: unguard(Tidy(cells[h.label]))}
+		switch err = h.checkUnused(cells, len(lines)); {
 		case group.Value == "":
 			err = fmt.Errorf("%s is empty", label)
 		case lines[group.Value] != 0:
@@ -98,9 +83,9 @@ func readGroupRows(in *bufio.Reader, h header, place int) (all []inventory.Group
 			err = fmt.Errorf("the file is too long, since the groups may have only %d numbers", inventory.MaxGroupNumbers)
 		}
 		lines[group.Value] = numbers.line
-		for i := 0; i < len(names) && err == nil; i++ {
-			number := inventory.GroupNumber{Group: group, Name: names[i]}
-			number.Cell, err = numbers.readCell(names[i], Tidy(cells[i]))
+		for i := 0; i < len(h.numbers) && err == nil; i++ {
+			number := inventory.GroupNumber{Group: group, Name: h.numbers[i].name}
+			number.Cell, err = numbers.readCell(number.Name, Tidy(cells[h.numbers[i].place]))
 			all = append(all, number)
 		}
 		if err != nil {
@@ -115,47 +100,9 @@ func (r *numberReader) readCell(name, cell string) (string, error) {
 	}
 	v, err := r.read(name, unguard(cell))
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("%w; give the column only numbers, or remove it", err)
 	}
 	return inventory.NumberCell(name, v)
-}
-
-// findGroupHeader passes over any titles, and returns the place of the first label in the header.
-func findGroupHeader(in *bufio.Reader, isLabel func(name string) bool) (header, int, error) {
-	if start, _ := in.Peek(len(zipSignature)); string(start) == zipSignature {
-		return header{}, 0, errSpreadsheet
-	}
-	for line := 1; line <= maxTitleLines; line++ {
-		text, _ := in.ReadSlice('\n')
-		for _, separator := range ",;\t" {
-			h := splitHeader(string(text), line, separator)
-			if err := h.takeStamp(); err != nil {
-				return h, 0, err
-			}
-			h.dropSpare()
-			if h.width() > inventory.MaxLabels {
-				return h, 0, atLine(line, fmt.Errorf("the header has %d columns; the most is %d", h.width(), inventory.MaxLabels))
-			}
-			if place := slices.IndexFunc(h.columns, func(c heading) bool { return isLabel(c.name) }); place >= 0 && h.width() > 1 {
-				return h, place, nil
-			}
-		}
-	}
-	return header{}, 0, errors.New("no header row: a line must name a label of the inventory and its groups' numbers, as in feeder,capacity")
-}
-
-func groupNumberNames(headings []heading) (names []string, _ error) {
-	for _, c := range headings {
-		name, err := GroupNumberName(c.name)
-		if err != nil {
-			return nil, err
-		}
-		if slices.Contains(names, name) {
-			return nil, fmt.Errorf("there are two columns named %s", name)
-		}
-		names = append(names, name)
-	}
-	return names, nil
 }
 
 // WriteGroups writes what ReadGroups takes, with a stamp over an empty last column. The numbers must be all those of one label.

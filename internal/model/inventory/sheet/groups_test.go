@@ -10,11 +10,11 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-func isFeeder(name string) bool { return name == "feeder" }
+var feeders = inventory.SiteOf(testtool.MustGet(Read(strings.NewReader("id,quantity,min,max,feeder,substation,number:trip\na,load,0,9,17,4,1\n"))))
 
 func numbersIn(t *testing.T, file string) []inventory.GroupNumber {
 	t.Helper()
-	numbers, _, err := ReadGroups(strings.NewReader(file), isFeeder)
+	numbers, _, err := ReadGroups(feeders, strings.NewReader(file))
 	testtool.Must(t, err)
 	return numbers
 }
@@ -27,6 +27,8 @@ func TestGroupsAreReadAsPeopleSaveThem(t *testing.T) {
 		"\n\nfeeder\tcapacity\ttrip\r17\t4 500.5\t\r007\t0\t-3\r",
 		"feeder,capacity,trip,exported_from_0123456789abcdef\n17,4500.5,,\n007,0,-3\n",
 		"feeder,capacity,exported_from_0123456789abcdef,trip\n17,4500.5,,\n007,0,,-3\n",
+		",feeder,Remarks,capacity,,trip\n0,17,new cable,4500.5,,\n1,007,,0,,-3\n",
+		"\"\",feeder,capacity,trip,label:owner\n1,17,4500.5,,Ana\n2,007,0,-3,\n",
 		"sep=;\nRatings for 2027;;\nMade by;Ana\n\ncapacity;feeder;trip\n4500,5;17;\n0;007;-3\n",
 	} {
 		var got []string
@@ -41,21 +43,25 @@ func TestGroupsAreReadAsPeopleSaveThem(t *testing.T) {
 
 func TestMistakenFileOfGroupsNamesItsCause(t *testing.T) {
 	for file, want := range map[string]string{
-		"":                                   "must name a label",
-		"feeder\n17\n":                       "must name a label",
-		"17,4500\n18,4000\n":                 "must name a label",
-		"feeder,4500\n":                      `no query could name a number "4500"`,
-		"feeder,capacity,Capacity\n":         "two columns",
-		"feeder,capacity\n17,4,500\n":        "line 2: the header has 2 columns but this row has 3",
-		"feeder,capacity\n17\n":              "this row has 1",
-		"feeder,capacity\n17,\"4,500\"\n":    "could mean",
-		"feeder,capacity\n17,4500 kW\n":      "not a finite number",
-		"feeder,capacity\n17,1e300\n":        "it must be 0, or",
-		"feeder,capacity\n,4500\n":           "feeder is empty",
-		"feeder,capacity\n17,1\n8,1\n17,2\n": "is on line 2 too",
-		zipSignature + "\n":                  "spreadsheet",
+		"":                                     "must name a label",
+		"feeder\n17\n":                         "must name a label",
+		"17,4500\n18,4000\n":                   "must name a label",
+		"feeder,4500\n":                        `no query could name a number "4500"`,
+		"feeder,capacity,Capacity\n":           "two columns",
+		"feeder,capacity\n17,4,500\n":          "line 2: the header has 2 columns but this row has 3",
+		"feeder,capacity\n17\n":                "this row has 1",
+		"feeder,capacity\n17,\"4,500\"\n":      "could mean",
+		"feeder,capacity\n17,4500 kW\n":        "not a finite number",
+		"feeder,capacity\n17,1e300\n":          "it must be 0, or",
+		"feeder,capacity\n,4500\n":             "feeder is empty",
+		"feeder,capacity\n17,1\n8,1\n17,2\n":   "is on line 2 too",
+		"substation,feeder,capacity\n4,17,9\n": "substation and feeder could each",
+		",feeder,capacity\n400,17,9\n":         "no heading; name the column, or remove it",
+		"feeder,capacity,owner\n17,9,Ana\n":    "or remove it",
+		"feeder,remarks\n17,new\n":             "no column of numbers",
+		zipSignature + "\n":                    "spreadsheet",
 	} {
-		if _, _, err := ReadGroups(strings.NewReader(file), isFeeder); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := ReadGroups(feeders, strings.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", file, err)
 		}
 	}
@@ -71,5 +77,15 @@ func TestWrittenGroupsReadBack(t *testing.T) {
 	got := inventory.Groups{}.With(numbersIn(t, file.String()))
 	if !slices.Equal(got, inventory.Groups{}.With(numbers)) || strings.Contains(file.String(), "\n=") {
 		t.Errorf("%s gives %+v", &file, got)
+	}
+}
+
+func TestNumberWithALabelsNameIsNoSecondLabel(t *testing.T) {
+	for _, file := range []string{
+		"trip,feeder\n5,17\n", "feeder,number:trip\n17,5\n", "number:substation,feeder\n5,17\n", "feeder,substation,exported_from_0123456789abcdef\n17,5,\n",
+	} {
+		if got := numbersIn(t, file); len(got) != 1 || got[0].String() != "feeder=17" || got[0].Cell != "5" {
+			t.Errorf("%q gives %v", file, got)
+		}
 	}
 }

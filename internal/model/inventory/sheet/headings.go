@@ -98,9 +98,13 @@ func optionsMeantBy(name string) []sourceOption {
 	return slices.DeleteFunc(slices.Clone(sourceOptions), func(o sourceOption) bool { return !o.headings.MatchString(squash(name)) })
 }
 
+func (o sourceOption) isMeantBy(cell string) bool {
+	return cell != "" && (o.cells == nil || o.cells.MatchString(cell))
+}
+
 // check refuses a cell that would be ignored when the source is read. One that repeats the source does no harm.
 func (o sourceOption) check(column, cell, source string) error {
-	if cell == "" || o.cells != nil && !o.cells.MatchString(cell) {
+	if !o.isMeantBy(cell) {
 		return nil
 	}
 	_, options, _ := strings.Cut(strings.ToLower(source), "?")

@@ -12,8 +12,8 @@ import (
 )
 
 // ReadList reads another kind of CSV file by the inventory's rules. It gives take each row's cells in the order of
-// columns, whose first few are required. Other columns are notes. An error names its line.
-func ReadList(file io.Reader, columns []string, required int, take func(line int, cells []string) error) error {
+// columns, whose first few are required. Other columns are notes, unless they look like settings. An error names its line.
+func ReadList(file io.Reader, columns []string, required int, take func(line int, cells []string, unapplied []Setting) error) error {
 	in := Text(file)
 	h, err := findListHeader(in, columns[:required])
 	if err != nil {
@@ -22,6 +22,13 @@ func ReadList(file io.Reader, columns []string, required int, take func(line int
 	places, err := h.placesOf(columns)
 	if err != nil {
 		return atLine(h.line, err)
+	}
+	absent := slices.DeleteFunc(slices.Clone(columns), func(name string) bool { return h.placeOf(name) >= 0 })
+	meant := make([][]sourceOption, h.width())
+	for i, c := range h.columns {
+		if !slices.Contains(places, i) {
+			meant[i] = settingsMeantBy(c, absent)
+		}
 	}
 	for rows := h.rows(in); ; {
 		row, err := rows.Read()
@@ -35,7 +42,11 @@ func ReadList(file io.Reader, columns []string, required int, take func(line int
 		line, _ := rows.FieldPos(0)
 		cells, err := h.pick(row, places)
 		if err == nil && !isBlank(cells) {
-			err = take(h.line+line, cells)
+			var unapplied []Setting
+			for i, cell := range row[:min(len(row), h.width())] {
+				unapplied = append(unapplied, settingsIn(meant[i], h.columns[i].name, textOf(cell))...)
+			}
+			err = take(h.line+line, cells, unapplied)
 		}
 		if err != nil {
 			return atLine(h.line+line, err)

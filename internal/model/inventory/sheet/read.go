@@ -39,7 +39,9 @@ func (room Room) ReadNext(stored *inventory.Site, r io.Reader) (_ *inventory.Inv
 	}
 	t.stored = stored
 	t.keepExportedLabels()
-	v, err := room.build(t, newReview(t.labels(), stored).row)
+	review := newReview(t.labels(), stored)
+	review.exported = t.stamp >= 0
+	v, err := room.build(t, review.row)
 	if errors.Is(err, errFacts) && t.stamp >= 0 { // In an earlier release's export, assume is a label.
 		if v = cmp.Or(t.unedited(false), t.unedited(true)); v != nil {
 			return v, nil

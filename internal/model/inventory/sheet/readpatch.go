@@ -145,10 +145,10 @@ func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading
 	}
 	cells := make([]string, len(labels))
 	// stored has the options that each label left out of the patch may stand for.
-	stored := map[string][]sourceOption{}
+	stored := map[string]meaning{}
 	for _, name := range old.LabelNames() {
 		if !slices.ContainsFunc(labels, func(h heading) bool { return h.name == name }) {
-			stored[name] = optionsMeantBy(name)
+			stored[name] = meaningOf(name)
 		}
 	}
 	for row := range p.Sensors {
@@ -174,15 +174,13 @@ func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading
 }
 
 // checkStoredOptions refuses a sensor's first source if a label that the patch leaves out looks like an option that it lacks.
-func checkStoredOptions(old inventory.Row, s *inventory.Sensor, stored map[string][]sourceOption) error {
+func checkStoredOptions(old inventory.Row, s *inventory.Sensor, stored map[string]meaning) error {
 	if old.Source != "" || s.Source == "" {
 		return nil
 	}
 	for _, c := range old.In.Labels() {
-		for _, option := range stored[c.Name()] {
-			if err := option.check(c.Name(), c.Of(old.Index), s.Source); err != nil {
-				return fmt.Errorf("the stored %w, in this patch", err)
-			}
+		if err := stored[c.Name()].check(c.Name(), c.Of(old.Index), s); err != nil {
+			return fmt.Errorf("the stored %w, in this patch", err)
 		}
 	}
 	return nil

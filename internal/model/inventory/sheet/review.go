@@ -15,8 +15,10 @@ import (
 // Stored inventories are never reviewed, so a rule can be added here without locking a cluster out of its own data.
 type review struct {
 	labels []heading
-	// meant has, for each label, the options that it may stand for.
-	meant [][]sourceOption
+	// meant has, for each label, the settings that it may stand for.
+	meant []meaning
+	// exported says that the file has a stamp.
+	exported bool
 	// readBy is the sensor that reads each register or node.
 	readBy map[origin]string
 	// stored may be nil.
@@ -30,10 +32,10 @@ type origin struct {
 }
 
 func newReview(labels []heading, stored *inventory.Site) *review {
-	r := &review{labels: labels, meant: make([][]sourceOption, len(labels)), readBy: map[origin]string{}, stored: stored}
+	r := &review{labels: labels, meant: make([]meaning, len(labels)), readBy: map[origin]string{}, stored: stored}
 	for j, label := range labels {
 		if !label.marked {
-			r.meant[j] = optionsMeantBy(label.name)
+			r.meant[j] = meaningOf(label.name)
 		}
 	}
 	return r
@@ -68,17 +70,25 @@ func errSpelling(c *inventory.Column, value string, other int32, place string) e
 
 // options also judges a sensor with no source, since one that is added later would not be read with them either.
 func (r *review) options(s *inventory.Sensor, labels []string) error {
-	for j, options := range r.meant {
-		if err := r.checkLabelAssume(r.labels[j], labels[j], s); err != nil {
-			return err
+	for j, meant := range r.meant {
+		name := r.labels[j].name
+		if meant.defaulteds != nil && r.wasExported(s, name, labels[j]) {
+			meant.defaulteds = nil
 		}
-		for _, option := range options {
-			if err := option.check(r.labels[j].name, labels[j], s.Source); err != nil {
-				return err
-			}
+		if err := cmp.Or(r.checkLabelAssume(r.labels[j], labels[j], s), meant.check(name, labels[j], s)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// wasExported reports whether a label's cell is as an export gave it, beside the same source.
+func (r *review) wasExported(s *inventory.Sensor, label, cell string) bool {
+	if !r.exported || r.stored == nil || r.stored.Size() == 0 {
+		return r.exported
+	}
+	row := r.stored.Row(s.ID)
+	return row.In != nil && row.Label(label) == cell && row.Source == s.Source
 }
 
 func (r *review) source(s *inventory.Sensor) error {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 )
@@ -123,6 +125,9 @@ func (b Board) Read(now clock.Time, p Point) Reading {
 	}
 	reading, found := w.groups[p.Group]
 	if !found {
+		reading, found = w.groups[norm.NFC.String(p.Group)]
+	}
+	if !found {
 		return Unknown(NoGroup)
 	} else if reading.Cause == "" && now > reading.Until {
 		return Unknown(Overdue)
@@ -146,6 +151,13 @@ func readings(s *api.StandingStatus, asked, until clock.Time) map[string]Reading
 		all[g.Value] = Unknown(Refused)
 		if state := states[g.Value]; g.Status == api.Answer && state != api.StateUnknown && slices.Contains(urgency, state) {
 			all[g.Value] = Reading{State: state, Verdict: g.Verdict, Low: g.Low, High: g.High, Unit: reply.Unit, Query: s.Query, Asked: asked, Until: until}
+		}
+	}
+	// A file may store an accent apart from its letter, or the site may.
+	for _, g := range groups {
+		composed := norm.NFC.String(g.Value)
+		if _, taken := all[composed]; !taken {
+			all[composed] = all[g.Value]
 		}
 	}
 	if len(reply.Groups) > 0 {
