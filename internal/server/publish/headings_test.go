@@ -34,7 +34,7 @@ func TestColumnThatLooksLikeASettingIsAppliedOrRefusedByName(t *testing.T) {
 		{"Slave ID", "3", "ip"}, {"Slave ID", "1", "i"}, {"Unit", "3", "p"}, {"Unit no.", "3", "p"}, {"Uint ID", "3", "p"}, {"Unit", "MW", "g"},
 		{"Word order", "little", "igp"}, {"Word order", "ABCD", "ig"}, {"Data type", "int16", "igp"}, {"Bit", "3", "ip"},
 		{"Data type", "float32", "ig"}, {"Data Type", "32-bit float", "ig"}, {"Data type", "REAL", "ig"}, {"Format", "Floating point", "ig"},
-		{"Variation", "6", "i"}, {"Var.", "5", "i"}, {"Static Variation", "g30v5", "ig"}, {"Object", "30:5", "ig"}, {"Default variation", "Var 5 (float)", "ig"},
+		{"Variation", "6", "i"}, {"Var.", "5.0", "i"}, {"Static Variation", "g30v5", "ig"}, {"Object", "30:5", "ig"}, {"Default variation", "Var 5 (float)", "ig"},
 		{"Variation", "1", ""}, {"Static Variation", "g30v2", "g"}, {"Type", "real power", "g"}, {"Type", "float voltage", "g"}, {"Type", "single", "g"},
 		{"Read mode", "when_asked", "ig"}, {"Polling", "When asked", "ig"}, {"Mode", "on demand", "ig"}, {"When asked", "yes", "ig"}, {"When asked?", "x", "ig"},
 		{"Read mode", "periodic", "g"}, {"When asked", "no", "g"}, {"Maintenance", "on demand", "g"},

@@ -86,7 +86,7 @@ const (
 var defaulteds = []defaulted{
 	{whole(`.*(type|format|encoding|variation|object).*|var`), whole(`(?i)` + floatFillers + `(float(ing)?|flt)` + floatFillers + `|` + floatVariation), lacksType, askFloat},
 	{whole(`(data|value|number)(type|format)|encoding`), whole(`(?i)` + floatFillers + `(l?real|single|double|ieee)` + floatFillers), lacksType, askFloat},
-	{whole(`.*variation.*|(static|default|event)?var`), whole(`(?i)(v|var|variation)?\W*[5-8]`), lacksType, askFloat},
+	{whole(`.*variation.*|(static|default|event)?var`), whole(`(?i)(v|var|variation)?\W*[5-8]([.,]0*)?`), lacksType, askFloat},
 	{whole(`.*(read|poll|sampl|scan|acqui|fetch|update|trigger).*|mode|method|when`), whole(`(?i)(only\W)?(when[ _-]?asked|on[ _-]?demand)`), isPolled, askRead},
 	{whole(`.*(whenasked|ondemand)`), whole(`(?i)y(es)?|true|1|x|✓|✔|ja|oui|s[ií]|wahr|vrai|when[ _-]?asked|on[ _-]?demand`), isPolled, askRead},
 }
