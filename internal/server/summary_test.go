@@ -69,6 +69,23 @@ func TestASummaryClaimsOnlyWhatTheRecordsShow(t *testing.T) {
 	}
 }
 
+// Nothing but the period that is recorded with its one reply, from before the time, shows that none was due.
+func TestASummaryKnowsThePeriodThatItsQuestionHad(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	s.do(1, "PUT /v1/questions/slow", `{"query": "sum(load) > 5", "every_ms": 60000, "deadline_ms": 100}`, nil)
+	testtool.Eventually(t, "a reply", func() bool {
+		var shown api.StandingStatus
+		s.do(1, "GET /v1/questions/slow", "", &shown)
+		return shown.Reply != nil
+	})
+	time.Sleep(3 * time.Second)
+	var sum httpapi.QuestionSummary
+	if s.do(1, "GET /v1/questions/slow/summary?since=2900ms", "", &sum); len(sum.Silences) > 0 {
+		t.Errorf("got %+v", sum)
+	}
+}
+
 func TestASummaryThatEndsNowHasTheReplyThatWasJustShown(t *testing.T) {
 	s := newSite(t, 1, false)
 	s.startField()

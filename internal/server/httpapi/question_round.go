@@ -22,7 +22,7 @@ func (h *Handler) AskRound(ctx context.Context, round *standing.Round) (reply *a
 	var asking sync.WaitGroup
 	for i := range sides {
 		asking.Go(func() {
-			if reply, record, err := h.Queries.askForStanding(ctx, sides[i].Request); err == nil {
+			if reply, record, err := h.Queries.askForStanding(ctx, sides[i].Request, round.Question.EveryMs); err == nil {
 				sides[i].Reply = reply
 				record()
 			}
@@ -44,7 +44,7 @@ func (h *Handler) AskRound(ctx context.Context, round *standing.Round) (reply *a
 func (qs *Queries) AskStanding(ctx context.Context, question *api.Standing) (reply *api.Reply, record func(), err error) {
 	request := question.Request
 	request.Client = question.Name
-	reply, record, err = qs.askForStanding(ctx, request)
+	reply, record, err = qs.askForStanding(ctx, request, question.EveryMs)
 	// How many sensors certain and possible name is known only now. The rest of the reply must not be lost for them.
 	if err == nil && standing.ListBytes(reply) > 2*standing.MaxListBytes {
 		reply = new(*reply)
@@ -53,7 +53,7 @@ func (qs *Queries) AskStanding(ctx context.Context, question *api.Standing) (rep
 	return reply, record, err
 }
 
-func (qs *Queries) askForStanding(ctx context.Context, request api.Request) (reply *api.Reply, record func(), err error) {
+func (qs *Queries) askForStanding(ctx context.Context, request api.Request, everyMs int) (reply *api.Reply, record func(), err error) {
 	now := clock.Now()
 	q := newQuery(standingCaller, new(connection), request, now, now)
 	q.vet = admin.CheckStandingLists
@@ -65,5 +65,6 @@ func (qs *Queries) askForStanding(ctx context.Context, request api.Request) (rep
 		return nil, nil, errGone
 	}
 	made := qs.recordOf(&q)
+	made.EveryMs = everyMs
 	return q.reply, func() { qs.Record.Add(&made) }, nil
 }

@@ -69,6 +69,9 @@ func (h *Handler) summarize(history *historian) endpoint {
 		}
 		subject := summary.SubjectOf(question, fromMs, untilMs)
 		fold, gaps, err := history.foldAll(r.Context(), question.Name, subject)
+		if err == nil {
+			err = history.foldMargins(r.Context(), question.Name, subject, fold, &gaps)
+		}
 		if err != nil {
 			return err
 		}
@@ -109,7 +112,7 @@ func (h *Handler) presentOf(question *api.Standing) *summary.Present {
 func (h *historian) foldAll(ctx context.Context, name string, whole summary.Subject) (*summary.Fold, Gaps, error) {
 	all, gaps := new(summary.Fold), Gaps{MissingServers: []int{}}
 	giveUp, length := clock.Now().Add(summarizeFor), firstPiece
-	piece := summary.Stretch{UntilMs: whole.UntilMs + whole.OverdueMs} // A reply leaves after its instant.
+	piece := summary.Stretch{UntilMs: whole.UntilMs + whole.ReachMs} // A reply leaves after its instant.
 	for piece.UntilMs >= whole.FromMs && gaps.StoppedAtMs == 0 {
 		began := clock.Now()
 		if began > giveUp || ctx.Err() != nil {
@@ -117,8 +120,7 @@ func (h *historian) foldAll(ctx context.Context, name string, whole summary.Subj
 			break
 		}
 		piece.FromMs = max(whole.FromMs, piece.UntilMs-length.Milliseconds())
-		parameters, _ := json.Marshal(foldRequest{name, whole, piece}) // It has nothing that can fail.
-		folds, lacks, err := fromEveryRecord[*summary.Fold](ctx, h, foldOperation, string(parameters))
+		folds, lacks, err := h.foldPiece(ctx, foldRequest{name, whole, piece})
 		if err != nil {
 			return nil, gaps, err
 		}
@@ -126,18 +128,47 @@ func (h *historian) foldAll(ctx context.Context, name string, whole summary.Subj
 			length /= 4
 			continue
 		}
-		for _, fold := range folds {
-			all.Merge(fold)
-		}
-		gaps.Coverage, gaps.MissingServers = gaps.With(lacks.Coverage), append(gaps.MissingServers, lacks.MissingServers...)
+		all.Merge(folds...)
+		gaps.add(lacks)
 		// The wait for a server that is away says nothing of the work.
 		if piece.UntilMs = piece.FromMs - 1; clock.Now().Sub(began) < pieceFor || len(lacks.MissingServers) > 0 {
 			length *= 2
 		}
 	}
-	slices.Sort(gaps.MissingServers)
-	gaps.MissingServers = slices.Compact(gaps.MissingServers)
 	return all, gaps, nil
+}
+
+// foldMargins adds the replies from around the time that bear on it.
+func (h *historian) foldMargins(ctx context.Context, name string, whole summary.Subject, all *summary.Fold, gaps *Gaps) error {
+	if gaps.StoppedAtMs != 0 {
+		return nil
+	}
+	if after := whole.After(); after.FromMs <= time.Now().UnixMilli() {
+		folds, lacks, err := h.foldPiece(ctx, foldRequest{name, whole, after})
+		if err != nil {
+			return err
+		}
+		if all.Merge(folds...); all.ReachMs > whole.ReachMs {
+			gaps.add(lacks)
+		}
+	}
+	if !all.StartsSilent(&whole) {
+		return nil
+	}
+	folds, _, err := h.foldPiece(ctx, foldRequest{name, whole, whole.Before()}) // What it lacks only leaves the silence.
+	all.Merge(folds...)
+	return err
+}
+
+func (g *Gaps) add(lacks Gaps) {
+	g.Coverage, g.MissingServers = g.With(lacks.Coverage), append(g.MissingServers, lacks.MissingServers...)
+	slices.Sort(g.MissingServers)
+	g.MissingServers = slices.Compact(g.MissingServers)
+}
+
+func (h *historian) foldPiece(ctx context.Context, request foldRequest) ([]*summary.Fold, Gaps, error) {
+	parameters, _ := json.Marshal(request) // It has nothing that can fail.
+	return fromEveryRecord[*summary.Fold](ctx, h, foldOperation, string(parameters))
 }
 
 func (h *historian) foldOwnReplies(ctx context.Context, call *rpc.Call) (any, error) {
@@ -151,9 +182,9 @@ func (h *historian) foldOwnReplies(ctx context.Context, call *rpc.Call) (any, er
 	defer cancel()
 	filter := record.Filter{Standing: request.Name, FromMs: request.Left.FromMs, UntilMs: request.Left.UntilMs}
 	coverage := h.Record.Each(ctx, filter, func(r *record.Record) {
-		fold.Add(&request.Subject, (*api.Reply)(&r.Reply), r.SkipOutOfService, r.AtMs)
+		fold.Add(&request.Subject, new(r.Standing()), (*api.Reply)(&r.Reply), r.AtMs)
 	})
-	fold.JoinRuns(&request.Subject)
+	fold.JoinRuns()
 	return part[*summary.Fold]{fold, coverage}, nil
 }
 

@@ -31,7 +31,7 @@ func BenchmarkSummary(b *testing.B) {
 	subject := summary.Subject{UntilMs: math.MaxInt64}
 	for b.Loop() {
 		var fold summary.Fold
-		l.Each(b.Context(), Filter{Standing: "feeders", UntilMs: math.MaxInt64}, func(r *Record) { fold.Add(&subject, (*api.Reply)(&r.Reply), false, r.AtMs) })
+		l.Each(b.Context(), Filter{Standing: "feeders", UntilMs: math.MaxInt64}, func(r *Record) { fold.Add(&subject, new(r.Standing()), (*api.Reply)(&r.Reply), r.AtMs) })
 		if fold.Replies < *benchRounds {
 			b.Fatalf("it found %d replies", fold.Replies)
 		}

@@ -34,6 +34,8 @@ type Record struct {
 	SkipOutOfService bool         `json:"skip_out_of_service,omitempty"`
 	SampledAfter     string       `json:"sampled_after,omitempty"`
 	MaxAgeMs         int          `json:"max_age_ms,omitempty"`
+	// EveryMs is the period of a standing question. Older releases kept none, and a summary then takes the shortest.
+	EveryMs int `json:"-"`
 
 	// SharedCost is the reply's part of the pushes and vouches that its question caused. It is set when the record is written.
 	SharedCost float64 `json:"shared_cost"`
@@ -56,6 +58,12 @@ func Of(request *api.Request, reply *api.Reply) Record {
 	abridge(&r, &r.Skipped)
 	abridgeRankings(&r)
 	return r
+}
+
+// Standing gives the standing question as it was at this reply, as far as a summary needs it.
+func (r *Record) Standing() api.Standing {
+	request := api.Request{Query: r.Query, DeadlineMs: r.DeadlineMs, SkipOutOfService: r.SkipOutOfService, MaxAgeMs: r.MaxAgeMs}
+	return api.Standing{Request: request, EveryMs: r.EveryMs}
 }
 
 func abridge[T any](r *Record, list *[]T) {

@@ -17,14 +17,19 @@ type Subject struct {
 	Query            string
 	SkipOutOfService bool
 	FromMs, UntilMs  int64
-	// OverdueMs is the longest time between two replies' instants in which none is taken to be missing.
+	// OverdueMs is a pause that no question calls overdue. An older release judges every pause by it.
 	OverdueMs int64
+	// ReachMs is how far apart the instants of the question, as it is now, can be.
+	ReachMs int64
 }
 
-// SubjectOf allows as long between replies as the question's own state does before it becomes unknown.
+// SubjectOf takes the question as it is now.
 func SubjectOf(q *api.Standing, fromMs, untilMs int64) Subject {
-	return Subject{q.Query, q.SkipOutOfService, fromMs, untilMs, q.OverdueAfter().Milliseconds() + int64(q.MaxAgeMs)}
+	return Subject{q.Query, q.SkipOutOfService, fromMs, untilMs, api.StandingGrace.Milliseconds(), reachOf(q)}
 }
+
+// reachOf is also the longest that a reply can leave after its instant.
+func reachOf(q *api.Standing) int64 { return q.OverdueAfter().Milliseconds() + int64(q.MaxAgeMs) }
 
 // Fold is what is kept of some replies. The zero value is empty.
 type Fold struct {
@@ -33,8 +38,10 @@ type Fold struct {
 	Units           []string
 	// Awaited says that a reply of that time may not have been recorded yet.
 	Awaited bool
-	// Runs covers the instants of Replies. None has a pause within it that is overdue.
-	Runs []Stretch
+	// Runs covers the times when the subject was asked, also for other instants.
+	Runs []Run
+	// ReachMs is the greatest that the question had at any of those.
+	ReachMs int64
 	// Whole is from the replies that have no groups.
 	Whole  Series
 	Groups map[string]*Series
@@ -61,16 +68,20 @@ type Sample struct {
 	InventoryVersion uint64
 }
 
-// Add takes a reply that left at atMs, if it speaks of one of the subject's instants. The reply's Query must be set.
-func (f *Fold) Add(s *Subject, r *api.Reply, skipOutOfService bool, atMs int64) {
-	switch atMs = cmp.Or(r.InstantMs, atMs); {
+// Add takes a reply to q, which is the question as it was then. The reply left at leftMs.
+func (f *Fold) Add(s *Subject, q *api.Standing, r *api.Reply, leftMs int64) {
+	atMs, same := cmp.Or(r.InstantMs, leftMs), q.Query == s.Query && q.SkipOutOfService == s.SkipOutOfService
+	if same {
+		f.Runs, f.ReachMs = append(f.Runs, runOf(q, atMs, leftMs)), max(f.ReachMs, reachOf(q))
+	}
+	switch {
 	case atMs < s.FromMs || atMs > s.UntilMs:
 		return
-	case r.Query != s.Query || skipOutOfService != s.SkipOutOfService:
+	case !same:
 		f.Edited++
 		return
 	}
-	f.Replies, f.Runs = f.Replies+1, append(f.Runs, Stretch{atMs, atMs})
+	f.Replies++
 	if r.Unbounded() { // It is then missing from every series.
 		return
 	}
@@ -84,10 +95,16 @@ func (f *Fold) Add(s *Subject, r *api.Reply, skipOutOfService bool, atMs int64) 
 	}
 }
 
-// Merge takes a fold of other replies.
-func (f *Fold) Merge(other *Fold) {
+// Merge takes folds of other replies.
+func (f *Fold) Merge(others ...*Fold) {
+	for _, other := range others {
+		f.merge(other)
+	}
+}
+
+func (f *Fold) merge(other *Fold) {
 	f.Replies, f.Edited, f.Runs = f.Replies+other.Replies, f.Edited+other.Edited, append(f.Runs, other.Runs...)
-	f.Awaited = f.Awaited || other.Awaited
+	f.Awaited, f.ReachMs = f.Awaited || other.Awaited, max(f.ReachMs, other.ReachMs)
 	for _, unit := range other.Units {
 		f.addUnit(unit)
 	}
@@ -95,20 +112,6 @@ func (f *Fold) Merge(other *Fold) {
 	for value, series := range other.Groups {
 		f.group(value).merge(series)
 	}
-}
-
-// JoinRuns makes the fold small enough to send, and leaves the runs in order.
-func (f *Fold) JoinRuns(s *Subject) {
-	slices.SortFunc(f.Runs, func(a, b Stretch) int { return cmp.Compare(a.FromMs, b.FromMs) })
-	joined := f.Runs[:0]
-	for _, run := range f.Runs {
-		if last := len(joined) - 1; last >= 0 && run.FromMs-joined[last].UntilMs <= s.OverdueMs {
-			joined[last].UntilMs = max(joined[last].UntilMs, run.UntilMs)
-		} else {
-			joined = append(joined, run)
-		}
-	}
-	f.Runs = joined
 }
 
 func (f *Fold) addUnit(unit string) {

@@ -109,18 +109,6 @@ func (f *Fold) Summary(s *Subject, recordsMissing bool, present *Present) (*Summ
 	return sum, nil
 }
 
-func (f *Fold) silences(s *Subject) (all []Stretch) {
-	f.JoinRuns(s)
-	heard := s.FromMs
-	for _, run := range append(slices.Clip(f.Runs), Stretch{s.UntilMs, s.UntilMs}) {
-		if run.FromMs-heard > s.OverdueMs {
-			all = append(all, Stretch{heard, run.FromMs})
-		}
-		heard = run.UntilMs
-	}
-	return all
-}
-
 func (s *Series) extremes(complete bool) Group {
 	g := Group{Replies: s.Replies, Complete: complete}
 	if s.Replies > 0 {
@@ -146,7 +134,7 @@ func (s *Series) ever(complete bool) api.Verdict {
 func (s *Series) change(of *Subject, group string, present *Present) (*Change, Refusal) {
 	first, last := s.First, s.Last
 	switch {
-	case first.AtMs == last.AtMs || first.AtMs-of.FromMs > of.OverdueMs || of.UntilMs-last.AtMs > of.OverdueMs:
+	case first.AtMs == last.AtMs || first.AtMs-of.FromMs > of.ReachMs || of.UntilMs-last.AtMs > of.ReachMs:
 		return nil, MissingReply
 	case !present.hasSameSensors(group, first, last):
 		return nil, SensorsChanged

@@ -34,10 +34,14 @@ type world struct {
 	lost, spoilt bool
 }
 
+func edition(query string, everyMs, maxAgeMs int) *api.Standing {
+	return &api.Standing{Request: api.Request{Query: query, DeadlineMs: 500, MaxAgeMs: maxAgeMs}, EveryMs: everyMs}
+}
+
 func newWorld(seed uint64) *world {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), truth: map[string]map[int64]float64{}, members: map[string]map[int64][]int{},
-		subject: SubjectOf(&api.Standing{Request: api.Request{Query: query, DeadlineMs: 500}, EveryMs: everyMs}, everyMs, rounds*everyMs),
+		subject: SubjectOf(edition(query, everyMs, 0), everyMs, rounds*everyMs),
 	}
 	for i := range 6 {
 		w.feederOf, w.editedAt = append(w.feederOf, feeders[i%3]), append(w.editedAt, 0)
@@ -68,7 +72,7 @@ func newWorld(seed uint64) *world {
 			reply.Query, w.spoilt = "sum(solar) by (feeder) > 1", true
 			reply.Groups[0] = api.Group{Value: "1", Low: 1e6, High: 1e6, Verdict: api.Yes}
 		}
-		w.folds[w.IntN(3)].Add(&w.subject, reply, false, round*everyMs+w.Int64N(400))
+		w.folds[w.IntN(3)].Add(&w.subject, edition(reply.Query, everyMs, 0), reply, round*everyMs+w.Int64N(400))
 	}
 	return w
 }
@@ -121,7 +125,7 @@ func (w *world) summary(t *testing.T) *Summary {
 	var all Fold
 	for _, server := range w.Perm(3) {
 		var sent Fold
-		w.folds[server].JoinRuns(&w.subject)
+		w.folds[server].JoinRuns()
 		testtool.Must(t, json.Unmarshal(testtool.MustGet(json.Marshal(&w.folds[server])), &sent))
 		all.Merge(&sent)
 	}
@@ -165,7 +169,7 @@ func (w *world) faultIn(g *Group) string {
 		return "change is untrue or loose"
 	case !slices.Equal(members[g.Change.FromMs], members[g.Change.UntilMs]):
 		return "change compares different sensors"
-	case g.Change.UntilMs-g.Change.FromMs < (rounds-1)*everyMs-w.subject.OverdueMs:
+	case g.Change.UntilMs-g.Change.FromMs < (rounds-1)*everyMs-w.subject.ReachMs:
 		return "change is of too short a time"
 	}
 	return ""
@@ -197,8 +201,8 @@ func TestNoRepliesClaimNothing(t *testing.T) {
 func TestRepliesInTwoUnitsAreNotMixed(t *testing.T) {
 	var f Fold
 	s := &Subject{UntilMs: 10}
-	f.Add(s, &api.Reply{Unit: "kW"}, false, 1)
-	f.Add(s, &api.Reply{Unit: "MW"}, false, 2)
+	f.Add(s, new(api.Standing), &api.Reply{Unit: "kW"}, 1)
+	f.Add(s, new(api.Standing), &api.Reply{Unit: "MW"}, 2)
 	if got, err := f.Summary(s, false, &Present{}); err == nil {
 		t.Errorf("got %+v", got)
 	}
