@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	pollEvery = 250 * time.Millisecond
+	// A poll comes as soon as after pollSoonest, if a reader waits for it.
+	pollEvery, pollSoonest = 250 * time.Millisecond, 100 * time.Millisecond
 	// A poll that has taken hedgeAfter may have met a paused server, so another begins beside it, up to maxPolls.
 	hedgeAfter, maxPolls = time.Second, 3
 	// Up to fewQuestions are fetched by name, since the site's whole list may be far longer.
@@ -37,19 +38,22 @@ type Follower struct {
 	get       Get
 	rows      []Row
 	questions []string
-	// polled has a value once the board may have changed.
-	polled     chan struct{}
-	complaints rate.Sometimes
+	// polled has a value once the board may have changed, and wanted once a reader waits for a poll.
+	polled, wanted chan struct{}
+	complaints     rate.Sometimes
 
 	mu    sync.RWMutex
 	board board.Board
+	// taken is closed, and replaced, whenever the board takes a response.
+	taken chan struct{}
 }
 
 // NewFollower contacts no server, and all its points are unknown.
 func NewFollower(get Get, rows []Row) *Follower {
 	return &Follower{
 		get: get, rows: rows, questions: distinct(rows, func(r Row) string { return r.Question }),
-		polled: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: complainEvery}, board: board.Board{},
+		polled: make(chan struct{}, 1), wanted: make(chan struct{}, 1), taken: make(chan struct{}),
+		complaints: rate.Sometimes{Interval: complainEvery}, board: board.Board{},
 	}
 }
 
@@ -61,10 +65,30 @@ func (f *Follower) Read(p board.Point) (board.Reading, clock.Time) {
 	return f.board.Read(now, p), now
 }
 
-func (f *Follower) registers(blocks []board.Block, first, count int) ([]uint16, error) {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	return f.board.Registers(clock.Now(), blocks, first, count)
+// readSince waits until the board has nothing good from before since, which takes at most its lease. It then calls read, under the lock.
+func (f *Follower) readSince(since clock.Time, read func(now clock.Time)) {
+	for {
+		f.mu.RLock()
+		now, taken := clock.Now(), f.taken
+		if f.board.HeardSince(now, since) {
+			defer f.mu.RUnlock()
+			read(now)
+			return
+		}
+		f.mu.RUnlock()
+		signal(f.wanted)
+		select {
+		case <-taken:
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // Follow polls until ctx ends.
@@ -74,6 +98,10 @@ func (f *Follower) Follow(ctx context.Context) {
 	defer polls.Wait()
 	for running := make(chan struct{}, maxPolls); ctx.Err() == nil; gaps.report(f) {
 		running <- struct{}{}
+		select {
+		case <-f.wanted: // This poll serves those who have waited so far.
+		default:
+		}
 		began := clock.Now()
 		patience, done := context.WithTimeout(ctx, hedgeAfter)
 		polls.Go(func() {
@@ -84,7 +112,12 @@ func (f *Follower) Follow(ctx context.Context) {
 			<-running
 		})
 		<-patience.Done()
-		clock.Sleep(ctx, began.Add(pollEvery).Sub(clock.Now()))
+		select {
+		case <-f.wanted:
+			clock.Sleep(ctx, began.Add(pollSoonest).Sub(clock.Now()))
+		case <-time.After(began.Add(pollEvery).Sub(clock.Now())):
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -131,10 +164,9 @@ func (f *Follower) fetch(ctx context.Context, path string, wanted []string) erro
 			f.board.Lack(name, sent, lack)
 		}
 	}
-	select {
-	case f.polled <- struct{}{}:
-	default:
-	}
+	close(f.taken)
+	f.taken = make(chan struct{})
+	signal(f.polled)
 	return err
 }
 

@@ -17,10 +17,13 @@ const (
 	masterIdle = 5 * time.Minute
 )
 
+// responder serves one connection.
+type responder func(unit byte, request []byte) []byte
+
 // masters is the open Modbus connections. A library's server can only turn a newcomer away, so one master that leaks would shut out the rest.
 type masters struct {
-	most    int
-	respond func(master string, unit byte, request []byte) []byte
+	most  int
+	begin func(master string) responder
 
 	mutex sync.Mutex
 	// byHost has when each connection was last used.
@@ -29,8 +32,8 @@ type masters struct {
 	complaints rate.Sometimes
 }
 
-func newMasters(most int, respond func(master string, unit byte, request []byte) []byte) *masters {
-	return &masters{most: most, respond: respond, byHost: map[string]map[net.Conn]time.Time{}, complaints: rate.Sometimes{Interval: complainEvery}}
+func newMasters(most int, begin func(master string) responder) *masters {
+	return &masters{most: most, begin: begin, byHost: map[string]map[net.Conn]time.Time{}, complaints: rate.Sometimes{Interval: complainEvery}}
 }
 
 // serve closes every connection once the listener is closed.
@@ -113,6 +116,7 @@ func (m *masters) converse(host string, conn net.Conn) {
 		m.close(host, conn)
 	}()
 	const longestRequest = 253
+	respond := m.begin(conn.RemoteAddr().String())
 	var header struct {
 		Transaction, Protocol, Length uint16
 		Unit                          byte
@@ -126,7 +130,7 @@ func (m *masters) converse(host string, conn net.Conn) {
 			return
 		}
 		m.noteUse(host, conn)
-		response := m.respond(conn.RemoteAddr().String(), header.Unit, request)
+		response := respond(header.Unit, request)
 		header.Length = uint16(1 + len(response))
 		frame, _ := binary.Append(nil, binary.BigEndian, header) // Its fields have fixed sizes.
 		if _, err := conn.Write(append(frame, response...)); err != nil {

@@ -32,7 +32,7 @@ func payload(p board.Point, r board.Reading, now clock.Time, wall time.Time) []b
 	m := message{Question: p.Question, Group: p.Group, State: r.State, Cause: r.Cause, Verdict: r.Verdict, Unit: r.Unit, Query: r.Query}
 	if r.State != api.StateUnknown {
 		m.Low, m.High = &r.Low, &r.High
-		m.AgeMs, m.ExpiresMs = now.Sub(r.Asked).Milliseconds()+1, wall.Add(r.Until.Sub(now)).UnixMilli()
+		m.AgeMs, m.ExpiresMs = now.Sub(r.Instant).Milliseconds()+1, wall.Add(r.Until.Sub(now)).UnixMilli()
 	}
 	text, _ := json.Marshal(m) //nolint:errchkjson // The bounds came as JSON, so they are finite.
 	return text

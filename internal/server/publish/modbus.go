@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/publish/board"
 	"halden.example/bracket/internal/transport/socket"
 )
@@ -59,7 +60,7 @@ func (o *Outlet) Serve(f *Follower) (stop func() error, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	go newMasters(maxMasters, newRegisters(o, f).respond).serve(listener)
+	go newMasters(maxMasters, newRegisters(o, f).converse).serve(listener)
 	slog.Info("serving Modbus", "listen", o.address, "allow", o.allowed, "points", len(f.rows))
 	return listener.Close, nil
 }
@@ -88,28 +89,50 @@ const (
 	mostRegisters, allAddresses                   = 125, 1 << 16
 )
 
+// conversation is the reads of one connection.
+type conversation struct {
+	*registers
+	master string
+	// Its reads show only what was polled after since. Those until sharedUntil need no later poll, so that a long scan seldom waits.
+	since, sharedUntil clock.Time
+}
+
+func (r *registers) converse(master string) responder {
+	return (&conversation{registers: r, master: master, sharedUntil: -clock.Never}).respond
+}
+
+// read waits for the servers' word, since the board cannot tell that this machine has been paused with its clock.
+func (c *conversation) read(unit, first, count int) (values []uint16, err error) {
+	if now := clock.Now(); now > c.sharedUntil {
+		c.since = now
+		defer func() { c.sharedUntil = clock.Now().Add(pollEvery) }()
+	}
+	c.follower.readSince(c.since, func(now clock.Time) { values, err = c.follower.board.Registers(now, c.units[unit], first, count) })
+	return values, err
+}
+
 // respond takes a request from its function code on.
-func (r *registers) respond(master string, unit byte, request []byte) []byte {
+func (c *conversation) respond(unit byte, request []byte) []byte {
 	function := request[0]
 	if function != readHolding && function != readInput {
 		return []byte{function | exceptionFlag, illegalFunction}
 	}
 	var read struct{ First, Count uint16 }
 	refuse := func(exception byte, cause any) []byte {
-		r.complaints.Do(func() {
-			slog.Warn("refused a Modbus read", "master", master, "unit_id", unit, "address", read.First, "count", read.Count, "cause", cause)
+		c.complaints.Do(func() {
+			slog.Warn("refused a Modbus read", "master", c.master, "unit_id", unit, "address", read.First, "count", read.Count, "cause", cause)
 		})
 		return []byte{function | exceptionFlag, exception}
 	}
 	switch n, _ := binary.Decode(request[1:], binary.BigEndian, &read); { // It takes no bytes if there are too few.
-	case !r.outlet.allows(master):
+	case !c.outlet.allows(c.master):
 		return refuse(illegalFunction, "--allow does not name that master")
 	case n != len(request)-1 || read.Count == 0 || read.Count > mostRegisters:
 		return refuse(illegalValue, "a read must be of 1 to 125 registers")
 	case int(read.First)+int(read.Count) > allAddresses:
 		return refuse(illegalAddress, "it goes past the last address")
 	}
-	values, err := r.follower.registers(r.units[int(unit)], int(read.First), int(read.Count))
+	values, err := c.read(int(unit), int(read.First), int(read.Count))
 	if err != nil {
 		return refuse(illegalAddress, err)
 	}

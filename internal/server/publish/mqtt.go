@@ -92,6 +92,7 @@ func (b *Broker) session(ctx context.Context, name string, f *Follower) error {
 		return err
 	}
 	slog.Info("publishing to the broker", "broker", b.to.Address, "topic", b.prefix, "points", len(s.points))
+	f.readSince(clock.Now(), func(clock.Time) {}) // A pause of this machine may have ended the last session.
 	for s.sent = map[board.Point]sending{}; ctx.Err() == nil; {
 		if err := s.send(f.Read); err != nil {
 			return err
@@ -118,9 +119,12 @@ type sending struct {
 	at clock.Time
 }
 
+// covers has a good reading repeated only on the servers' later word, since this machine may have been paused with its clock.
 func (s sending) covers(r board.Reading, now clock.Time) bool {
-	return now.Sub(s.at) < repeatEvery && s.State == r.State && s.Cause == r.Cause &&
-		(r.Cause != "" || s.Low == r.Low && s.High == r.High && s.Verdict == r.Verdict && s.Query == r.Query)
+	if r.Cause != "" {
+		return now.Sub(s.at) < repeatEvery && s.Cause == r.Cause
+	}
+	return r.Polled.Sub(s.Polled) < repeatEvery && s.State == r.State && s.Low == r.Low && s.High == r.High && s.Verdict == r.Verdict && s.Query == r.Query
 }
 
 // send reads each point just before it leaves. A batch waits for a round trip, or a stalled broker's socket would fill with old messages.

@@ -26,6 +26,11 @@ var publishBugs = []bug{
 		master("an earlier reply came back"),
 	},
 	{
+		"a published age leaves out that of its instant",
+		[]edit{{publishedBoard, "-time.Duration(s.Reply.InstantAgeMs)*time.Millisecond", "0"}},
+		master("the age is too low"),
+	},
+	{
 		"a published float is rounded to the nearest",
 		[]edit{{"server/publish/board/registers.go", "if float64(near) > x {", "if false {"}},
 		master("rounded outward"),

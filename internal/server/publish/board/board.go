@@ -40,8 +40,10 @@ type Reading struct {
 	Verdict     api.Verdict
 	Low, High   float64
 	Unit, Query string
-	// Asked errs early. Until is the last instant at which this reading may be used.
-	Asked, Until clock.Time
+	// Instant is the earliest that it can speak of, and Until the last at which it may be used.
+	Instant, Until clock.Time
+	// Polled is when the request was sent that last gave it.
+	Polled clock.Time
 }
 
 // Unknown is the reading that claims nothing.
@@ -66,14 +68,17 @@ type word struct {
 
 // round is one asking of a question, at some time from earliest to latest.
 type round struct {
-	server           int
-	instantMs        int64
+	server int
+	// leftMs is about when its reply left, on that server's wall clock. It is zero if the reply has no instant.
+	leftMs           int64
 	earliest, latest clock.Time
 }
 
 // precedes is false for two rounds whose order cannot be told.
+// If the clock here has stood still, a later round can seem to be earlier, which its server's clock then belies.
 func (r round) precedes(other round) bool {
-	return r.latest < other.earliest && (r.server != other.server || r.instantMs != other.instantMs)
+	noEarlier := r.server == other.server && (r.leftMs == other.leftMs || other.leftMs != 0 && r.leftMs > other.leftMs)
+	return r.latest < other.earliest && !noEarlier
 }
 
 // latest returns nil if a later request has already been answered.
@@ -101,7 +106,7 @@ func (b Board) Take(s *api.StandingStatus, sent, received clock.Time) {
 		return
 	}
 	age := time.Duration(s.AgeMs) * time.Millisecond // rounded down
-	r := round{s.Server, s.Reply.InstantMs, clock.After(sent, -age-time.Millisecond), clock.NoLater(received, -age)}
+	r := round{s.Server, s.Reply.InstantMs + s.Reply.InstantAgeMs, clock.After(sent, -age-time.Millisecond), clock.NoLater(received, -age)}
 	w := b.latest(s.Name, sent)
 	// A server that lags must not bring back an answer that has since been followed by a refusal.
 	if w == nil || w.question.Equal(s.Standing) && r.precedes(w.round) {
@@ -112,7 +117,21 @@ func (b Board) Take(s *api.StandingStatus, sent, received clock.Time) {
 		w.lack = Refused
 		return
 	}
-	w.groups = readings(s, r.earliest, min(clock.After(r.earliest, s.OverdueAfter()), clock.After(sent, Lease)))
+	w.groups = readings(s, Reading{
+		Instant: clock.After(r.earliest, -time.Duration(s.Reply.InstantAgeMs)*time.Millisecond), Polled: sent,
+		Until: min(clock.After(r.earliest, s.OverdueAfter()), clock.After(sent, Lease)),
+	})
+}
+
+// HeardSince reports whether all that Read can give as good was requested at since or later.
+// Only that shows that it is not from before a pause in which this machine's clock stood still.
+func (b Board) HeardSince(now, since clock.Time) bool {
+	for _, w := range b {
+		if w.sent < since && w.lack == "" && now <= clock.After(w.sent, Lease) {
+			return false
+		}
+	}
+	return true
 }
 
 // Read judges a point as of now.
@@ -136,7 +155,7 @@ func (b Board) Read(now clock.Time, p Point) Reading {
 }
 
 // readings has the empty name only for a question with no groups, so that neither their span nor one of them passes for a total.
-func readings(s *api.StandingStatus, asked, until clock.Time) map[string]Reading {
+func readings(s *api.StandingStatus, dated Reading) map[string]Reading {
 	states, all := map[string]api.State{}, map[string]Reading{}
 	for _, part := range s.Parts {
 		if before, several := states[part.Group]; !several || slices.Index(urgency, part.State) > slices.Index(urgency, before) {
@@ -150,7 +169,9 @@ func readings(s *api.StandingStatus, asked, until clock.Time) map[string]Reading
 	for _, g := range groups {
 		all[g.Value] = Unknown(Refused)
 		if state := states[g.Value]; g.Status == api.Answer && state != api.StateUnknown && slices.Contains(urgency, state) {
-			all[g.Value] = Reading{State: state, Verdict: g.Verdict, Low: g.Low, High: g.High, Unit: reply.Unit, Query: s.Query, Asked: asked, Until: until}
+			r := dated
+			r.State, r.Verdict, r.Low, r.High, r.Unit, r.Query = state, g.Verdict, g.Low, g.High, reply.Unit, s.Query
+			all[g.Value] = r
 		}
 	}
 	// A file may store an accent apart from its letter, or the site may.

@@ -64,7 +64,7 @@ func encode(now clock.Time, r Reading) [BlockSize]uint16 {
 	}
 	below, above := r.Floats()
 	low, high := math.Float32bits(below), math.Float32bits(above)
-	age := uint16((now.Sub(r.Asked) + ageStep - 1) / ageStep)
+	age := uint16((now.Sub(r.Instant) + ageStep - 1) / ageStep)
 	return [...]uint16{uint16(low >> 16), uint16(low), uint16(high >> 16), uint16(high), stateCodes[r.State], 0, age, heartbeat}
 }
 

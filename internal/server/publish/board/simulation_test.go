@@ -27,6 +27,8 @@ var blocks = []Block{{Point{"q", ""}, 0}, {Point{"q", "a"}, 8}, {Point{"q", "b"}
 type asking struct {
 	question api.Standing
 	at       clock.Time
+	// olderMs is the age of the instant that it speaks of.
+	olderMs int64
 	// answered has each group that the round had, or the empty name if it had none.
 	answered map[string]bool
 	// goneAt is when its question was removed or changed, or the token revoked.
@@ -104,7 +106,7 @@ func (s *site) ask(faulty bool) {
 			answered[name] = !faulty || s.IntN(4) > 0
 		}
 	}
-	s.rounds = append(s.rounds, asking{s.question, s.now, answered, clock.Never})
+	s.rounds = append(s.rounds, asking{s.question, s.now, int64(len(s.rounds) % 3 * 2000), answered, clock.Never})
 }
 
 func (s *site) status(round int) *api.StandingStatus {
@@ -114,7 +116,8 @@ func (s *site) status(round int) *api.StandingStatus {
 	}
 	r := s.rounds[round]
 	low, high := boundsOf(round)
-	status.AgeMs, status.Reply = s.now.Sub(r.at).Milliseconds(), &api.Reply{Status: api.Answer, Low: low, High: high, InstantMs: int64(round)}
+	status.AgeMs, status.Reply = s.now.Sub(r.at).Milliseconds(), &api.Reply{Status: api.Answer, Low: low, High: high, InstantAgeMs: r.olderMs}
+	status.Reply.InstantMs = time.Duration(r.at).Milliseconds() - r.olderMs
 	for _, name := range []string{"", "a", "b", "c"} {
 		answered, present := r.answered[name]
 		if !present {
@@ -201,7 +204,7 @@ func (s *site) judge(block Block, registers []uint16) (good bool, wrong string) 
 		wrong = "an overdue reply passed for good"
 	case s.now.Sub(r.goneAt) > 5*time.Second:
 		wrong = "a withdrawn reply passed for good"
-	case time.Duration(registers[6])*100*time.Millisecond < age:
+	case time.Duration(registers[6])*100*time.Millisecond < age+time.Duration(r.olderMs)*time.Millisecond:
 		wrong = "the age is too low"
 	case round < s.heard:
 		wrong = "an earlier reply came back"

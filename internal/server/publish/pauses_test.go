@@ -1,0 +1,83 @@
+package publish
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/publish/board"
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+var hot = board.Point{Question: "hot"}
+
+// statusOf gives a reply that is ageMs old.
+func statusOf(state api.State, instantMs, ageMs int64) *api.StandingStatus {
+	return &api.StandingStatus{
+		Standing: api.Standing{Name: "hot", EveryMs: 60_000}, Server: 1, AgeMs: ageMs,
+		Reply: &api.Reply{Status: api.Answer, InstantMs: instantMs}, Parts: []api.Part{{State: state}},
+	}
+}
+
+// To the publisher, a pause with its clock stopped is a site that changes in no time.
+func TestAMasterIsShownNothingFromBeforeItsRequest(t *testing.T) {
+	var site atomic.Pointer[api.StandingStatus]
+	f := NewFollower(func(context.Context, string) ([]byte, error) { return json.Marshal(site.Load()) }, []Row{{Block: board.Block{Point: hot}, Unit: 1}})
+	site.Store(statusOf(api.StateNo, 1000, 0))
+	testtool.Must(t, f.Poll(t.Context()))
+	site.Store(statusOf(api.StateHolds, 100_000, 30_000))
+	time.AfterFunc(50*time.Millisecond, func() { f.Follow(t.Context()) })
+	const no = 2
+	response := newRegisters(new(Outlet), f).converse("127.0.0.1:1")(1, []byte{readHolding, 0, 4, 0, 1})
+	if state := binary.BigEndian.Uint16(response[2:]); state == no {
+		t.Error("it was shown the old no")
+	}
+	testtool.Eventually(t, "the hold is shown", func() bool {
+		reading, _ := f.Read(hot)
+		return reading.State == api.StateHolds
+	})
+}
+
+func TestAnEarlierAnswerDoesNotReplaceARefusalThatHasNoInstant(t *testing.T) {
+	b, refusal := board.Board{}, statusOf(api.StateUnknown, 0, 0)
+	refusal.Reply.Status = api.Refusal
+	b.Take(refusal, 1, 1)
+	if b.Take(statusOf(api.StateNo, 1000, 900), 2, 2); b.Read(2, hot).Cause != board.Refused {
+		t.Errorf("it gives %+v", b.Read(2, hot))
+	}
+}
+
+func TestAScanSharesOnePoll(t *testing.T) {
+	f := NewFollower(nil, []Row{{Block: board.Block{Point: hot}, Unit: 1}})
+	polled := clock.Now()
+	f.board.Take(statusOf(api.StateNo, 1000, 0), polled, polled)
+	c := &conversation{registers: newRegisters(new(Outlet), f), since: polled, sharedUntil: clock.Never}
+	if _, err := c.read(1, 0, 8); err != nil || len(f.wanted) > 0 {
+		t.Errorf("it waited for another poll, or failed: %v", err)
+	}
+}
+
+func TestAWaitForTheServersEndsWithTheLease(t *testing.T) {
+	b := board.Board{}
+	b.Take(statusOf(api.StateNo, 1000, 0), 1, 1)
+	b.Lack("gone", 1, board.NoQuestion)
+	if end := clock.After(1, board.Lease); b.HeardSince(end, 2) || !b.HeardSince(end+1, 2) || !b.HeardSince(2, 1) {
+		t.Error("it waits too long, or too little")
+	}
+}
+
+func TestAGoodMessageIsRepeatedOnlyAfterALaterPoll(t *testing.T) {
+	good, later := board.Reading{State: api.StateNo}, clock.Time(repeatEvery)
+	again, lost := board.Reading{State: api.StateNo, Polled: later}, board.Unknown(board.NoServer)
+	if sent := (sending{Reading: good}); !sent.covers(good, later) || sent.covers(again, later) || sent.covers(lost, 1) {
+		t.Error("a good point is sent at the wrong times")
+	}
+	if sent := (sending{Reading: lost}); !sent.covers(lost, 1) || sent.covers(lost, later) || sent.covers(good, 1) {
+		t.Error("an unknown point is sent at the wrong times")
+	}
+}
