@@ -37,7 +37,7 @@ wheel() {
 # image FILE holds the program alone, with a user and a home for it.
 image() {
 	local root=$STAGE/root layout=$STAGE/oci user=65532 home=var/lib/bracket
-	local image=$layout:${VERSION/+/-} # A tag cannot have a plus.
+	local image=$layout:localhost/bracket:${VERSION/+/-} # A tag cannot have a plus.
 	mkdir -p "$root"/{etc,tmp,usr/bin,usr/share/doc/bracket,"$home"}
 	chmod 1777 "$root/tmp"
 	ln "$STAGE/bracket" "$root/usr/bin"

@@ -97,6 +97,26 @@ func TestDebianPackage(t *testing.T) {
 	testInstalled(t, filepath.Join(root, "usr/bin/bracket"))
 }
 
+// The script's own tools work on a folder here, in place of the machine's /etc.
+func TestInstallMakesTheUserWhetherOrNotItsGroupExists(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root may add users")
+	}
+	for _, group := range []string{"", "bracket:x:950:\n"} {
+		root := t.TempDir()
+		testtool.Must(t, os.Mkdir(filepath.Join(root, "etc"), 0o700))
+		testtool.Must(t, os.WriteFile(filepath.Join(root, "etc/group"), []byte(group), 0o600))
+		shell(t, `touch "$ROOT/etc/passwd"
+			getent() { grep "^$2:" "$ROOT/etc/$1"; }
+			useradd() { /usr/sbin/useradd --prefix "$ROOT" "$@"; }
+			groupadd() { /usr/sbin/groupadd --prefix "$ROOT" "$@"; }
+			systemctl() { :; }
+			. packaging/postinstall.sh
+			. packaging/postinstall.sh
+			test "$(getent passwd bracket | cut -d: -f4)" -eq "$(getent group bracket | cut -d: -f3)"`, "ROOT="+root)
+	}
+}
+
 // testLinks follows the unit's link to the installed manual, and every link from there on.
 func testLinks(t *testing.T, root string) {
 	t.Helper()

@@ -82,9 +82,10 @@ func TestRelease(t *testing.T) {
 			tar -xf bracket-*.oci.tar -C "$ROOT/oci"
 			umoci unpack --rootless --image "$ROOT/oci:$(umoci list --layout "$ROOT/oci")" "$ROOT/image"
 			for blob in "$ROOT"/oci/blobs/sha256/*; do tar -tvzf "$blob" --numeric-owner 2>/dev/null || cat "$blob"; done
+			umoci list --layout "$ROOT/oci"
 			"$PYTHON" -m venv --without-pip "$ROOT/venv"
 			"$PYTHON" -m pip --python "$ROOT/venv/bin/python" install --no-index --no-cache-dir ./bracket_client-*.whl`)
-		wantOutput(t, printed, `"User":"65532:65532"`, `"Entrypoint":["/usr/bin/bracket"]`, "drwxr-xr-x 65532/65532", "client-"+releaseVersion)
+		wantOutput(t, printed, "localhost/bracket:1.4.0-g0abc\n", `"User":"65532:65532"`, `"Entrypoint":["/usr/bin/bracket"]`, "drwxr-xr-x 65532/65532", "client-"+releaseVersion)
 		mainJob(t, root+"/image/rootfs/usr/bin/bracket", root+"/venv/bin/python",
 			testtool.MustGet(filepath.Abs("../clients/python/examples/shed_load.py")))
 	})
