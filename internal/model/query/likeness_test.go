@@ -6,6 +6,8 @@ func TestWhichEditsKeepAQuerysGroupsAndItsMeasure(t *testing.T) {
 	const first = `sum(load{site="a",phase="1"}) by (feeder) > 400`
 	for text, want := range map[string][2]bool{
 		`sum( load{phase="1", site="a"} ) >= 500 by (feeder)`:          {true, true},
+		`sum(Load{Site="a",PHASE="1"}) by (Feeder) > 400`:              {true, true},
+		`sum(load{site="A",phase="1"}) by (feeder) > 400`:              {true, false},
 		`sum(load{site="a",phase="1"}) by (feeder) > capacity`:         {true, true},
 		`sum(load{site="a",phase="1"}) by (region) > 400`:              {false, true},
 		`sum(load{site="a",phase="1"}) > 400`:                          {false, true},

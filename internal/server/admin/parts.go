@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/trail"
@@ -141,10 +142,11 @@ func (r *restoring) addQuestions() error {
 }
 
 // seedMappings serves only a cluster that has never had any. Another may have taken a role away since the backup.
+// So may the site that it is rebuilt from, whose past is its own from then on.
 func (r *restoring) seedMappings() error {
 	name := func(m registry.Mapping) string { return m.Group }
 	left, missing := compareByName(r.state.Mappings, r.saved.Roles, name, func(a, b registry.Mapping) bool { return a == b })
-	if !r.state.EverMapped && len(missing) > 0 {
+	if !r.state.EverMapped && (len(missing) > 0 || r.foreign() && r.saved.Level >= wire.Level2) {
 		r.change.SetMappings, r.change.Mappings, r.RolesRestored = true, missing, namesOf(missing, name)
 		return nil
 	}

@@ -119,3 +119,26 @@ func TestGroupsKeepTheirNumbersWhenTheirLabelChangesItsKind(t *testing.T) {
 		}
 	}
 }
+
+// The rebuilt site's own past is in its backup, which may be from after a removal.
+func TestRebuiltSiteTakesNoRoleOrAssignmentFromAnOlderBackup(t *testing.T) {
+	lost := auditedAdmin(t)
+	expect(t, lost, MapRole, "contractors", "", `{"role": "admin"}`, "")
+	older := backupOf(lost)
+	expect(t, lost, UnmapRole, "contractors", "", "", "")
+	a := emptyCluster(t)
+	restored(t, a, "", backupOf(lost))
+	if got := restored(t, a, "dry_run=true", older); got.RolesRestored != nil || a.Registry.State().NoneAssigned {
+		t.Errorf("the roles %v would come back, and so would assignments: %v", got.RolesRestored, a.Registry.State().NoneAssigned)
+	}
+}
+
+func TestBackupAtLevel3HasAFormatThatEarlierReleasesRefuseByName(t *testing.T) {
+	a := emptyCluster(t)
+	expect(t, a, ApplyInventory, "", "", oneSensor, "")
+	for format, site := range map[int]*Admin{6: auditedAdmin(t), 7: a} {
+		if saved := testtool.MustGet(registry.ReadBackup(backupOf(site))); saved.Format != format {
+			t.Errorf("level %d writes format %d", saved.Level, saved.Format)
+		}
+	}
+}

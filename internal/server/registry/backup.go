@@ -18,9 +18,9 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-// backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, 4 no breaches, and 5 no level, audit trail or groups.
-// A site at level 1 still writes 5, so that it can go back to the release before.
-const backupFormat, levelOneFormat = 6, 5
+// backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, 4 no breaches, 5 no level, audit trail or groups,
+// and 6 no epoch. A site at an earlier level still writes that level's, so that it can go back to an earlier release.
+const backupFormat, levelTwoFormat, levelOneFormat = 7, 6, 5
 
 // Backup is all that a cluster cannot get back from the field. A field that is added must be left out when empty,
 // or the checksums of earlier backups would no longer match.
@@ -65,10 +65,10 @@ func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
 		b.Breaches = s.Breaches.Breaches
 	}
 	if s.LevelInForce() >= wire.Level2 {
-		b.Format, b.Level, b.Audit, b.Groups = backupFormat, s.LevelInForce(), s.Trail.Save(), s.Site.Groups()
+		b.Format, b.Level, b.Audit, b.Groups = levelTwoFormat, s.LevelInForce(), s.Trail.Save(), s.Site.Groups()
 	}
 	if s.LevelInForce() >= wire.Level3 {
-		b.Epoch = from.Epoch
+		b.Format, b.Epoch = backupFormat, from.Epoch
 	}
 	b.Roles, b.Processes = s.Mappings, s.Processes.All()
 	f := &BackupFile{head: b, site: s.Site}

@@ -84,7 +84,7 @@ type State struct {
 	Placement *placement.Table
 	Hold      Hold
 	Processes *Processes
-	// NoneAssigned says that this cluster has never assigned a station. It is false if that is not known.
+	// NoneAssigned says that this cluster has never assigned a station, nor been restored from a site that could have. It is false if that is not known.
 	NoneAssigned bool
 	// Custody changes with no new revision, unless an operator states that a process is stopped.
 	Custody custody.Ledger
@@ -412,7 +412,7 @@ func (s *State) settingsAfter(c *Change) State {
 		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
 	}
 	next.Revoked = s.revokedAfter(c)
-	next.Processes, next.NoneAssigned = s.Processes.with(c.Assign), s.NoneAssigned && len(c.Assign) == 0
+	next.Processes, next.NoneAssigned = s.Processes.with(c.Assign), s.NoneAssigned && len(c.Assign) == 0 && (c.Restore == nil || max(s.Level, c.Level) < wire.Level2)
 	if next.Custody = s.Custody.Stopped(c.Stopped); c.SetHold {
 		next.Hold = c.Hold
 	}

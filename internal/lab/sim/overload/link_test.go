@@ -317,3 +317,14 @@ func TestFineQuestionsAreAnsweredOverALinkThatHasSlowedForGood(t *testing.T) {
 		t.Error(a)
 	}
 }
+
+// Answers should fall in proportion to the shortfall. But vouches are never shed, and a queue adds requests for more.
+func TestKnownBugLinkThatIsALittleTooNarrowLosesHalfTheAnswers(t *testing.T) {
+	t.Parallel()
+	j := jam{seed: 1, cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 2, squeezed: 0.3, seconds: 15}
+	enough := j.play(t)
+	j.squeezed *= 0.8
+	if short := j.play(t); enough.during < 0.85 || short.during > 0.65 {
+		t.Errorf("update docs/known-issues.md if the bug has gone: %v, and a fifth narrower %v", enough, short)
+	}
+}
