@@ -28,6 +28,7 @@ A when-asked sensor that has broken a limit has none on that side, unless a read
 
 - We first had the survey of limits read such an overloaded sensor. That left the wrong no for a query that had no time or budget for the read. Opening the limit made that rule needless.
 - The open limit then refused every query, although the read had come. A reading outside the limits counted as hopeless, so its round never moved to where it stood.
+- A check that outlived an edit kept a when-asked sensor from being read, while verdicts waited for it to be heard anew. One of 1,800 new seeds showed that, and is now in `TestWhenAskedTrialsThatOnceRefusedAreAnswered`.
 
 **Cost.** An on-demand value's `sample_age_ms` is a period greater, since its device may lag by that. A when-asked meter that is outside its limits is read once a period while it is asked about. Each sensor takes 8 bytes more.
 

@@ -122,8 +122,10 @@ func (pr *Prober) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 		}
 		have, _, sample := view.Dated(sensor)
 		age, lasts, valueless := pr.store.UncheckedFor(sensor, now), recheckEvery, gaveNoValue(state)
-		// While a question keeps being asked, its reads are renewed without holding it up. A when-asked one that has lapsed has still checked its limits.
-		overdue := sample == evidence.NoSample && !pr.store.WhenAsked(sensor) || age >= recheckEvery+evidence.Overdue
+		// A when-asked read that has lapsed has still checked its limits, unless the sensor must be heard anew.
+		lapsed := pr.store.WhenAsked(sensor) && state.Heard
+		// While a question keeps being asked, its reads are renewed without holding it up.
+		overdue := sample == evidence.NoSample && !lapsed || age >= recheckEvery+evidence.Overdue
 		if badFor := l.badFor(now, sensor, valueless); valueless {
 			lasts = retryAfter(badFor)
 		}

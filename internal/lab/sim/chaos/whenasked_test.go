@@ -20,9 +20,9 @@ func TestPromisesHoldWithSensorsReadWhenAsked(t *testing.T) {
 	}
 }
 
-// In these, a meter's last read was very slow, or a partition's reads must wait for their period.
+// In these, a meter's last read was very slow, an edit has left it unheard, or a partition's reads must wait for their period.
 func TestWhenAskedTrialsThatOnceRefusedAreAnswered(t *testing.T) {
-	for _, seed := range []uint64{5366, PartitionSeeds + 123, PartitionSeeds + 5055, PartitionSeeds + 5110} {
+	for _, seed := range []uint64{5366, LateReadSeeds + EditSeeds + 990021, PartitionSeeds + 123, PartitionSeeds + 5055, PartitionSeeds + 5110} {
 		if _, err := Trial(WhenAskedSeeds+seed, Seams{}, nil); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
