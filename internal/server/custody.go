@@ -43,7 +43,7 @@ func (c *claims) Hear(link uint64, told *custody.Claims, speaksFor func(string) 
 func (c *claims) Drop(link uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keeper.Drop(link)
+	c.keeper.Drop(clock.Now(), link)
 }
 
 func (c *claims) review(v *custody.View, standing custody.Standing) *custody.Work {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"halden.example/bracket/internal/model/clock"
 )
 
 // withSite has p read unit 1 at station a, and q unit 2 at b.
@@ -90,7 +92,12 @@ func TestStartElsewhereWaitsForItsRivalButNotForEver(t *testing.T) {
 			t.Error("the second start does not read, although the first has let go")
 		}
 		second.end(false)
-		w.start("p", 3)
+		w.run(5 * time.Second)
+		third := w.start("p", 3)
+		w.expect(unlinkedWait+2*time.Second, 1, "p")
+		third.stop() // It is paused, and so stays linked.
+		clear(third.readers)
+		w.start("p", 4)
 		w.expect(RivalWait+2*time.Second, 1, "p")
 	})
 }
@@ -112,4 +119,45 @@ func TestGrantThatAMoveHasOvertakenIsNotRecorded(t *testing.T) {
 	if late, timely := (Ledger{}).Amended(grant, 5), (Ledger{}).Amended(grant, 4); len(late) != 0 || len(timely) != 1 {
 		t.Errorf("after a change it gave %v, and before %v", late, timely)
 	}
+}
+
+func TestMoveBetweenLinkedProcessesNeedsNoLedger(t *testing.T) {
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed)
+			w.standing = Unkept
+			w.change(func() { w.units, w.owners = map[int]string{1: "a", 2: "b"}, map[string]string{"a": "p", "b": "q"} })
+			w.start("p", 1)
+			w.start("q", 1)
+			w.expect(2*time.Second, 1, "p")
+			w.change(func() { w.owners["a"] = "q" })
+			w.expect(3*time.Second, 1, "q")
+			w.change(func() { w.owners["a"] = "p" })
+			w.expect(3*time.Second, 1, "p")
+			w.change(func() { w.units[1], w.units[2] = "b", "a" })
+			w.expect(3*time.Second, 1, "q")
+			w.expect(0, 2, "p")
+		})
+	}
+}
+
+func TestProcessWhoseLinkHasJustClosedIsWaitedForWithNoLedger(t *testing.T) {
+	withSite(t, func(w *world, _, _ *process) {
+		var k Keeper
+		claims := func(process string, place uint64) *Claims {
+			return &Claims{Claimant{process, place, w.random.Uint64()}, []Claim{{"a", 1, w.latest.devicesOf("a")}}}
+		}
+		always := func(string) bool { return true }
+		k.Hear(0, 1, claims("p", 1), always)
+		k.Drop(0, 1)
+		k.Hear(0, 2, claims("p", 1), always)
+		if k.Review(0, w.latest, Unkept).Grants[2] == nil {
+			t.Error("a restart waited")
+		}
+		k.Drop(0, 2)
+		k.Hear(0, 3, claims("q", 1), always)
+		if k.Review(0, w.latest, Unkept).Grants[3] != nil || k.Review(clock.Time(relinkWithin), w.latest, Unkept).Grants[3] == nil {
+			t.Error("another process did not wait, or waited too long")
+		}
+	})
 }

@@ -11,6 +11,6 @@
 //
 // Two cases are granted without that proof, since nothing has been moved and waiting could blind sound devices for good:
 //
-//   - A process that starts with another's station takes over when that one lets go, or after RivalWait.
+//   - A process that starts with another's station takes over when that one lets go, or after RivalWait at the most.
 //   - If the log takes nothing for RecordWait, a server grants what its own copy shows to be free. No move can be made meanwhile either.
 package custody

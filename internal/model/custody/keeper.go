@@ -3,6 +3,7 @@ package custody
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
@@ -10,7 +11,10 @@ import (
 
 const (
 	// RivalWait is longer than a running process takes to hear that it is displaced, and to end its requests.
-	RivalWait = 5 * time.Second
+	// One with no link to this server is most likely dead, and gets less.
+	RivalWait, unlinkedWait = 5 * time.Second, time.Second
+	// relinkWithin is how soon a process is back whose link a server has closed, as it does for a station that has moved.
+	relinkWithin = 2 * time.Second
 	// RecordWait is longer than an election.
 	RecordWait = 2 * time.Second
 	// MaxAmendment bounds one's encoded tenures, in bytes. That allows a station over 20,000 devices.
@@ -24,6 +28,8 @@ type Keeper struct {
 	links map[uint64]*link
 	// latest has the link that last claimed each station.
 	latest map[string]*link
+	// closed has those that have just been dropped, oldest first.
+	closed []*link
 }
 
 type link struct {
@@ -31,6 +37,7 @@ type link struct {
 	speaksFor func(station string) bool
 	claims    map[string]*heard
 	claimed   int
+	closedAt  clock.Time
 	rivalled  []string
 }
 
@@ -51,6 +58,7 @@ func (k *Keeper) Hear(now clock.Time, number uint64, c *Claims, speaksFor func(s
 	if l == nil {
 		l = &link{Claimant: c.Claimant, speaksFor: speaksFor, claims: map[string]*heard{}}
 		k.links[number] = l
+		k.closed = slices.DeleteFunc(k.closed, func(old *link) bool { return l.follows(old.Claimant) })
 	}
 	for _, claim := range c.List {
 		known, claimed := l.claims[claim.Station], l.claimed+1+len(claim.Devices)
@@ -70,14 +78,22 @@ func (k *Keeper) Hear(now clock.Time, number uint64, c *Claims, speaksFor func(s
 }
 
 // Drop forgets a link that has closed. That says nothing of its process.
-func (k *Keeper) Drop(number uint64) {
+func (k *Keeper) Drop(now clock.Time, number uint64) {
 	if l := k.links[number]; l != nil {
+		k.forgetClosed(now)
+		k.closed, l.closedAt = append(k.closed, l), now
 		for station := range l.claims {
 			if k.latest[station] == l {
 				delete(k.latest, station)
 			}
 		}
 		delete(k.links, number)
+	}
+}
+
+func (k *Keeper) forgetClosed(now clock.Time) {
+	for len(k.closed) > 0 && now.Sub(k.closed[0].closedAt) >= relinkWithin {
+		k.closed = k.closed[1:]
 	}
 }
 
@@ -90,7 +106,7 @@ const (
 	Current Standing = iota
 	// Behind says that other servers have later changes.
 	Behind
-	// Unkept says that the site's level has no ledger.
+	// Unkept says that the site's level has no ledger. A claim then waits only for linked processes, and only for RivalWait.
 	Unkept
 )
 
@@ -114,6 +130,12 @@ func (w *Work) put(t Tenure) {
 // Review is to be called after each Hear, with each new view, and again soon while its work is pending.
 func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 	w := &Work{Amendment: Amendment{Revision: v.Revision}, Grants: map[uint64]*Grants{}}
+	linked := map[Claimant]bool{}
+	for _, l := range k.links {
+		linked[l.Claimant], linked[l.place()] = true, true
+	}
+	k.forgetClosed(now)
+	contested := sync.OnceValue(func() map[Device]bool { return k.contested(v) })
 	for _, number := range slices.Sorted(maps.Keys(k.links)) {
 		l := k.links[number]
 		news := &Grants{Rivalled: l.rivalled}
@@ -121,7 +143,9 @@ func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 			c := l.claims[station]
 			grant := &Grant{}
 			if standing != Unkept {
-				grant = l.judge(now, c, v, standing, w)
+				grant = l.judge(now, c, v, standing, linked, w)
+			} else if c.told == nil && now.Sub(c.at) < RivalWait && slices.ContainsFunc(c.Devices, func(d Device) bool { return contested()[d] }) {
+				grant, w.Pending = nil, true
 			}
 			if grant != nil && (c.told == nil || !grant.isLike(c.told)) {
 				grant.Station, grant.Serial = station, c.Serial
@@ -132,9 +156,25 @@ func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 			w.Grants[number] = news
 		}
 	}
-	k.endEarlierStarts(v, w)
+	endEarlierStarts(v, linked, w)
 	forgetLostDevices(v, w)
 	return w
+}
+
+// contested stands in for the ledger. It has the devices that linked processes have yet to let go of.
+func (k *Keeper) contested(v *View) map[Device]bool {
+	all := map[Device]bool{}
+	for _, l := range slices.AppendSeq(slices.Clone(k.closed), maps.Values(k.links)) {
+		for station, c := range l.claims {
+			latest, given := k.latest[station], v.devicesOf(station)
+			for _, d := range c.Devices {
+				if latest != nil && latest.Start != l.Start || !has(given, d) {
+					all[d] = true
+				}
+			}
+		}
+	}
+	return all
 }
 
 func (g *Grant) isLike(other *Grant) bool {
@@ -142,8 +182,11 @@ func (g *Grant) isLike(other *Grant) bool {
 }
 
 // judge returns nil while there is nothing to say.
-func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, w *Work) *Grant {
-	held, waited := v.Ledger.of(c.Station), now.Sub(c.at)
+func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, linked map[Claimant]bool, w *Work) *Grant {
+	held, waited, patience := v.Ledger.of(c.Station), now.Sub(c.at), unlinkedWait
+	if linked[held.Holder] {
+		patience = RivalWait
+	}
 	switch rival := held.Reading && held.Holder != l.Claimant; {
 	case held.Holder == l.Claimant && held.Serial > c.Serial:
 		return nil // Another link has brought a later claim.
@@ -155,11 +198,11 @@ func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, w *Wo
 	case l.follows(held.Holder):
 	case v.isAwaited(&held):
 		return &Grant{Withheld: c.Devices, WaitsFor: held.Holder.Process}
-	case waited < RivalWait:
+	case waited < patience:
 		w.Pending = true
 		return nil
 	default:
-		waited -= RivalWait
+		waited -= patience
 	}
 	next, grant := l.tenureFor(c, &held, v)
 	if next.isLike(&held) || !next.Reading && held.Holder != l.Claimant {
@@ -199,11 +242,7 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 }
 
 // endEarlierStarts is for a process that was stopped when its devices were moved, and has started again.
-func (k *Keeper) endEarlierStarts(v *View, w *Work) {
-	linked := map[Claimant]bool{}
-	for _, l := range k.links {
-		linked[l.Claimant], linked[l.place()] = true, true
-	}
+func endEarlierStarts(v *View, linked map[Claimant]bool, w *Work) {
 	for _, t := range v.stale {
 		if linked[t.Holder.place()] && !linked[t.Holder] {
 			ended := *t

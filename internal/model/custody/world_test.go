@@ -31,6 +31,7 @@ type world struct {
 	// latest is the end of the log, which takes nothing while it is stuck.
 	latest    *View
 	index     Index
+	standing  Standing
 	stuck     bool
 	servers   [servers]server
 	processes map[string]*process
@@ -186,7 +187,7 @@ func (p *process) disconnect() {
 		p.holder.Close(p.open[number])
 		p.later(fmt.Sprint("up", number), 4*time.Second, func() {
 			for i := range p.servers {
-				p.servers[i].Drop(number)
+				p.servers[i].Drop(p.now, number)
 			}
 		})
 	}
@@ -246,7 +247,7 @@ func (w *world) run(d time.Duration) {
 }
 
 func (w *world) review(s *server) {
-	work := s.Review(w.now, s.view, Current)
+	work := s.Review(w.now, s.view, w.standing)
 	for _, number := range slices.Sorted(maps.Keys(work.Grants)) {
 		w.later(fmt.Sprint("down", number), 300*time.Millisecond, func() {
 			if p := s.links[number]; p.open[number] != nil {
@@ -254,7 +255,7 @@ func (w *world) review(s *server) {
 			}
 		})
 	}
-	if len(work.Tenures) > 0 && !w.stuck {
+	if len(work.Tenures) > 0 && !w.stuck && w.standing != Unkept {
 		w.later("proposals", 100*time.Millisecond, func() {
 			if next := w.ledger.Amended(&work.Amendment, w.latest.Revision); !next.Is(w.ledger) {
 				w.ledger = next
