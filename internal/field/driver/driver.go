@@ -41,12 +41,14 @@ type Config struct {
 	Links    Links
 	// Generation is that of the witness that an earlier start kept.
 	Generation uint64
-	// Dir is where readings outside the limits are kept across restarts. Without it they are not.
+	// Dir is where last readings, and those outside the limits, are kept across restarts. Without it they are not.
 	Dir string
 	// Devices also counts the traffic to them.
 	Devices *device.Network
 	// Custody says when a device may be read. If it is nil, all may be at once.
 	Custody *custody.Holder
+	// Levels gives those of the linked servers. It is nil for a trial, which reads even the sources that prove too little.
+	Levels func() []wire.Levels
 	// Feed is nil if no program may feed values in. Run closes it.
 	Feed *feedsocket.Socket
 	// Sensors is nil if no device may use the sensor link. Run closes it.
@@ -70,6 +72,7 @@ type driver struct {
 	// channels is nil for each sensor that is fed or linked.
 	channels [][]*channel
 	pollers  [][]*poller
+	proofs   map[int]*proofs
 	running  sync.WaitGroup
 	samples  chan sample
 	// replies wait until the host has returned from the call that gave their commands.
@@ -79,7 +82,7 @@ type driver struct {
 // Run hosts the stations until ctx ends. They have no sensors until a server sends their sensor lists.
 func Run(ctx context.Context, config Config) {
 	n := len(config.Stations)
-	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
+	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n), proofs: map[int]*proofs{}}
 	excursions := newExcursionFiles(config.Dir)
 	d.running.Go(func() { excursions.run(ctx) })
 	if d.fed = newFedSensors(n, config.Feed, config.Devices.Options.Dir, config.Devices.Options.Wait); config.Feed != nil {
@@ -88,12 +91,14 @@ func Run(ctx context.Context, config Config) {
 	d.host = station.NewHost(station.Config{
 		Stations: config.Stations, Servers: config.Servers, Near: config.Near, Driver: d, Uplink: config.Links, Seed: rand.Uint64(),
 		Machine: clock.Machine(), Contested: d.contested, Traffic: config.Devices.Traffic, Generation: config.Generation,
-		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep, Ahead: d.ahead, First: d.fed.First,
+		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep, Ahead: d.ahead, First: d.fed.First, Earlier: loadLastReads(config.Dir),
 	})
 	d.fed.Host = d.host
 	defer d.fed.sockets.CloseAll()
 	datagrams := d.startHub()
 	defer d.running.Wait()
+	reads := d.keepLastReads()
+	defer reads.end()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -101,6 +106,8 @@ func Run(ctx context.Context, config Config) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+		case <-reads.due:
+			reads.save()
 		case s := <-d.samples:
 			d.take(s)
 			for range len(d.samples) {
@@ -131,6 +138,7 @@ func Run(ctx context.Context, config Config) {
 func (d *driver) receive(in fieldlink.Incoming) {
 	d.host.Connected(in.Handshake)
 	d.host.Receive(clock.Now(), in.Server, in.Down)
+	d.followFacts(in.Down)
 	for _, r := range d.replies {
 		if r.took > 0 {
 			d.host.Read(clock.Now(), r.station, r.report, r.took)
@@ -194,7 +202,8 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := d.channels[station]
 	channels := make([]*channel, len(sensorList))
 	d.fed.Enrol(clock.Now(), station, sensorList, kept)
-	d.fed.brokers.Enrol(clock.Now(), station, sensorList)
+	readable := d.judgeList(station, sensorList)
+	d.fed.brokers.Enrol(clock.Now(), station, readable)
 	d.hub.Enrol(clock.Now(), station, sensorList, kept)
 	for i, spec := range sensorList {
 		switch {
@@ -212,7 +221,7 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	}
 	d.channels[station] = channels
 	d.warnOfMissingSocket(station, sensorList)
-	d.replacePollers(station, sensorList)
+	d.replacePollers(station, readable)
 }
 
 func (d *driver) warnOfMissingSocket(station int, sensorList []wire.Spec) {
@@ -238,15 +247,15 @@ func (d *driver) replacePollers(station int, sensorList []wire.Spec) {
 		if d.channels[station][request.Sensors[0]] == nil {
 			continue
 		}
-		p := &poller{period: request.Period, onDemand: request.Kind != wire.Periodic, done: make(chan struct{})}
+		p := &poller{barred: d.isBarred(station, &request), period: request.Period, onDemand: request.Kind != wire.Periodic, done: make(chan struct{})}
 		for _, i := range request.Sensors {
 			p.channels = append(p.channels, d.channels[station][i])
 		}
-		if i := slices.IndexFunc(old, func(o *poller) bool { return slices.Equal(o.channels, p.channels) }); i >= 0 {
+		if i := slices.IndexFunc(old, func(o *poller) bool { return o.barred == p.barred && slices.Equal(o.channels, p.channels) }); i >= 0 {
 			p, old = old[i], slices.Concat(old[:i], old[i+1:])
 		} else {
 			p.ctx, p.stop = context.WithCancel(d.ctx)
-			p.reader, p.hold = d.Devices.Open(request), d.hold(station, &request)
+			p.reader, p.hold = d.Devices.Open(request), d.hold(station, &request, p.barred)
 			var former []*poller
 			for _, c := range p.channels {
 				former = append(former, c.handOver(p)...)

@@ -45,13 +45,18 @@ func (l *cluster) Send(_ int, up *wire.Up) {
 }
 
 func startStation(t *testing.T, rtus ...string) *cluster {
+	return startStationWith(t, Config{}, rtus...)
+}
+
+func startStationWith(t *testing.T, config Config, rtus ...string) *cluster {
 	l := &cluster{t: t, inbox: make(chan fieldlink.Incoming, 10), frames: make(chan wire.Frame, 1000)}
 	ctx, stop := context.WithCancel(t.Context())
 	l.devices = device.NewNetwork(device.Options{Dir: t.TempDir(), FirstConnections: rtus})
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		Run(ctx, Config{Stations: []string{"yard"}, Servers: 1, Links: l, Devices: l.devices})
+		config.Stations, config.Servers, config.Links, config.Devices = []string{"yard"}, 1, l, l.devices
+		Run(ctx, config)
 	}()
 	t.Cleanup(func() { stop(); <-stopped })
 	// A server gives orders only to a station that has said hello.

@@ -14,7 +14,10 @@ type hold struct {
 	release func()
 }
 
-func (d *driver) hold(station int, request *source.Request) hold {
+func (d *driver) hold(station int, request *source.Request, barred bool) hold {
+	if barred { // It takes no sample, so the poller that replaces it need not wait for the next period.
+		return hold{make(chan struct{}), func() {}}
+	}
 	if d.Custody != nil && request.Err == nil {
 		if device, single := custody.DeviceOf(request.Sources[0]); single {
 			granted, release := d.Custody.Hold(d.Stations[station], device)

@@ -23,8 +23,10 @@ type sample struct {
 // poller makes one request at the start of each period, on a goroutine of its own.
 // It waits for the reply first, so a line that is too slow for the period gives fewer samples, and builds no queue.
 type poller struct {
-	reader   *device.Reader
-	hold     hold
+	reader *device.Reader
+	hold   hold
+	// barred says that its source proves too little.
+	barred   bool
 	period   time.Duration
 	channels []*channel
 	ctx      context.Context

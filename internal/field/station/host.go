@@ -54,6 +54,8 @@ type Config struct {
 	Excursions map[string][]Breach
 	// KeepExcursions, unless it is nil, is given all of a station's breaches when they change. It must not wait.
 	KeepExcursions func(station string, all []Breach)
+	// Earlier is the LastReads of earlier starts.
+	Earlier []LastRead
 	// Traffic is nil unless there are real devices.
 	Traffic func() wire.Traffic
 }
@@ -72,6 +74,7 @@ type Host struct {
 	key          uint64
 	// routes begins with the site's. Each station speaks on one of them at a time.
 	routes, routeOf []*route
+	trails          trails
 	traffic         trafficNews
 	stops           int
 	comparisons     int
@@ -84,9 +87,9 @@ func NewHost(config Config) *Host {
 	}
 	site := newRoute(h, wire.SitePartition, config.Generation)
 	h.key, h.routes = h.random.Uint64()|1, []*route{site}
-	shared := trails{}
+	h.trails, h.Earlier = recallTrails(config.Earlier), nil
 	for i, name := range config.Stations {
-		h.stations, h.due, h.spokeAt = append(h.stations, newStation(name, shared)), append(h.due, clock.Never), append(h.spokeAt, -clock.Never)
+		h.stations, h.due, h.spokeAt = append(h.stations, newStation(name, h.trails)), append(h.due, clock.Never), append(h.spokeAt, -clock.Never)
 		h.byName[name], h.routeOf, site.riders = i, append(h.routeOf, site), append(site.riders, i)
 		h.stations[i].recallExcursions(config.Excursions[name])
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"halden.example/bracket/internal/model/wire"
 )
 
 // maxNamedLinks is enough to start looking for the processes that have yet to be upgraded.
@@ -15,6 +17,16 @@ type LinksAtLevel struct {
 	Links   int    `json:"links"`
 	// From has the addresses of a few.
 	From []string `json:"from"`
+}
+
+// Levels gives those of each server that is linked.
+func (l *Links) Levels() (all []wire.Levels) {
+	for server := range l.streams {
+		if s := l.streams[server].Load(); s != nil {
+			all = append(all, s.levels)
+		}
+	}
+	return all
 }
 
 // ByLevel counts the open links, lowest level first.

@@ -87,6 +87,10 @@ func (c *stationCommand) Run(ctx context.Context) error {
 		defer saving.Wait()
 		saving.Go(func() { witness.Run(ctx) })
 		links := list.follow(c.DialAsWitness(linked, identity, kept, witness.Keep).Claim(holder))
+		levels := links.Levels
+		if identity == nil {
+			levels = nil
+		}
 		driver.Run(ctx, driver.Config{
 			Stations:   stations,
 			Servers:    len(c.Server),
@@ -95,6 +99,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 			Generation: kept.Generation,
 			Devices:    devices,
 			Custody:    holder,
+			Levels:     levels,
 			Sensors:    sensors,
 			Feed:       feed,
 			Dir:        c.DeviceDir,

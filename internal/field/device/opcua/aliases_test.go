@@ -106,3 +106,22 @@ func TestKnownBugNewNameAndAddressThawAFrozenValue(t *testing.T) {
 		}
 	})
 }
+
+func TestNamespaceKeepsItsMeaningForASensorWhoseServerIsReplaced(t *testing.T) {
+	t.Parallel()
+	old, replaced, dir := devicetest.OPCUA(t, false), devicetest.OPCUA(t, false), t.TempDir()
+	old.Do("set load Double 12.5 0")
+	replaced.Do("set load Double 99.5 0")
+	replaced.Do("rename-namespace urn:another")
+	read := func(id string, server *devicetest.Server) []line.Reading {
+		s := devicetest.OpenNamed(t, newNetwork(line.Options{Dir: dir}), id, "opc.tcp://"+server.Address+"?security=none&stamps=changes&node=ns=2;s=load")
+		defer s.Close()
+		return s.Read()
+	}
+	devicetest.Expect(t, read("moved", old), 12.5)
+	devicetest.Expect(t, read("new", replaced), 99.5)
+	if r := read("moved", replaced)[0]; r.Err == nil || !strings.Contains(r.Err.Error(), "is now urn:another") {
+		t.Errorf("it was read as %+v", r)
+	}
+	devicetest.Expect(t, read("moved", old), 12.5)
+}

@@ -22,6 +22,23 @@ func namespacesOf(server string, aliases []string, dir string) *namespaces {
 	return &namespaces{filepath.Join(dir, "namespaces"), server, aliases, map[uint16]string{}}
 }
 
+// checkFor also refuses an index that meant another namespace where this sensor was last read.
+func (n *namespaces) checkFor(p *pins, sensor string, index uint16, uri string) error {
+	if err := n.check(index, uri); err != nil {
+		return err
+	}
+	return p.move(sensor, meaningFile(n.server, index), func(last string) error {
+		if first, err := os.ReadFile(filepath.Join(n.dir, filepath.Base(last))); err == nil && string(first) != uri {
+			return n.changed(index, string(first), uri, last)
+		}
+		return nil
+	})
+}
+
+func (n *namespaces) changed(index uint16, first, uri, file string) error {
+	return fmt.Errorf("namespace %d was %s and is now %s: name the right one with nsu=, or delete %s to accept it", index, first, uri, filepath.Join(n.dir, file))
+}
+
 // check refuses an index that has come to mean another namespace. The standard fixes the meaning of 0.
 func (n *namespaces) check(index uint16, uri string) error {
 	if index == 0 || n.checked[index] == uri {
@@ -30,7 +47,7 @@ func (n *namespaces) check(index uint16, uri string) error {
 	own := meaningFile(n.server, index)
 	name, first, err := n.recall(index)
 	if err == nil && string(first) != uri {
-		return fmt.Errorf("namespace %d was %s and is now %s: name the right one with nsu=, or delete %s to accept it", index, first, uri, filepath.Join(n.dir, name))
+		return n.changed(index, string(first), uri, name)
 	}
 	if errors.Is(err, os.ErrNotExist) || err == nil && name != own {
 		err = creds.WriteFile(n.dir, own, []byte(uri))

@@ -143,7 +143,7 @@ func (s *opcuaServer) readOnce(ctx context.Context, ids []*ua.NodeID) (*ua.ReadR
 
 // resolve finds a node on the server as it is now. It refuses an index that has come to mean another namespace,
 // unless the indices are stated to be fixed: a URI may also change with a host's name or a firmware.
-func (s *opcuaServer) resolve(from source.Node) (*ua.NodeID, error) {
+func (s *opcuaServer) resolve(sensor string, from source.Node) (*ua.NodeID, error) {
 	node, err := ua.ParseExpandedNodeID(from.ID, s.uris)
 	if err != nil {
 		return nil, err
@@ -153,7 +153,7 @@ func (s *opcuaServer) resolve(from source.Node) (*ua.NodeID, error) {
 			return nil, fmt.Errorf("the server lists no namespace %d", index)
 		}
 		if !from.Facts.Has(source.FixedNamespaces) {
-			err = s.first.check(index, s.uris[index])
+			err = s.first.checkFor(pinsOf(s.network), sensor+" "+from.ID, index, s.uris[index])
 		}
 	}
 	return ua.NewNodeIDFromExpandedNodeID(node), err

@@ -28,7 +28,7 @@ func newStampsEachRead(options string) *stampsEachRead {
 // requestOn reads one node each second, on a line of its own.
 func requestOn(n *line.Network, address string) *opcuaRequest {
 	node := testtool.MustGet(source.Parse("opc.tcp://" + address))
-	return newRequest(newOPCUA(n, node.(source.Node).Endpoint), &source.Request{Period: time.Second, Sources: []source.Source{node}})
+	return newRequest(newOPCUA(n, node.(source.Node).Endpoint), &source.Request{Period: time.Second, Sources: []source.Source{node}, IDs: []string{""}})
 }
 
 func (s *stampsEachRead) stale() bool {

@@ -17,6 +17,7 @@ import (
 type opcuaRequest struct {
 	*opcuaServer
 	nodes    []source.Node
+	ids      []string
 	period   time.Duration
 	onDemand bool
 
@@ -54,7 +55,7 @@ type suspects struct {
 func (s *opcuaServer) Prepare(request *source.Request) line.Asker { return newRequest(s, request).ask }
 
 func newRequest(s *opcuaServer, request *source.Request) *opcuaRequest {
-	q := &opcuaRequest{opcuaServer: s, nodes: line.SourcesOf[source.Node](request), period: request.Period, onDemand: request.Kind == wire.Live, failedAt: map[int]int{}}
+	q := &opcuaRequest{opcuaServer: s, nodes: line.SourcesOf[source.Node](request), ids: request.IDs, period: request.Period, onDemand: request.Kind == wire.Live, failedAt: map[int]int{}}
 	q.unknownFor = make([]int, len(q.nodes))
 	for point := range q.nodes {
 		q.together = append(q.together, point)
@@ -64,6 +65,7 @@ func newRequest(s *opcuaServer, request *source.Request) *opcuaRequest {
 
 func (q *opcuaRequest) ask(ctx context.Context, readings []line.Reading) error {
 	defer q.lessons().saveSoon()
+	defer pinsOf(q.network).save(ctx)
 	var heldUp bool
 	var err error
 	if points := q.together; len(points) > 0 {
@@ -218,7 +220,7 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 	var asked []int
 	var ids []*ua.NodeID
 	for _, point := range points {
-		if resolved, err := q.resolve(q.nodes[point]); err != nil {
+		if resolved, err := q.resolve(q.ids[point], q.nodes[point]); err != nil {
 			got[point] = line.Unknown(err)
 		} else {
 			asked, ids = append(asked, point), append(ids, resolved)
