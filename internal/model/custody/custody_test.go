@@ -161,3 +161,14 @@ func TestProcessWhoseLinkHasJustClosedIsWaitedForWithNoLedger(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownBugSecondStartReadsBesideOneThatIsCutOff(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		first.cut(true)
+		delete(w.processes, "p") // The world would object to two readers.
+		second := w.start("p", 2)
+		if w.run(RivalWait + 2*time.Second); !first.reads(1) || !second.reads(1) {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	})
+}

@@ -19,7 +19,10 @@ var whenAskedBugs = []bug{
 	},
 	{
 		"a station reads for each probe, however soon",
-		[]edit{{"field/sensor/whenasked.go", "return stands, free", "return stands && false, min(free, 0)"}},
+		[]edit{
+			{"field/sensor/whenasked.go", "return standing, free", "return standing[:0], min(free, 0)"},
+			{"field/sensor/whenasked.go", "return s.answered && at < s.ends()", "return false"},
+		},
 		whenAsked("too soon:"),
 	},
 	{
