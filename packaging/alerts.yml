@@ -150,12 +150,15 @@ groups:
           label_replace(max by (site, question, part) (max_over_time(bracket_question_transitions[2m]) + 1
           and max_over_time(bracket_question_transitions[2m]) % 2 == 1), "by", "alert", "", "")
       # These two take the question's labels, if it has any. Without honor_labels, a target's label group renames Bracket's to exported_group.
+      # The first goes on firing while no server is ready, since its alarm is then no less blind.
       - alert: BracketQuestionCannotTell
         expr: >-
           group without (job, instance, exported_group, sensor) (label_replace(
           bracket_question_unknown_labels and on (site, question, group, exported_group) max by (site, question, group, exported_group, sensor) (bracket_question_answered) == 0
           or on (site, question, group, exported_group) max by (site, question, group, exported_group, sensor) (bracket_question_answered) == 0,
           "group", "$1", "exported_group", "(?s)(.+)"))
+          or on (site, question, group) group without (alertname, alertstate, alertgroup, severity) (
+          ALERTS{alertname="BracketQuestionCannotTell", alertstate="firing"} and on (site) up{job="bracket"} unless on (site) bracket_ready == 1)
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -191,3 +191,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="BracketQuestionCannotTell", severity="warning", group="17", desk="south"}', value: 1}
           - {labels: '{alertname="BracketQuestionYesWhereReachable", severity="warning", group="17", desk="south"}', value: 1}
+  - name: a blind alarm stays so while every server is lost, and until one can tell
+    interval: 10s
+    input_series:
+      - {series: 'up{job="bracket", instance="one", site="north"}', values: 1x6 0x59 1x6}
+      - {series: 'bracket_ready{instance="one", site="north"}', values: 1x6 stale _x59 1x6}
+      - {series: 'bracket_question_answered{instance="one", site="north", question="low", group="17"}', values: 0x6 stale _x59 0 0 1x4}
+      - {series: 'bracket_question_unknown_labels{instance="one", site="north", question="low", group="17", desk="south"}', values: 1x6 stale _x59 1 1 stale}
+    promql_expr_test:
+      - {expr: &blind 'count by (alertstate, group, desk) (ALERTS{alertname="BracketQuestionCannotTell"})', eval_time: 70s,
+         exp_samples: &firing [{labels: '{alertstate="firing", group="17", desk="south"}', value: 1}]}
+      - {expr: *blind, eval_time: 10m, exp_samples: *firing}
+      - {expr: *blind, eval_time: 680s, exp_samples: *firing}
+      - {expr: *blind, eval_time: 690s, exp_samples: []}
