@@ -30,6 +30,8 @@ type sequence struct {
 	passive bool
 	// born is when the latest birth was sent. Any before since may have been followed by another, unseen.
 	born, since time.Time
+	// strayed is when the last news that came out of sequence was sent, if no metric dated it. Its life may have followed any that is older.
+	strayed time.Time
 	// next follows the last message. The life that gave the last news would go on with a number from lifeNext to lifeNext+spread.
 	next, lifeNext, spread uint8
 	// These are of the last birth. It was timely if a metric had the time of the birth, and is hopeless if no news can prove it.
@@ -47,11 +49,15 @@ func (s *sequence) take(r *report, birthIsOwed bool) (isNews bool, err error) {
 	if (r.ahead || r.isAhead(r.sent)) && !isCopy {
 		s.unripe = append(s.unripe[max(0, len(s.unripe)+1-maxUnripe):], r.digest)
 	}
-	isNews = s.note(r) && !isCopy
+	r.forgetAhead(&s.strayed)
+	isNews = s.note(r) && !isCopy && (!r.stamped || !r.measured.Before(s.strayed))
 	if err = s.check(r, isBirth); isBirth {
 		s.takeBirth(r, isNews, birthIsOwed)
 	} else if seq != s.next {
 		s.birthSent = s.sent // It may have overtaken its birth.
+		if isNews && !r.stamped {
+			s.strayed = r.sent
+		}
 	} else if isNews && s.awaitsNews {
 		s.hopeless = s.hopeless || s.unproven && seq-s.lifeNext <= s.spread
 		s.awaitsNews, s.unproven = false, s.hopeless

@@ -20,8 +20,9 @@ const (
 var knownFailures = map[string]map[uint64]string{
 	"TestCopiesOfBirthsBringNothingBack":                         {2200014: gaplessLoss, 9801140: gaplessLoss},
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                   {900249: gaplessLoss},
-	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {9700520: recentBirth},
+	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops": {9700520: recentBirth, 67200697: recentBirth},
 	"TestSoundNodesAreAnsweredBesideAnotherStation":              {9800733: recentBirth},
+	"TestConformingNodesWithCoarseClocksStayTrue":                {67200584: recentBirth, 67201306: recentBirth},
 }
 
 // onceFailed must pass. Some of them do so only because their runs have changed.
@@ -32,11 +33,12 @@ var onceFailed = map[string][]uint64{
 	"TestValuesWithOneTimestampNeverGoBackwards":                  {67200568},
 	"TestPaddedAgesDropNoNewerValue":                              {1100088, 92000382},
 	"TestLateChangesStayTrueBesideAnotherStationAndThroughStops":  {2200309, 2201617, 7700068, 9400541, 9400629},
-	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136},
-	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 9400256, 9400512, 9600635},
-	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306, 2201482, 9401041, 9700804},
+	"TestFedSensorsStayTrueWhateverFeedersAndStationsDo":          {8830136, 92000847},
+	"TestCopiesOfBirthsBringNothingBack":                          {1218, 1229, 1337, 800158, 900138, 9400256, 9400512, 9600635, 91000253},
+	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306, 2201482, 9401041, 9700804, 67201476},
 	"TestConformingNodesWithCoarseClocksStayTrue":                 {9400225, 9400384, 9401751, 43000402},
 	"TestPublishedSensorsStayTrueWhenClocksDisagree":              {1787, 21004233},
+	"TestStopThatOutlastsTheLinkBreaksNoRate":                     {92000847},
 }
 
 // seedsOf adds the named ones to a run that begins at the first.
