@@ -52,3 +52,8 @@ These tests were replaced, since they demanded the guesses:
 | "a steady lag" and "a steady margin" were answered with no fact | They are doubts. The same lags with exact ages, or with the fact, must be answered. |
 | The device's meter ignored `resend`. | It answers, and must be shown as often as before. |
 | `TestKnownBugLostReadAfterAStallIsRepeatedLate` ran one seed, whose run changed. None of 3,000 others showed that bug. | It scripts the stall and the lost read, with a control. |
+
+## What the check of the fix found
+
+Two values were measured 40 ms apart, and the older came late and twice. It replaced the newer, which the released code had doubted. Our proofs allowed 100 ms everywhere, and the manual did not say so.
+Now only a value whose own age is at most 100 ms has that leeway, and the manual does say so. Without it, a program that writes every 20 ms with an age of 30 ms would never be answered. `TestAgedValuesAreNotSwappedHoweverCloseTheyWereMeasured` failed in all four of its forms before.

@@ -16,12 +16,17 @@ Each test failed on the old driver. The six cases hold, and are in known/mended.
 ## Options that lost
 
 - **Hanging up before the idle limit** needs no frame. But a SCADA that always takes its connection back after the same time looks like such a limit. The station would then push it off at each read, and never notice.
-- **Sharing Modbus's halving.** That divides blocks of registers by exception codes, and shares its rests with markers. A DNP3 read is a list of ranges, and many outstations give the points that they have. Those are never searched.
+- **Sharing Modbus's halving.** That divides blocks of registers by exception codes, and shares its rests with markers. A DNP3 read is a list of ranges, with no such codes.
 
 ## Cost
 
-The idle limit is learnt from two closings, so one read is still lost to a pause of 5 s. A search takes at most 40 reads in a turn, most of them with a marker. A point that was left out comes back within 5 s, or 5 s for each other missing point that hides it.
+The idle limit is learnt from two closings, so one read is still lost to a pause of 5 s. A search takes at most 40 reads in a turn, most of them with a marker. A point that was left out comes back within 5 s, or at worst 5 s for each other that is still missing.
 An outstation that answers its marker and then dies holds its line for the whole wait, once.
+
+## What the check of the fix found
+
+We had spared the search an outstation that gave part of a range, taking it to give all that it had. One that stops at its first missing point does not. Any two refused points are now asked for again.
+And points came back one in 5 s beside one that stayed missing. Once any returns, all are now sought anew. Both have tests that failed before.
 
 ## What is left
 

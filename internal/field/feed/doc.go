@@ -17,8 +17,8 @@
 //
 //   - A value is within its deadband of the truth, and was measured age_ms before it was written, or up to margin_ms less. So a feeder that is
 //     paused between the two, or keeps its own queue for over a second after a stall, makes a value seem newer than it is.
-//   - Two values of a key that were measured within Prompt of each other may count in either order, unless they come
-//     over one connection and the second is no older by its age_ms.
+//   - A line that comes within Prompt of being written was written as it came. One whose age is at most Prompt may also swap places with
+//     a value that was measured within Prompt of it, unless both come over one connection and the second is no older by its age_ms.
 //   - If a source states in_order, each connection's lines are in the order in which they were measured.
 //   - While two processes host one station, both are given every value.
 //

@@ -162,6 +162,28 @@ func TestRepeatEndsADoubtOnlyIfItIsSurelyNewerThanItsRivals(t *testing.T) {
 	}
 }
 
+// As when a breaker trips, two values are measured 40 ms apart, and the older comes late.
+func TestAgedValuesAreNotSwappedHoweverCloseTheyWereMeasured(t *testing.T) {
+	const at = clock.Time(time.Minute)
+	line := func(number float64, written, age, margin time.Duration, sender uint64) Value {
+		return Value{Number: number, After: at.Add(written - LookEvery), By: at.Add(written), Age: age, Margin: margin, Sender: sender}
+	}
+	for name, lines := range map[string][]Value{
+		"written twice":        {line(90, 0, 0, 0, 1), line(10, 500*ms, 540*ms, 540*ms, 1), line(10, 600*ms, 640*ms, 640*ms, 1)},
+		"after a padded one":   {line(90, 0, time.Second, time.Second, 1), line(10, 500*ms, 540*ms, 0, 2)},
+		"before a padded one":  {line(10, 0, 0, 0, 1), line(90, 40*ms, 500*ms, 500*ms, 1)},
+		"with ages that agree": {line(90, 0, 200*ms, 80*ms, 1), line(10, 0, 200*ms, 80*ms, 1)},
+	} {
+		var n newest
+		for _, v := range lines {
+			n.take(&v)
+		}
+		if n.number != 90 && !n.inDoubt && (!n.contested || n.lead() > 0) {
+			t.Errorf("the older value counts, %s", name)
+		}
+	}
+}
+
 func TestProgramThatStatesItsOrderComesBackAfterANewConnection(t *testing.T) {
 	var n newest
 	for k := range 20 {

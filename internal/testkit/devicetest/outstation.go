@@ -42,8 +42,9 @@ type Outstation struct {
 	// While Stalled, its replies queue as at a gateway, which gives them to whoever is connected when that ends.
 	Stalled bool
 	// Variation, unless it is nil, chooses the one in which it gives a point. With AllOrNothing, it gives none if it lacks one.
-	Variation    func(group, asked byte) byte
-	AllOrNothing bool
+	// With StopsShort, it gives those before the first that it lacks.
+	Variation                func(group, asked byte) byte
+	AllOrNothing, StopsShort bool
 	// Noise comes before each fragment.
 	Noise []byte
 	// IdleLimit, unless it is zero, is how long it keeps a connection on which no frame comes.
@@ -194,7 +195,7 @@ func (o *Outstation) answer(request []byte) (fragments [][]byte) {
 		// stopAt is where the open header has its last index, or 0.
 		for stopAt := 0; first <= last; first++ {
 			p, exists := o.Point(header[0], first)
-			if !exists {
+			if !exists || o.StopsShort && errs&badParameter != 0 {
 				errs, stopAt = errs|badParameter, 0
 				continue
 			}

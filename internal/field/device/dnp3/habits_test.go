@@ -47,12 +47,19 @@ func TestNoiseBetweenFramesIsPassedOver(t *testing.T) {
 
 func TestMissingPointsBlindNoNeighbourAndComeBack(t *testing.T) {
 	t.Parallel()
+	for _, habit := range []string{"gives the rest", "gives none", "stops short"} {
+		t.Run(habit, func(t *testing.T) { tryMissingPoints(t, habit) })
+	}
+}
+
+func tryMissingPoints(t *testing.T, habit string) {
+	t.Parallel()
 	missing := []int{3, 4, 19}
 	o := devicetest.StartOutstation(t, func(group byte, i int) (point, bool) {
 		p, exists := indexed(group, i)
 		return p, exists && !slices.Contains(missing, i)
 	})
-	o.Do(func() { o.AllOrNothing = true })
+	o.Do(func() { o.AllOrNothing, o.StopsShort = habit == "gives none", habit == "stops short" })
 	points, values := analogs(20, 1)
 	site, want := open(t, o, devicetest.Patience, points...), slices.Clone(values)
 	for _, i := range missing {
@@ -71,6 +78,21 @@ func TestMissingPointsBlindNoNeighbourAndComeBack(t *testing.T) {
 		missing = missing[1:]
 	})
 	testtool.Eventually(t, "one point is back", func() bool { return site.Read()[3].Err == nil })
+}
+
+func TestPointsThatReturnTogetherAreReadTogetherBesideOneThatDoesNot(t *testing.T) {
+	has := 0
+	o := devicetest.StartOutstation(t, func(group byte, i int) (point, bool) {
+		p, _ := indexed(group, i)
+		return p, i < has
+	})
+	o.Do(func() { o.AllOrNothing = true })
+	points, values := analogs(16, 1)
+	site := open(t, o, devicetest.Patience, points...)
+	site.Read()
+	o.Do(func() { has = 15 })
+	site.Read()
+	devicetest.Expect(t, site.Read()[:15], values[:15]...)
 }
 
 func TestOutstationThatClosesIdleConnectionsIsSentTestFrames(t *testing.T) {

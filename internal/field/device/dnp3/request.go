@@ -9,7 +9,7 @@ import (
 	"halden.example/bracket/internal/model/inventory/source"
 )
 
-// An outstation may refuse a whole range, or a whole read, for one point that it lacks.
+// An outstation may refuse a whole range, a whole read or the rest of one, for one point that it lacks.
 // Such points are found by halving, and are then left out and tried apart.
 
 const (
@@ -58,54 +58,42 @@ func (t *turn) readAll() error {
 	return t.retry()
 }
 
-// seek reads some points, and then each half of those whose refusal may be for another's sake.
+// seek reads some points, and then those again whose refusal may be for another's sake, by halves if none was given.
 func (t *turn) seek(places []int, whole bool) error {
 	if len(places) == 0 || t.reads >= mostReads {
 		return nil
 	}
 	refused, err := t.read(places)
-	suspects := t.suspects(places, refused)
-	if err != nil {
+	if err != nil || len(refused) < 2 {
+		if !whole && len(refused) == 1 {
+			t.leftOut, t.retriedAt = append(t.leftOut, refused[0]), time.Now()
+		}
 		return err
-	} else if len(suspects) == 0 && !whole && len(refused) > 0 {
-		t.leftOut, t.retriedAt = append(t.leftOut, refused...), time.Now()
 	}
-	for _, i := range suspects {
+	for _, i := range refused {
 		t.readings[i].Err = errRefused
 	}
-	if err := t.seek(suspects[:len(suspects)/2], false); err != nil {
+	half := 0
+	if len(refused) == len(places) {
+		half = len(refused) / 2
+	}
+	if err := t.seek(refused[:half], false); err != nil {
 		return err
 	}
-	return t.seek(suspects[len(suspects)/2:], false)
-}
-
-// suspects leaves out a point that was refused by itself, or beside a neighbour that was given.
-func (t *turn) suspects(places, refused []int) (all []int) {
-	if len(refused) == len(places) && len(places) > 1 {
-		return refused
-	}
-	for first, i := 0, 0; i < len(places) && len(refused) > 0; i++ {
-		if i+1 < len(places) && t.points[places[i+1]].Adjoins(t.points[places[i]]) {
-			continue
-		}
-		run := places[first : i+1]
-		if first = i + 1; len(run) > 1 && !slices.ContainsFunc(run, func(p int) bool { return !slices.Contains(refused, p) }) {
-			all = append(all, run...)
-		}
-	}
-	return all
+	return t.seek(refused[half:], false)
 }
 
 // retry asks for all that are left out, and then for the one that has waited longest, in case the rest hide it.
+// Points mostly return together, so once any has, all are sought anew.
 func (t *turn) retry() error {
 	t.retriedAt = time.Now()
-	for _, places := range [][]int{slices.Sorted(slices.Values(t.leftOut)), {t.leftOut[0]}} {
+	tries := [][]int{slices.Sorted(slices.Values(t.leftOut)), {t.leftOut[0]}}
+	for _, places := range tries[:min(2, len(t.leftOut))] {
 		refused, err := t.read(places)
 		if err != nil {
 			return err
-		}
-		t.leftOut = slices.DeleteFunc(t.leftOut, func(p int) bool { return slices.Contains(places, p) && !slices.Contains(refused, p) })
-		if len(refused) < len(places) || len(t.leftOut) == 1 {
+		} else if len(refused) < len(places) {
+			t.leftOut = nil
 			return nil
 		}
 	}
