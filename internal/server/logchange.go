@@ -9,7 +9,7 @@ import (
 )
 
 // logChange runs on every server as it applies a change, so neither a caller that hangs up nor a lost leader can keep one out of the logs.
-// A restart applies the latest again, and entry tells such a line from a new one.
+// A restart tells of the latest again, and entry tells such a line from a new one. Its revision is zero if it came in a snapshot.
 func logChange(head *trail.Head, revision uint64) {
 	message := "changed the registry"
 	if head.Operation == admin.AddServer || head.Operation == admin.RemoveServer {

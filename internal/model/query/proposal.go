@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"halden.example/bracket/api"
@@ -49,9 +50,20 @@ func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
 	return nil
 }
 
-// NewFlaw returns what find says of a query after the change, unless it finds a flaw now too. find may resolve other queries in the same site.
-func (p *Proposal) NewFlaw(text string, skipOutOfService bool, find func(q *Question, resolve func(string) (*Question, error)) error) error {
-	flawIn := func(site *inventory.Site) error {
+// Flaws has what is wrong with each part of a question, by the part's name.
+type Flaws map[string]error
+
+// First is nil if there are none.
+func (f Flaws) First() error {
+	if len(f) == 0 {
+		return nil
+	}
+	return f[slices.Min(slices.Collect(maps.Keys(f)))]
+}
+
+// NewFlaw returns what find says of a query after the change, for a part in which it finds no flaw now. find may resolve other queries in the same site.
+func (p *Proposal) NewFlaw(text string, skipOutOfService bool, find func(q *Question, resolve func(string) (*Question, error)) Flaws) error {
+	flawsIn := func(site *inventory.Site) Flaws {
 		resolve := func(text string) (*Question, error) { return p.resolve(site, text, skipOutOfService) }
 		if q, err := resolve(text); err == nil {
 			return find(q, resolve)
@@ -61,10 +73,13 @@ func (p *Proposal) NewFlaw(text string, skipOutOfService bool, find func(q *Ques
 	if p.affected(text, skipOutOfService) == nil {
 		return nil
 	}
-	if flaw := flawIn(p.after); flaw != nil && flawIn(p.before) == nil {
-		return flaw
+	flaws := flawsIn(p.after)
+	if len(flaws) > 0 {
+		for part := range flawsIn(p.before) {
+			delete(flaws, part)
+		}
 	}
-	return nil
+	return flaws.First()
 }
 
 // affected is nil if the change cannot matter to the query.

@@ -251,3 +251,16 @@ func TestChangeIsToldAsItIsAppliedAtEveryLevel(t *testing.T) {
 		}
 	}
 }
+
+// After a crash of every server, a change that was stored but not yet applied arrives only in a snapshot.
+func TestChangeThatComesInASnapshotIsTold(t *testing.T) {
+	a, told := auditedAdmin(t), []string(nil)
+	before := a.Registry.Snapshot()
+	expect(t, a, TakeOut, "a", "", `{"reason": "repair"}`, "")
+	after := a.Registry.Snapshot()
+	a.Registry.Restore(before)
+	a.Registry.OnChange(func(head *trail.Head, _ uint64) { told = append(told, head.By+" "+head.Operation) })
+	if a.Registry.Restore(after); !slices.Equal(told, []string{"ann " + TakeOut}) {
+		t.Errorf("it told of %q", told)
+	}
+}

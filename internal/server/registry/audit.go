@@ -53,6 +53,23 @@ func (s *State) record(c *Change) (err error) {
 // OnChange has tell given who asked for each change, before State shows it. Call it before the registry is used.
 func (r *Registry) OnChange(tell func(asked *trail.Head, revision uint64)) { r.tell = tell }
 
+// toldOfASnapshot is more changes than are ever stored by a majority and applied by none.
+const toldOfASnapshot = 20
+
+// tellLatest is for the entries that came in a snapshot. If every server crashed, none may have told of them. It gives no revision.
+func (r *Registry) tellLatest(known trail.Trail) {
+	if r.tell == nil {
+		return
+	}
+	all := r.State().Trail
+	lacking := known.Lacking(all)
+	for _, id := range lacking[max(0, len(lacking)-toldOfASnapshot):] {
+		if found, err := all.Find(trail.Search{Entry: id, MostChanges: 1}); err == nil && len(found.Entries) > 0 {
+			r.tell(&found.Entries[0].Head, 0)
+		}
+	}
+}
+
 // KeepsTrail reports whether changes get audit entries. An older server would drop them from its snapshots.
 func (s *State) KeepsTrail() bool { return s.LevelInForce() >= wire.Level2 }
 

@@ -286,7 +286,9 @@ func (r *Registry) Restore(data []byte) {
 		r.publish(*r.initial, nil)
 		return
 	}
+	known := r.State().Trail
 	r.publish(restore(data, r.State().Site))
+	r.tellLatest(known)
 	r.encoded = data
 }
 
