@@ -57,3 +57,4 @@ These tests were replaced, since they demanded the guesses:
 
 Two values were measured 40 ms apart, and the older came late and twice. It replaced the newer, which the released code had doubted. Our proofs allowed 100 ms everywhere, and the manual did not say so.
 Now only a value whose own age is at most 100 ms has that leeway, and the manual does say so. Without it, a program that writes every 20 ms with an age of 30 ms would never be answered. `TestAgedValuesAreNotSwappedHoweverCloseTheyWereMeasured` failed in all four of its forms before.
+A server that had once shared the station's machine also stayed no witness after it moved. `TestServerOnThisMachineIsNoWitnessUntilItReturnsOnAnother` failed before.

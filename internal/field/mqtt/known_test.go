@@ -126,3 +126,13 @@ func TestKnownBugSteadyRetainedTopicThatIsSlowStaysUnknown(t *testing.T) {
 	b.run(time.Second)
 	expectBug(t, "its tenth message", b.shown("mqtt://b/t"), "nothing")
 }
+
+// A message that leaves out a zero has the same bytes as one about another field.
+func TestKnownBugValueThatIsLeftOutForBeingZeroLeavesTheLastStanding(t *testing.T) {
+	const text = "mqtt://b/t?json=v&time=t&heartbeat_ms=60000"
+	y := newYard(text)
+	y.hear(`{"v": 5, "t": $T}`, "1799999997")
+	if y.hear(`{"t": $T}`, "1799999999"); !strings.HasPrefix(y.shown(text), "5 of") {
+		t.Errorf("it has %s: update docs/known-issues.md", y.shown(text))
+	}
+}

@@ -37,3 +37,19 @@ func TestCheckOfTheClockTakesOneFrameThatIsAcknowledgedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestServerOnThisMachineIsNoWitnessUntilItReturnsOnAnother(t *testing.T) {
+	y := newYard()
+	for _, local := range []bool{true, false} {
+		link, greeting := y.inUse, status(y.inUse)
+		greeting.Local, greeting.Sent = local, y.now
+		y.Receive(y.now, link, nil)
+		y.Receive(y.now, link, greeting)
+		y.routeOf[0].inUse = link
+		from := y.now
+		y.now = y.now.Add(time.Second)
+		if _, asked := y.CheckClock(y.now, 0, from, y.now, y.now, time.Second); asked == local {
+			t.Errorf("a server that is local (%v) was asked: %v", local, asked)
+		}
+	}
+}

@@ -126,7 +126,10 @@ func (r *route) sendAt() clock.Time {
 
 func (r *route) forget(index int) {
 	l := &r.links[index]
-	*l = link{pingedAt: clock.Never, stops: l.stops, witness: l.witness, local: l.local}
+	if l.local { // It may return on another machine, and says anew if not.
+		l.stops.Unseen = clock.Unseen{}
+	}
+	*l = link{pingedAt: clock.Never, stops: l.stops, witness: l.witness}
 }
 
 func (l *link) stopsSeenBy(down *wire.Down) *clock.Stops {
