@@ -167,7 +167,7 @@ groups:
       - alert: BracketQuestionYesWhereReachable
         expr: >-
           group without (job, instance, exported_group) (label_replace(
-          (bracket_question_unknown_labels and on (site, question, group, exported_group) bracket_question_reachable_yes == 1
+          (bracket_question_unknown_labels == 1
           or on (site, question, group, exported_group) group by (site, question, group, exported_group) (bracket_question_reachable_yes == 1))
           unless on (site, question, group, exported_group) bracket_question_answered == 1,
           "group", "$1", "exported_group", "(?s)(.+)"))

@@ -14,6 +14,8 @@ A name for each severity would have broken users' routes. `cluster` is often one
 
 **Cost.** Alerts gain a label, so one that is firing when the rules are loaded is sent once more.
 
+**What failed.** The first rules read two series of every group twice, which `TestAlertRulesDoLittleMoreThanReadAQuietGroup` refused. The series of labels now says itself whether the reachable sensors say yes.
+
 **Left.** Alarms that are given one `service`, by their questions or by the targets, still mute each other. That is what the stock rule is for, and the manual says so.
 
 **Tests.** `TestAWarningReachesItsOwnTeamWhileAnotherAlarmIsCritical` and `TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed` use the real programs. packaging/testdata/alerts_test.yml has mixed servers.

@@ -182,7 +182,7 @@ tests:
       - {series: 'bracket_question_reachable_yes{instance="old", question="low", group="17"}', values: 1x6}
       - {series: 'bracket_question_unknown_labels{instance="one", question="low", group="17", desk="south"}', values: 1x6}
       - {series: 'bracket_question_unknown_labels{instance="two", question="low", group="17", desk="south"}', values: 1x6}
-      - {series: 'bracket_question_unknown_labels{instance="two", question="low", group="18", desk="south"}', values: 1x6}
+      - {series: 'bracket_question_unknown_labels{instance="two", question="low", group="18", desk="south"}', values: 0x6}
       - {series: 'bracket_question_answered{instance="one", question="low", group="18"}', values: 1x6}
       - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="18"}', values: 1x6}
     promql_expr_test:
@@ -197,7 +197,7 @@ tests:
       - {series: 'up{job="bracket", instance="one", site="north"}', values: 1x6 0x59 1x6}
       - {series: 'bracket_ready{instance="one", site="north"}', values: 1x6 stale _x59 1x6}
       - {series: 'bracket_question_answered{instance="one", site="north", question="low", group="17"}', values: 0x6 stale _x59 0 0 1x4}
-      - {series: 'bracket_question_unknown_labels{instance="one", site="north", question="low", group="17", desk="south"}', values: 1x6 stale _x59 1 1 stale}
+      - {series: 'bracket_question_unknown_labels{instance="one", site="north", question="low", group="17", desk="south"}', values: 0x6 stale _x59 0 0 stale}
     promql_expr_test:
       - {expr: &blind 'count by (alertstate, group, desk) (ALERTS{alertname="BracketQuestionCannotTell"})', eval_time: 70s,
          exp_samples: &firing [{labels: '{alertstate="firing", group="17", desk="south"}', value: 1}]}

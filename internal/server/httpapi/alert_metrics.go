@@ -51,15 +51,15 @@ func writeAlertLabels(page *bufio.Writer, report standing.AlarmReport) {
 
 // writeUnknownLabels names groups as question_answered does, to which it is joined.
 func writeUnknownLabels(page *bufio.Writer, statuses []api.StandingStatus) {
-	write := questionMetric(page, "unknown_labels", "1, with its question's labels if there are any, for each group that cannot be told.")
+	write := questionMetric(page, "unknown_labels", "Has its question's labels, if any, for each group that cannot be told. It is 1 if the sensors that can be reached say yes, and otherwise 0.")
 	for _, s := range statuses {
 		if len(s.Labels) == 0 {
 			continue
 		}
-		labels := ownLabels(&s.Standing)
-		for _, part := range s.Parts {
+		labels, bounds := ownLabels(&s.Standing), standing.Bounds(&s)
+		for i, part := range s.Parts {
 			if part.State == api.StateUnknown {
-				if write(label("group", part.Group)+labels, s.Name, 1); s.Each {
+				if write(label("group", part.Group)+labels, s.Name, oneIf(reachable(&bounds[i]).Verdict == api.Yes)); s.Each {
 					break
 				}
 			}

@@ -236,3 +236,23 @@ func TestAnOldEndInTheLogIsNoNewsToAServerThatStarts(t *testing.T) {
 		t.Error("its next end is no news")
 	}
 }
+
+func TestAnEndFromAReleaseWithNoCountsIsNeverNews(t *testing.T) {
+	wall, first, second := time.Unix(1_800_000_000, 0), NewBook(), NewBook()
+	first.Load(0, wall, []Saved{{Question: "q", Held: wall.Add(-20*time.Second + 1234), Cleared: wall}})
+	second.Load(0, wall, []Saved{{Question: "q", Held: wall.Add(-21*time.Second + 1234), Cleared: wall}})
+	if news(first) != nil {
+		t.Error("it is news after the upgrade")
+	}
+	if second.Hear(1, first.Untold(true, false)); news(second) != nil {
+		t.Error("it is news to a server that gave it a lower count")
+	}
+	restarted := NewBook()
+	if restarted.Load(0, wall, first.Save(wall)); news(restarted) != nil {
+		t.Error("it is news after a further restart")
+	}
+	counted := NewBook()
+	if counted.Load(0, wall, []Saved{{Question: "q", Held: wall.Add(-20 * time.Second), Cleared: wall}}); news(counted) == nil {
+		t.Error("a brief hold that a later release counted is no news")
+	}
+}

@@ -110,6 +110,9 @@ func (b *Book) learn(now clock.Time, told Alarm) *page {
 		p.learnedAt = now
 		b.write(p, told.Transitions, told.Query)
 	}
+	if told.Old && told.Transitions == p.Transitions {
+		p.changedAt = min(p.changedAt, b.served-newsLasts)
+	}
 	return p
 }
 
@@ -215,9 +218,7 @@ func (b *Book) Use(now clock.Time, ledger Ledger) {
 		if p.logged = logged; logged.Transitions == p.Transitions {
 			p.Query = logged.Query
 		}
-		if b.compareWithLog(b.learn(now, logged)); logged.Old && logged.Transitions == p.Transitions {
-			p.changedAt = min(p.changedAt, b.served-newsLasts)
-		}
+		b.compareWithLog(b.learn(now, logged))
 	})
 	b.ledger = ledger
 }

@@ -22,7 +22,7 @@ type Alarm struct {
 	Transitions uint64
 	// Query is the hash of the last that had this group.
 	Query uint64
-	// Old is set only in a Ledger, for an end that is no longer news.
+	// Old marks an end that is no longer news, in a Ledger or an Amendment.
 	Old bool
 }
 

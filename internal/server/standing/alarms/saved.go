@@ -17,6 +17,13 @@ type Saved struct {
 	News bool `json:"news,omitzero"`
 }
 
+// mayBeNews is false for an end from a release that gave no counts, since monitoring would take its count for a hold that it missed.
+// Such a release's Held is not rounded.
+func (s *Saved) mayBeNews(wall time.Time) bool {
+	counted := s.Held.Equal(s.Held.Truncate(countEveryMs * time.Millisecond))
+	return s.News || counted && max(wall.Sub(s.Held), wall.Sub(s.Cleared)) < newsLasts
+}
+
 // Unsaved signals that Save may have something new.
 func (b *Book) Unsaved() <-chan struct{} { return b.unsaved }
 
@@ -42,7 +49,7 @@ func (b *Book) Load(now clock.Time, wall time.Time, saved []Saved) {
 		if s.Cleared.IsZero() {
 			b.learn(now, a)
 		} else if a.Transitions++; wall.Sub(s.Cleared) < endLasts {
-			if p := b.learn(now, a); !s.News && wall.Sub(s.Held) >= newsLasts {
+			if p := b.learn(now, a); !s.mayBeNews(wall) {
 				p.changedAt = b.served - max(newsLasts, wall.Sub(s.Cleared))
 			}
 		}

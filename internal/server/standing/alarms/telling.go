@@ -32,7 +32,9 @@ func (b *Book) Untold(logs, lacksLog bool) *Amendment {
 	a, room := new(Amendment), MaxAmendment
 	tell := func(list *[]Alarm, p *page) {
 		if room > 0 && p.tellAt <= b.served {
-			*list, room, p.tellAt = append(*list, p.Alarm), room-p.Msgsize(), b.served+repeatAfter
+			told := p.Alarm
+			told.Old = !b.isNews(p)
+			*list, room, p.tellAt = append(*list, told), room-p.Msgsize(), b.served+repeatAfter
 			delete(b.owed, p)
 		}
 	}
