@@ -29,11 +29,17 @@ alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
 scrape_configs:
   - job_name: bracket
     scheme: https
-    honor_labels: true
+    honor_labels: %t
     tls_config: {ca_file: %q}
     authorization: {credentials: %q}
-    static_configs: [{targets: [%q], labels: {team: platform}}]
+    static_configs: [{targets: [%q], labels: {%s}}]
 `
+
+// scrapeJob is what differs between sites. The zero value is the job that the last release's manual gave.
+type scrapeJob struct {
+	honorLabels  bool
+	targetLabels string
+}
 
 func TestRulesAndMetricsPassPromtool(t *testing.T) {
 	promtool := testtool.Program(t, "promtool")
@@ -51,11 +57,12 @@ func TestRulesAndMetricsPassPromtool(t *testing.T) {
 }
 
 // startPrometheus returns its address. It scrapes server 1, and sends alerts to the address given.
-func (s *site) startPrometheus(alertmanager string) string {
+func (s *site) startPrometheus(alertmanager string, job scrapeJob) string {
 	var issued admin.IssuedToken
 	s.do(1, "POST /v1/tokens", `{"name":"prometheus"}`, &issued)
 	address, authority := freeAddresses(s.t, 1)[0], filepath.Join(s.authority.Folder(creds.AdminFolder), creds.AuthorityFile)
-	config := fmt.Sprintf(prometheusConfig, testtool.MustGet(filepath.Abs(alertRules)), alertmanager, authority, issued.Secret, s.configs[1].HTTP)
+	config := fmt.Sprintf(prometheusConfig, testtool.MustGet(filepath.Abs(alertRules)), alertmanager,
+		job.honorLabels, authority, issued.Secret, s.configs[1].HTTP, job.targetLabels)
 	s.startProgram("prometheus", config, "--storage.tsdb.path", s.t.TempDir(), "--web.listen-address", address)
 	return address
 }
@@ -72,7 +79,7 @@ func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, true)
 	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 10", "labels": {"desk": "north"}}`, nil)
-	address := s.startPrometheus(freeAddresses(t, 1)[0])
+	address := s.startPrometheus(freeAddresses(t, 1)[0], scrapeJob{honorLabels: true})
 	// No field is running, so that alert must be on its way.
 	wanted := regexp.MustCompile(`bracket_\w+`).FindAllString(string(testtool.MustGet(os.ReadFile(alertRules))), -1)
 	wanted = slices.DeleteFunc(wanted, func(name string) bool { return name == "bracket_question_ended" }) // That takes ten minutes.
@@ -116,7 +123,7 @@ receivers:
 `
 
 // startMonitoring returns Prometheus's address, and the latest notice that a webhook has had.
-func (s *site) startMonitoring() (prometheus string, latest *atomic.Value) {
+func (s *site) startMonitoring(job scrapeJob) (prometheus string, latest *atomic.Value) {
 	latest = new(atomic.Value)
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var notice struct {
@@ -131,13 +138,13 @@ func (s *site) startMonitoring() (prometheus string, latest *atomic.Value) {
 	alertmanager := freeAddresses(s.t, 1)[0]
 	s.startProgram("prometheus-alertmanager", fmt.Sprintf(alertmanagerConfig, hook.URL),
 		"--storage.path", s.t.TempDir(), "--web.listen-address", alertmanager, "--cluster.listen-address", "")
-	return s.startPrometheus(alertmanager), latest
+	return s.startPrometheus(alertmanager, job), latest
 }
 
 func TestAWarningReachesItsOwnTeamWhileAnotherAlarmIsCritical(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, true)
-	_, latest := s.startMonitoring()
+	_, latest := s.startMonitoring(scrapeJob{honorLabels: true, targetLabels: "team: platform"})
 	s.startFieldWith(9)
 	s.do(1, "PUT /v1/questions/grave", `{"query": "sum(load) > 10"}`, nil)
 	testtool.Eventually(t, "the critical alarm is sent", func() bool { return latest.Load() == "grave firing" })
@@ -148,7 +155,7 @@ func TestAWarningReachesItsOwnTeamWhileAnotherAlarmIsCritical(t *testing.T) {
 func TestAnAlarmGoesFromASensorToAWebhookAndOnlyANoEndsIt(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, true)
-	prometheus, latest := s.startMonitoring()
+	prometheus, latest := s.startMonitoring(scrapeJob{})
 	shows := func(series string) {
 		t.Helper()
 		testtool.Eventually(t, "Prometheus has "+series, func() bool { return hasSeries(prometheus, series) })

@@ -160,14 +160,14 @@ func TestAPageNamesItsSensorAndHasItsQuestionsLabels(t *testing.T) {
 	s, alertmanager := newSite(t, 1, true), freeAddresses(t, 1)[0]
 	s.startProgram("prometheus-alertmanager", fmt.Sprintf(alertmanagerConfig, hook.URL),
 		"--storage.path", t.TempDir(), "--web.listen-address", alertmanager, "--cluster.listen-address", "")
-	prometheus := s.startPrometheus(alertmanager)
+	prometheus := s.startPrometheus(alertmanager, scrapeJob{})
 	s.startField()
 	const desk = `n"or\th {{ $value }} <b>`
 	s.do(1, "PUT /v1/questions/busy", fmt.Sprintf(`{"query": "count(load > 1.5) > 0", "each": true, "severity": "warning", "labels": {"desk": %q}}`, desk), nil)
 	for _, sensor := range []string{"b", "c"} {
 		var page any
 		testtool.Eventually(t, sensor+" pages", func() (paged bool) { page, paged = pages.Load(sensor); return paged })
-		want := map[string]string{"alertname": "BracketQuestionHolds", "question": "busy", "sensor": sensor, "severity": "warning", "desk": desk}
+		want := map[string]string{"alertname": "BracketQuestionHolds", "question": "busy", "service": "bracket/busy", "sensor": sensor, "severity": "warning", "desk": desk}
 		if got := page.(alert); !maps.Equal(got.Labels, want) || !strings.Contains(got.Annotations["interval"], " to ") {
 			t.Errorf("the page is %v", got)
 		}
