@@ -15,15 +15,15 @@ type meter struct {
 	*Input
 	now    clock.Time
 	margin string
-	// It answers resend with the newest value of k, which it measured at newest.
-	newest clock.Time
-	asked  bool
+	// Unless it is deaf, it answers resend with the newest value of k, which it measured at newest.
+	newest      clock.Time
+	asked, deaf bool
 }
 
 const exact = `, "margin_ms": 0`
 
 func (m *meter) restart() {
-	m.Input = NewInput(m.now, func(string) error { return nil }, func([]byte) { m.asked = true })
+	m.Input = NewInput(m.now, func(string) error { return nil }, func([]byte) { m.asked = !m.deaf })
 }
 
 func (m *meter) write(key string, age time.Duration) {
@@ -42,6 +42,9 @@ func (m *meter) write(key string, age time.Duration) {
 func TestInputNeverGoesBackAcrossRestartsAndSessions(t *testing.T) {
 	neverGoesBack(t, &meter{margin: exact}, 15_000)
 	neverGoesBack(t, new(meter), 10_000)
+	// One that ignores resend is still owed its values that have no age, which are about half.
+	neverGoesBack(t, &meter{margin: exact, deaf: true}, 9900)
+	neverGoesBack(t, &meter{deaf: true}, 9900)
 }
 
 func neverGoesBack(t *testing.T, m *meter, owed int) {

@@ -403,8 +403,9 @@ func (s *alarmSite) expectations() (tests []any) {
 		g, alert := s.groups[name], fmt.Sprintf(`ALERTS{alertname="BracketQuestionHolds",group=%q}`, name)
 		fires, certain := s.verdict(g)
 		if fires && g.heldAt <= g.excusedAt {
-			alert = fmt.Sprintf("last_over_time(%s[%dms])", alert, (s.now.Sub(g.heldAt) + s.evaluateEvery).Milliseconds())
-			alert = "group by (group) (" + alert + ")"
+			// An edit may have given it other labels meanwhile, but it never has two alerts at once.
+			alert = fmt.Sprintf("group(last_over_time(%[1]s[%[2]dms])) unless max_over_time(count(%[1]s)[%[2]dms:1s]) > 1",
+				alert, (s.now.Sub(g.heldAt) + s.evaluateEvery).Milliseconds())
 		} else if fires {
 			alert = fmt.Sprintf(`%[1]s and on () %[2]s,desk=%[3]q}`, alert, strings.TrimSuffix(alert, "}"), g.desk)
 		}

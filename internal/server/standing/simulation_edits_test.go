@@ -89,6 +89,8 @@ type office struct {
 	acknowledged map[[2]string]*seenHold
 	// mayEndAt is when each alarm last had a reply that could end it.
 	mayEndAt map[[2]string]time.Duration
+	// renumbered counts the holds that needed rivalsSettle.
+	renumbered int
 }
 
 type seenHold struct {
@@ -197,7 +199,8 @@ func (o *office) acknowledge() {
 }
 
 // Two servers that ask at once as a hold begins may each give it a number. The greater wins within rivalsSettle.
-const rivalsSettle = 200 * time.Millisecond
+// That is a known issue.
+const rivalsSettle = 50 * time.Millisecond
 
 // judge wants an acknowledged hold to keep its number until the manual says otherwise, and not after that.
 func (o *office) judge(m *machine) {
@@ -207,6 +210,7 @@ func (o *office) judge(m *machine) {
 		began := milliseconds(int(alarms.Alarm{Transitions: seen.number}.RaisedAtMs()))
 		if seen.voidFrom == 0 && count > seen.number && count%2 == 1 && w.now-seen.since < rivalsSettle {
 			seen.number = count
+			o.renumbered++
 		}
 		if seen.voidFrom == 0 && count > seen.number && o.mayEndAt[key] < began-time.Second {
 			w.fail("at %v server %d has %d for %v, whose hold %d was seen at %v and has had no cause to end", w.now, m.id, count, key, seen.number, seen.since)
@@ -264,19 +268,37 @@ func (o *office) step() {
 	}
 }
 
+func playOffice(seed uint64) *office {
+	w := newWorld(seed, troubles{harsh: seed%2 == 0})
+	o := newOffice(w)
+	if len(w.machines) >= 3 && seed%3 > 0 {
+		o.parted = w.machines[1]
+	}
+	for ; w.now < faultsEnd+18*time.Second && w.mistake == nil; w.step() {
+		o.step()
+	}
+	o.checkEnd()
+	return o
+}
+
 func TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning(t *testing.T) {
 	t.Parallel()
+	renumbered := 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		w := newWorld(seed, troubles{harsh: seed%2 == 0})
-		o := newOffice(w)
-		if len(w.machines) >= 3 && seed%3 > 0 {
-			o.parted = w.machines[1]
+		o := playOffice(seed)
+		if renumbered += o.renumbered; o.w.mistake != nil {
+			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, o.w.lists, o.w.mistake)
 		}
-		for ; w.now < faultsEnd+18*time.Second && w.mistake == nil; w.step() {
-			o.step()
-		}
-		if o.checkEnd(); w.mistake != nil {
-			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
-		}
+	}
+	if renumbered > 1+int(*seeds/200) {
+		t.Errorf("%d holds had two numbers, which is no longer rare", renumbered)
+	}
+}
+
+// An acknowledgement of the first number lapses.
+func TestKnownBugTwoAskersGiveANewHoldTwoNumbers(t *testing.T) {
+	t.Parallel()
+	if !slices.ContainsFunc([]uint64{503, 2188, 2703}, func(seed uint64) bool { return playOffice(seed).renumbered > 0 }) {
+		t.Error("no seed shows the bug, so find another, or remove rivalsSettle and update docs/known-issues.md")
 	}
 }

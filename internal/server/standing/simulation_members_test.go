@@ -130,6 +130,13 @@ func playQuickChanges(t *testing.T, first, count uint64) {
 	}
 }
 
+// This seed once showed the known bug below. It may pass only because its run has changed.
+func TestAlarmThatQuickChangesOfMembersOnceDelayedIsOnTime(t *testing.T) {
+	if err := newWorld(91021, troubles{members: true}).play(); err != nil {
+		t.Error(err)
+	}
+}
+
 // Nothing is asked while servers brief each other, so a run that follows a no begins late.
 func TestKnownBugQuickChangesOfMembersDelayAnAlarm(t *testing.T) {
 	if err := newWorld(98023, troubles{members: true}).play(); err == nil || !strings.Contains(err.Error(), "has dropped the alarm") {

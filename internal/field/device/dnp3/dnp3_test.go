@@ -243,8 +243,13 @@ func FuzzReplyIsParsedOrRefused(f *testing.F) {
 		if parseObjects(objects, all) != nil {
 			return
 		}
+		mayLackFlags := map[source.Form]bool{}
+		for bare, form := range withFlags {
+			mayLackFlags[form] = bytes.Contains(objects, []byte{bare.Group, bare.Variation})
+		}
 		for at, raw := range all {
-			if len(raw) != sizes[at.Form] || !bytes.Contains(objects, raw) && (raw[0]&^binaryState != online || !bytes.Contains(objects, raw[1:])) {
+			givenBare := mayLackFlags[at.Form] && raw[0]&^binaryState == online && bytes.Contains(objects, raw[1:])
+			if len(raw) != sizes[at.Form] || !bytes.Contains(objects, raw) && !givenBare {
 				t.Errorf("%v is % x", at, raw)
 			}
 		}

@@ -38,7 +38,7 @@ var onceFailed = map[string][]uint64{
 	"TestNodesWhoseBirthsHaveOldStampsAreRead":                    {1306, 2201482, 9401041, 9700804, 67201476},
 	"TestConformingNodesWithCoarseClocksStayTrue":                 {9400225, 9400384, 9401751, 43000402},
 	"TestPublishedSensorsStayTrueWhenClocksDisagree":              {1787, 21004233},
-	"TestStopThatOutlastsTheLinkBreaksNoRate":                     {92000847},
+	"TestStopThatOutlastsTheLinkBreaksNoRate":                     {42000670, 92000847},
 }
 
 // seedsOf adds the named ones to a run that begins at the first.
