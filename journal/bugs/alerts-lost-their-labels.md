@@ -21,3 +21,5 @@ One revision for each question, and not each alarm, would be cheaper. But a serv
 **Left.** If only a lagging server can be scraped for two minutes, its old labels count. So do they beside servers that have not been upgraded, whose value is always 1.
 
 **Tests.** `TestAlertRulesFollowRandomHistories` now changes the label at each edit, and demands one alert with the latest. Five of its twelve histories fail with the old rules. packaging/testdata/alerts_test.yml has lagging and old servers.
+
+Histories 1106, 2060 and 2079 failed before this change too. Alarms now end in the edit that leaves them no place, and the search's edits lacked that step. They have it now, the judge is as it was, and all three pass.

@@ -148,6 +148,9 @@ func (s *alarmSite) put(form int) {
 	if form != s.form {
 		s.rewrittenAt = s.now
 	}
+	if s.questions != nil && (form >= len(alarmForms)-1 || (alarmForms[form][0] == "") != (alarmForms[s.form][0] == "")) {
+		s.endAlarms()
+	}
 	if s.form, s.questions = form, nil; form < len(alarmForms) {
 		s.questions = []api.Standing{{Name: "over", Request: api.Request{Query: fmt.Sprint("form ", form), DeadlineMs: 200}, EveryMs: 300, ForMs: 500}}
 		s.questions[0].Accuracy.Given = form == len(alarmForms)-1
@@ -157,6 +160,14 @@ func (s *alarmSite) put(form int) {
 		}
 	}
 	s.revision++
+}
+
+// endAlarms is the leader's part in an edit that leaves them no place: a removal, a figure, or another by.
+func (s *alarmSite) endAlarms() {
+	ended := s.leader().AlarmsAfter("over", &s.questions[0], nil, time.Duration(s.now).Milliseconds())
+	if s.leader().TellAlarms(s.now, ended); s.logs {
+		s.ledger = s.ledger.Amended(&alarms.Amendment{Counted: ended})
+	}
 }
 
 func (s *alarmSite) disturb() {
