@@ -13,3 +13,8 @@ The check of a sample's spacing still goes by what the device said. With the who
 **What it costs.** For such values `sampled_after` waits a period longer, and `sample_age_ms` is a period more. `poll_ms=0` undoes that for a Modbus device with no cache. An RTU has no such option, so one with a period of over 30 s may need the id of an earlier reply in place of `now`.
 
 **The tests.** `TestValueThatNothingDatesMayBeAPeriodOld`, `TestValueIsDatedOnlyByTwoStampsThatAgree` and `TestSourceClockThatIsAheadHidesNoCache`. The last showed that equal stamps alone were not enough.
+
+## What the check of the fix found
+
+A divided site then refused a fifth of the queries with `sampled_after` whose deadline was just over two periods. Its first instant was now too early, and a round moved only with an eighth of its deadline left.
+A round whose samples are too old now moves while any time is left. `TestRoundWhoseSamplesAreTooOldMovesWhileAnyTimeIsLeft` failed before.

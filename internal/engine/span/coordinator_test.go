@@ -250,3 +250,17 @@ func TestNarrowestRoundGathersWhatItAwaitedAfterItsQueryHasMovedOn(t *testing.T)
 		t.Errorf("rounds were left open: %v", closed)
 	}
 }
+
+// Such an instant gives only the limits, so even a little time at a later one is worth more.
+func TestRoundWhoseSamplesAreTooOldMovesWhileAnyTimeIsLeft(t *testing.T) {
+	s := newScript(1)
+	a := s.ask("sum(load)", 0)
+	total := blocking(a, interval.Interval{Hi: 100}, 100, 1)
+	s.report(s.step()[0], &deal.Report{Number: 1, Aim: 9, InventoryVersion: 1, Idle: true, Stale: true, Later: 440 * time.Millisecond, Groups: []deal.Group{{Total: total}}})
+	for s.last == nil {
+		if slices.ContainsFunc(s.step(), func(m *deal.Message) bool { return m.Open != nil }) {
+			return
+		}
+	}
+	t.Errorf("it was refused after %v, with no other round", s.now.Sub(0))
+}

@@ -290,9 +290,12 @@ func (r *round) disowned() bool { return r.any(func(s *share) bool { return s.di
 // nextInstant is where all partitions should move, if this instant is in the way. gathered says that it can get no tighter.
 func (r *round) nextInstant(now clock.Time, gathered bool) (next clock.Time, moves bool) {
 	var later time.Duration
+	needs := r.open.Deadline / moveShare
 	for i := range r.shares {
 		if s := &r.shares[i]; s.live() {
-			later, moves = max(later, s.report.Later), moves || s.report.Stale
+			if later = max(later, s.report.Later); s.report.Stale {
+				moves, needs = true, handOver // This instant gives only the limits.
+			}
 		}
 	}
 	for i := 0; i < len(r.groups) && later > 0 && !moves; i++ {
@@ -309,5 +312,5 @@ func (r *round) nextInstant(now clock.Time, gathered bool) (next clock.Time, mov
 		// It has most likely just started, or is about to take on the inventory.
 		next, moves = max(next, now.Add(handOver<<min(r.disownings, 6))), true
 	}
-	return next, moves && !r.unsampled && r.replyBy.Sub(max(now, next)) > r.open.Deadline/moveShare
+	return next, moves && !r.unsampled && r.replyBy.Sub(max(now, next)) > needs
 }
