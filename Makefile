@@ -90,7 +90,7 @@ NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 CYCLONEDX ?= go run github.com/CycloneDX/cyclonedx-gomod/cmd/cyclonedx-gomod@v1.10.0
 PYTHON ?= python3
 
-# A release also needs umoci, and a Python with pip and setuptools. With KEY=cosign.key, cosign signs its checksums.
+# A release also needs umoci, and a Python with pip, setuptools and wheel. With KEY=cosign.key, cosign signs its checksums.
 .PHONY: deb release
 deb release:
 	@OUT='$(OUT)' ARCH='$(ARCH)' VERSION='$(VERSION)' KEY='$(KEY)' \
