@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -221,7 +222,11 @@ func (l *Load) record(ctx context.Context, request api.Request) check.Record {
 	}
 	// Millions of these would fill the memory.
 	if reply.BlockedStations, reply.ID = nil, ""; !l.Whole {
-		reply.Blockers, reply.Reachable, reply.Unit = nil, nil, ""
+		reply.Reachable, reply.Unit = nil, ""
+		// A reachable part is judged by the blockers that it leaves out.
+		if !slices.ContainsFunc(reply.Groups, func(g api.Group) bool { return g.Reachable != nil }) {
+			reply.Blockers = nil
+		}
 	}
 	r.Reply = reply
 	return r
