@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -28,4 +30,17 @@ func TestSlowNameServerIsNotHeldAgainstAServer(t *testing.T) {
 		})
 	}
 	calls.Wait()
+}
+
+func TestQueryDoesNotOutwaitItsDeadlineForANameServer(t *testing.T) {
+	t.Parallel()
+	c := testtool.MustGet(New(Config{Servers: []string{"https://grid.test.:7400"}}))
+	defer c.Close()
+	c.site.dialer.Resolver = testtool.Resolver(func(string) time.Duration { return time.Hour })
+	began := time.Now()
+	_, err := c.Query(t.Context(), api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 50})
+	// A resolver gives up only after 5 s.
+	if refusal, ok := errors.AsType[*RefusalError](err); !ok || refusal.Reply.Reason != api.NoServer || time.Since(began) > 4*time.Second {
+		t.Errorf("got %v after %v", err, time.Since(began))
+	}
 }

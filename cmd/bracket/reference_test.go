@@ -50,6 +50,9 @@ func commandIndex(app *kong.Application) string {
 			page.WriteString(", ")
 		}
 		fmt.Fprintf(&page, "`%s`", commandName(command))
+		for _, alias := range command.Aliases {
+			fmt.Fprintf(&page, " (or `%s`)", alias)
+		}
 	}
 	page.WriteString("\n" + conventions)
 	for _, f := range kong.Must(&cli.ConnectionFlags{}, kong.NoDefaultHelp()).Model.Flags {
