@@ -33,6 +33,15 @@ var healingBugs = []bug{
 		scenario("TestPartitionThatLosesTwoServersIsRebuiltFromSnapshots"),
 	},
 	{
+		// It takes both edits, since a server whose peers are all new can date nothing that it holds.
+		"a survivor keeps its evidence through a rebuild",
+		[]edit{
+			{"engine/node/node.go", "store := n.Grid.takeStore()\n\tstore.Open(now)", "if n.store != nil {\nn.use(n.store, n.policy, nil)\nreturn\n}\nstore := n.Grid.takeStore()\nstore.Open(now)"},
+			{"engine/node/outputs.go", "found && n.store != nil {", "found && n.store != nil && loss.Proven {"},
+		},
+		scenario("TestSurvivorsEvidenceIsNotUsed"),
+	},
+	{
 		"a partition is rebuilt before a majority knows its fence",
 		[]edit{{"engine/placement/next.go", "case r.IsVoid() && site.FencesInForce:", "case r.IsVoid():"}},
 		test("engine/placement", "TestPartitionIsRebuiltOnlyOnceAMajorityKnowsItsFence"),
