@@ -24,6 +24,8 @@ type Vantage struct {
 	Since     clock.Time
 	// InTouch says that a majority of the servers has answered lately. CutOff is set sooner, while it may yet be a brief stall.
 	InTouch, CutOff bool
+	// Missed is the partitions that other servers may reach although this one does not.
+	Missed []uint64
 	// Peers has those that the present replica has heard.
 	Peers []Peer
 	// SiteBegan is about the same moment on every server.

@@ -58,6 +58,8 @@ type Front struct {
 	voices       span.Voices
 	stills       frontStills
 	replies      atomic.Uint64
+	// missed is as in a deal.Vantage, and belongs to the site's loop.
+	missed []uint64
 	// barrierAt is when a barrier was last asked for, or Never while the site's node has yet to hear of that.
 	barrierAt atomic.Int64
 
@@ -97,6 +99,7 @@ func (f *Front) SiteTurned(now clock.Time, n *node.Node, catalog *query.Catalog)
 		last = before.Vantage
 	}
 	site.Succeed(last, catalog)
+	site.Missed = f.missed
 	f.withRelay(func() {
 		f.site.Store(site)
 		f.relayed.startFinding(site.Vantage)

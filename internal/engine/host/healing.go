@@ -15,7 +15,7 @@ const weighEvery = 5 * time.Second
 
 // healer belongs to the site's loop, apart from returning.
 type healer struct {
-	watch placement.Watch
+	watch *placement.Watch
 	// The server had used so much coreTime at weighedAt.
 	coreTime  time.Duration
 	weighedAt clock.Time
@@ -24,20 +24,30 @@ type healer struct {
 
 // healing watches the servers, whether or not this one leads. It is nil unless the site is split, and at level 2.
 func (h *Host) healing(now clock.Time, site placement.Site, table *placement.Table) *placement.Healing {
-	if site.Partitions <= 1 || h.level.Load() < wire.Level2 {
+	n, watch := h.site.Node.Peers(), h.healer.watch
+	if site.Partitions <= 1 || h.level.Load() < wire.Level2 || n == nil {
 		return nil
 	}
-	n := h.site.Node
+	watch.SetVoters(site.Voters)
 	servers := slices.Clone(site.Voters)
 	for i := range table.Partitions { // A removed server may still have seats.
 		servers = append(servers, table.Partitions[i].Servers()...)
 	}
 	for _, server := range slices.Compact(slices.Sorted(slices.Values(servers))) {
 		well, away := n.Health(now, server)
-		h.healer.watch.Note(now, server, well, away)
+		watch.Note(now, server, well, away)
+	}
+	for i, server := range site.Voters {
+		if s, told := n.Standing(now, server); told {
+			watch.NoteLog(now, server, s.Placed, table.Revision)
+		}
+		for _, other := range site.Voters[:i] {
+			well, cut := n.Link(now, server, other)
+			watch.NoteLink(now, server, other, well, cut)
+		}
 	}
 	h.weigh(now)
-	healing := &placement.Healing{Patience: h.config.Patience, Watch: &h.healer.watch, NodeLoad: n.NodeLoad, UnixMs: h.config.UnixMs()}
+	healing := &placement.Healing{Patience: h.config.Patience, Watch: watch, NodeLoad: n.NodeLoad, UnixMs: h.config.UnixMs()}
 	healing.Held = h.config.HeldUntilMs != nil && healing.UnixMs < h.config.HeldUntilMs()
 	returning := map[int]time.Duration{}
 	for _, server := range table.Absent {
@@ -51,7 +61,7 @@ func (h *Host) healing(now clock.Time, site placement.Site, table *placement.Tab
 func (h *Host) weigh(now clock.Time) {
 	if span := now.Sub(h.healer.weighedAt); span >= weighEvery && h.config.CoreTime != nil {
 		used := h.config.CoreTime()
-		h.site.Node.SetNodeLoad(float64(used-h.healer.coreTime) / float64(span) / float64(len(h.Runners())))
+		h.site.Node.Peers().SetNodeLoad(float64(used-h.healer.coreTime) / float64(span) / float64(len(h.Runners())))
 		h.healer.coreTime, h.healer.weighedAt = used, now
 	}
 }

@@ -54,13 +54,15 @@ type Host struct {
 	// runners is replaced and never changed, by the site's loop alone.
 	runners atomic.Pointer[roster]
 	// placed is the table, if that is of the site node's era.
-	placed  atomic.Pointer[placement.Table]
-	newest  atomic.Pointer[edition]
-	coming  atomic.Pointer[breach.Ledger]
-	links   links
-	placer  placer
-	healer  healer
-	startup startup
+	placed atomic.Pointer[placement.Table]
+	newest atomic.Pointer[edition]
+	coming atomic.Pointer[breach.Ledger]
+	links  links
+	placer placer
+	healer healer
+	// inStepAt is when no other server was last known to have a later placement.
+	inStepAt clock.Time
+	startup  startup
 	// front is told of the site's turns once that wasSplit.
 	front    *Front
 	wasSplit bool
@@ -85,7 +87,7 @@ func New(config Config) *Host {
 	}
 	config.FewNodes = cmp.Or(config.FewNodes, fewNodes)
 	config.Patience = cmp.Or(config.Patience, placement.UsualPatience)
-	h := &Host{config: config, links: links{asked: map[uint64][]uint64{}}}
+	h := &Host{config: config, links: links{asked: map[uint64][]uint64{}}, healer: healer{watch: placement.NewWatch()}}
 	h.voted = h.Hold()
 	return h
 }

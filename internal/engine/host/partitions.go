@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/engine/placement"
+	"halden.example/bracket/internal/engine/replica"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
 )
@@ -107,6 +108,11 @@ func (h *Host) place(now clock.Time, members node.Members, table *placement.Tabl
 		Partitions: len(h.Newest().Site.Site().Slices()), Voters: members.Voters.Servers, Centre: h.config.Centre,
 		Start:   func(server int) uint64 { return startOf(members, server) },
 		Serving: func(server int) bool { return h.site.Node.Serving(now, server) },
+	}
+	if peers := h.site.Node.Peers(); peers != nil && site.Partitions > 1 {
+		peers.SetStanding(replica.Standing{Placed: table.Revision, FieldLinks: h.links.count()})
+		site.Unknown = unknownToField(now, peers, site.Voters)
+		h.noteMissed(now, peers, site, table)
 	}
 	site.FencesInForce, site.Healing = h.site.Node.FencesInForce(), h.healing(now, site, table)
 	if !table.Stranded(site) {

@@ -60,6 +60,18 @@ type links struct {
 	asked map[uint64][]uint64
 }
 
+func (l *links) add(link uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.asked[link] = nil
+}
+
+func (l *links) count() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return uint64(len(l.asked))
+}
+
 func (l *links) ask(link, partition uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -90,6 +102,7 @@ func (l *links) forget(link uint64) (asked []uint64) {
 
 // LinkUp says that a field process has connected. Only the site's node greets it.
 func (h *Host) LinkUp(link uint64) {
+	h.links.add(link)
 	h.Feed(wire.SitePartition, func(n *node.Node, now clock.Time) { n.LinkUp(now, link) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/replica"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -60,20 +61,5 @@ func (n *Node) SetFences(now clock.Time, fences []uint64) {
 // FencesInForce is false until the node has members.
 func (n *Node) FencesInForce() bool { return n.replica != nil && n.replica.FencesInForce() }
 
-// Health is neither until the node has members.
-func (n *Node) Health(now clock.Time, server int) (well, away bool) {
-	if n.replica == nil {
-		return false, false
-	}
-	return n.replica.Health(now, server)
-}
-
-// SetNodeLoad tells the other servers.
-func (n *Node) SetNodeLoad(share float64) {
-	if n.replica != nil {
-		n.replica.SetNodeLoad(share)
-	}
-}
-
-// NodeLoad needs the node to have members.
-func (n *Node) NodeLoad(server int) float64 { return n.replica.NodeLoad(server) }
+// Peers is what the node has heard of the other servers. It is nil until the node has members.
+func (n *Node) Peers() *replica.Replica { return n.replica }

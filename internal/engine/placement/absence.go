@@ -3,8 +3,6 @@ package placement
 import (
 	"slices"
 	"time"
-
-	"halden.example/bracket/internal/model/clock"
 )
 
 // Patience is how long healing waits. Only the cost of needless moves rests on it, and never the truth of a reply.
@@ -17,40 +15,6 @@ type Patience struct {
 
 // UsualPatience lets a server restart, or its machine boot, before its partitions move.
 var UsualPatience = Patience{Lost: 10 * time.Second, Absent: time.Minute, Back: 10 * time.Minute}
-
-const (
-	// No more than longestGap counts between two looks, so that a pause of this server is not held against another.
-	longestGap = 250 * time.Millisecond
-	// A server that is away for less than hiccup still counts as having been well.
-	hiccup = time.Second
-)
-
-// Watch times how long each server has been away, or well. Every server keeps one, so that a new leader need not start again.
-type Watch struct{ spells map[int]spell }
-
-type spell struct {
-	at         clock.Time
-	away, well time.Duration
-}
-
-// Note takes what a majority says of a server now. If it agrees on neither, the time counts for nothing.
-func (w *Watch) Note(now clock.Time, server int, well, away bool) {
-	if w.spells == nil {
-		w.spells = map[int]spell{}
-	}
-	s, known := w.spells[server]
-	switch gap := min(now.Sub(s.at), longestGap); {
-	case !known:
-	case away:
-		if s.away += gap; s.away >= hiccup {
-			s.well = 0
-		}
-	case well:
-		s.away, s.well = 0, s.well+gap
-	}
-	s.at = now
-	w.spells[server] = s
-}
 
 // Healing is what the leader knows for that.
 type Healing struct {
@@ -65,14 +29,31 @@ type Healing struct {
 
 func (h *Healing) acts() bool { return h != nil && !h.Held }
 
-func (h *Healing) lost(server int) bool { return h.acts() && h.spells[server].away >= h.Lost }
+func (h *Healing) lost(server int) bool { return h.acts() && h.away(server) }
+
+// The next four give what has been seen, also during a hold.
+
+func (h *Healing) away(server int) bool { return h != nil && h.servers[server].away >= h.Lost }
+
+func (h *Healing) well(server int) bool { return h != nil && h.servers[server].well >= h.Lost }
+
+// behind reports whether the log no longer reaches a server, so that it would not learn of a new seat.
+func (h *Healing) behind(server int) bool { return h != nil && h.logs[server].away >= h.Lost }
+
+// cuts counts those of the others to which a server's link is down.
+func (h *Healing) cuts(server int, others ...int) (n int) {
+	for _, other := range others {
+		n += oneIf(h != nil && h.links[linkOf(server, other)].away >= h.Lost)
+	}
+	return n
+}
 
 // absentIn marks nobody while the site is so small that every server holds every partition.
 func (t *Table) absentIn(site Site) (absent []int) {
 	for _, server := range site.Voters {
 		is := slices.Contains(t.Absent, server)
 		if h := site.Healing; h.acts() {
-			s := h.spells[server]
+			s := h.servers[server]
 			is = s.away >= h.Absent || is && s.well < h.Back
 		}
 		if is && len(site.Voters) > Copies {
@@ -82,9 +63,17 @@ func (t *Table) absentIn(site Site) (absent []int) {
 	return absent
 }
 
+// markLost makes those of a partition's servers absent that have cost it a rebuild. Two that come and go together would otherwise get it back each time.
+func (t *Table) markLost(r *Replicas, site Site) {
+	lost := slices.DeleteFunc(r.Servers(), func(server int) bool {
+		return !site.Healing.lost(server) || !slices.Contains(site.Voters, server) || len(site.Voters) <= Copies
+	})
+	t.Absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Absent, lost))))
+}
+
 // Returning is how long an absent server must still be well. It is zero while the server is away.
 func (h *Healing) Returning(server int) time.Duration {
-	if well := h.spells[server].well; well > 0 {
+	if well := h.servers[server].well; well > 0 {
 		return max(time.Second, h.Back-well)
 	}
 	return 0

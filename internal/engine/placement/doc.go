@@ -28,9 +28,11 @@
 //
 // From level 2, the leader marks a server absent once a majority has found it away for a minute. Raft's members stay as they are.
 // Each of its seats then gets a stand-in by the same three steps, and nothing else moves. It gets them back after ten minutes of health.
+// A server is passed over while the log does not reach it, the field does not know it, or its link to one of the partition's others is cut.
 //
-// A partition that has lacked most of its servers for 10 s is rebuilt. Those may only be cut off, and run on as a majority. So this is the one
-// exception to the invariant, and takes two steps.
+// A partition works if one of its servers hears a majority of them, and those have the inventory and know of their seats. One that has not
+// worked for 10 s is rebuilt, if there are servers on which it would. The old ones may only be cut off, and run on as a majority. So this is
+// the one exception to the invariant, and takes two steps.
 //
 //  1. The leader gives the partition a fence, which voids its generation. The site's beats carry every fence.
 //  2. Once a majority of the site knows that fence, the leader begins a new generation on running servers, all of which start empty.

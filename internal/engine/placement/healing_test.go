@@ -25,12 +25,13 @@ func newWard(partitions int, centres string) *ward {
 	}
 	w.Centre = func(server int) string { return centres[server-1 : server] }
 	w.Serving = func(server int) bool { return !w.down[server] }
-	w.Healing = &Healing{Patience: UsualPatience, Watch: new(Watch), NodeLoad: func(server int) float64 { return w.load[server] }}
+	w.Healing = &Healing{Patience: UsualPatience, Watch: NewWatch(), NodeLoad: func(server int) float64 { return w.load[server] }}
 	w.Table, _ = new(Table).Next(w.Site, nil)
 	return w
 }
 
 func (w *ward) pass(d time.Duration) {
+	w.Healing.SetVoters(w.Voters)
 	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(longestGap) {
 		for _, server := range w.Voters {
 			w.Healing.Note(w.now, server, !w.down[server], w.down[server])
@@ -97,8 +98,15 @@ func TestHealingMovesOnlyWhatWasLostAndKeepsCentresApart(t *testing.T) {
 		clear(w.down)
 		w.pass(UsualPatience.Back - time.Second)
 		healed := w.Table
-		if w.heal(t); w.Table != healed {
-			t.Fatalf("seed %d: too soon, %+v became %+v", seed, healed, w.Table)
+		w.heal(t)
+		for i, r := range w.Table.Partitions {
+			was, gained := healed.Partitions[i], 0
+			if len(w.byCentre(w.Voters)) >= Copies {
+				gained = Copies - len(w.byCentre(was.Servers()))
+			}
+			if moved := Copies - r.voting(was.Servers()); moved != gained || gained == 0 && r.Changed != was.Changed || !slices.Equal(w.Absent, healed.Absent) {
+				t.Fatalf("seed %d: for %d more centres, %+v became %+v", seed, gained, was, r)
+			}
 		}
 		w.pass(2 * time.Second)
 		w.heal(t)
@@ -180,5 +188,36 @@ func TestPausesAndHiccupsDoNotCount(t *testing.T) {
 	}
 	if w.heal(t); w.Absent != nil {
 		t.Error("a few late beats keep a server out for ever")
+	}
+}
+
+func TestAddedServerDoesNotInheritTheAbsenceOfItsNumber(t *testing.T) {
+	w := newWard(4, "abcde")
+	w.down[5] = true
+	w.pass(2 * time.Minute)
+	w.heal(t)
+	all := w.Voters
+	w.Voters = all[:4]
+	w.pass(time.Second)
+	w.heal(t)
+	w.Voters = all
+	w.pass(time.Second) // It has yet to catch up.
+	if w.heal(t); w.Absent != nil {
+		t.Errorf("got %+v", w.Table)
+	}
+}
+
+func TestCentreThatReturnsSoonHasACopyOfEveryPartition(t *testing.T) {
+	w := newWard(6, "abcabc")
+	w.down[1], w.down[4] = true, true
+	w.pass(2 * time.Minute)
+	w.heal(t)
+	clear(w.down)
+	w.pass(UsualPatience.Lost + time.Second)
+	w.heal(t)
+	for i, r := range w.Table.Partitions {
+		if len(r.Seats) != Copies || len(w.byCentre(r.Servers())) != Copies {
+			t.Errorf("partition %d is on %v", i+1, r.Servers())
+		}
 	}
 }

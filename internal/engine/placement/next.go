@@ -18,6 +18,8 @@ type Site struct {
 	Start func(server int) uint64
 	// Serving reports whether a server is running and has caught up.
 	Serving func(server int) bool
+	// Unknown is the servers that some field processes lack a link to, as when they have just been added.
+	Unknown []int
 	// Centre is empty where it is not known. It may be nil.
 	Centre func(server int) string
 	// FencesInForce says that a majority of the servers knows all of the table's, so that every later barrier brings them.
@@ -46,7 +48,10 @@ func (t *Table) Next(site Site, wishes []Wish) (next *Table, needsEpoch bool) {
 	}
 	next.tend(site, wishes)
 	for len(next.Partitions)+1 < site.Partitions {
-		next.Partitions = append(next.Partitions, next.found(site, next.seats(next.wanted(uint64(len(next.Partitions)+1), site)), 0))
+		partition := uint64(len(next.Partitions) + 1)
+		// The field may still be connecting to servers that have just started.
+		known := func(server int) bool { return len(t.Partitions) == 0 || t.Of(t.Era, partition).Has(server) }
+		next.Partitions = append(next.Partitions, next.found(site, next.seats(next.wanted(partition, site, known)), 0))
 	}
 	changed := slices.ContainsFunc(next.Partitions, func(r Replicas) bool { return r.Changed == next.Revision })
 	if !changed && slices.Equal(next.Centres, t.Centres) && slices.Equal(next.Absent, t.Absent) {
@@ -63,7 +68,7 @@ func (t *Table) tend(site Site, wishes []Wish) {
 		wished := func(renew bool) bool {
 			return slices.Contains(wishes, Wish{site.Era, partition, was.Changed, renew, 0})
 		}
-		wanted := t.wanted(partition, site)
+		wanted := t.wanted(partition, site, r.Has)
 		heals := t.leavesAbsent(r, wanted)
 		switch {
 		case r.IsVoid() && site.FencesInForce:
@@ -71,10 +76,11 @@ func (t *Table) tend(site Site, wishes []Wish) {
 		case r.IsVoid():
 		case wished(true):
 			*r = t.found(site, r.Seats, r.Fence)
-		case r.Changed != r.Founded && r.drop(t.Revision, func(s Seat) bool { return s.Since == r.Changed && site.isGone(s.Server) }):
+		case r.Changed != r.Founded && r.drop(t.Revision, func(s Seat) bool { return s.Since == r.Changed && site.cannotJoin(&was, s) }):
 			// That step may never settle. To undo it leads back to a list that had.
-		case r.isLost(site.Healing):
+		case t.needsRebuild(r, site):
 			r.Fence, r.Changed = r.Generation+1, t.Revision
+			t.markLost(r, site)
 		case wished(false) && (turnIsFree || heals || r.voting(site.Voters) < len(r.Seats)):
 			t.step(r, site, wanted, heals)
 		}
@@ -87,6 +93,18 @@ func (t *Table) tend(site Site, wishes []Wish) {
 
 func (s *Site) isGone(server int) bool {
 	return !slices.Contains(s.Voters, server) || s.Healing.lost(server)
+}
+
+// cannotJoin reports whether a newcomer's copy will never end. It needs a majority of the other seats.
+func (s *Site) cannotJoin(r *Replicas, newcomer Seat) bool {
+	others := slices.DeleteFunc(s.Healing.useful(r), func(server int) bool { return server == newcomer.Server })
+	cut := s.Healing.acts() && r.Newcomer() != 0 && s.isCutFrom(newcomer.Server, others, len(r.Seats)-1)
+	return cut || s.isGone(newcomer.Server) || s.Healing.fails(r, newcomer)
+}
+
+// isCutFrom reports whether a server would lack a majority of a partition's seats, and a link is to blame.
+func (s *Site) isCutFrom(server int, useful []int, seats int) bool {
+	return s.Healing.cuts(server, useful...) > 0 && !s.Healing.reaches(server, useful, seats)
 }
 
 func (t *Table) seats(servers []int) (seats []Seat) {
@@ -124,7 +142,8 @@ func (t *Table) step(r *Replicas, site Site, wanted []int, heals bool) {
 	switch {
 	case len(r.Seats) <= len(wanted):
 		i := slices.IndexFunc(wanted, func(server int) bool {
-			return !r.Has(server) && site.Serving(server) && (!heals || t.hasRoom(server, site) && !t.isReceiving(server))
+			joins := site.Serving(server) && !site.Healing.behind(server) && !site.isCutFrom(server, site.Healing.useful(r), len(r.Seats))
+			return !r.Has(server) && joins && (!heals || t.hasRoom(server, site) && !t.isReceiving(server))
 		})
 		if i >= 0 {
 			r.Seats, r.Changed = append(slices.Clone(r.Seats), Seat{wanted[i], t.Revision}), t.Revision

@@ -7,23 +7,34 @@ import (
 // MostLoad is the share of its cores past which a server is given no copy in place of an absent one's.
 const MostLoad = 0.7
 
-// wanted is a partition's home, with a stand-in for each absent server. So a loss moves only the copies that it took.
-// An absent server that is back keeps what it still holds, and gets more only if no other could.
-func (t *Table) wanted(partition uint64, site Site) []int {
-	home, r := t.home(partition, site.Voters), t.Of(t.Era, partition)
-	present := slices.DeleteFunc(slices.Clone(home), t.isAbsent)
-	return t.filled(present, len(home), r, site, func(server int) bool {
-		return site.Healing.lost(server) && (t.isAbsent(server) || !r.Has(server))
+// wanted is a partition's home, with a stand-in for each server that is absent, or could not take it. So a loss moves only the copies that it took.
+// An absent server that is back keeps what it still holds, and gets more only for another centre's sake, or if no other could.
+// known has the servers that count as known to the field, whatever links they have just now.
+func (t *Table) wanted(partition uint64, site Site, known func(server int) bool) []int {
+	home, r, h := t.home(partition, site.Voters), t.Of(t.Era, partition), site.Healing
+	unfit := func(server int) bool {
+		return !r.Has(server) && (h.behind(server) || h.cuts(server, r.Servers()...) > 0 || !known(server) && slices.Contains(site.Unknown, server))
+	}
+	var present []int
+	for _, server := range home {
+		if !t.isAbsent(server) && !unfit(server) && (r.Has(server) || h.cuts(server, present...) == 0) {
+			present = append(present, server)
+		}
+	}
+	return t.filled(present, len(home), r, site, func(server int) int {
+		return 2*oneIf(h.lost(server) && t.isAbsent(server) || h.away(server) && !r.Has(server)) + oneIf(unfit(server))
 	})
 }
 
-// filled adds the best of the other voters to a list, until it has so many.
-func (t *Table) filled(servers []int, count int, r *Replicas, site Site, gone func(server int) bool) []int {
+// filled adds the best of the other voters to a list, until it has so many. It takes those with the least trouble first.
+func (t *Table) filled(servers []int, count int, r *Replicas, site Site, trouble func(server int) int) []int {
 	drawbacks := func(server int) []int {
 		seated := r.Has(server)
+		returns := t.isAbsent(server) && !seated
 		return []int{
-			oneIf(gone(server)), oneIf(t.isAbsent(server) && !seated), oneIf(t.sharesCentre(server, servers, site.Voters)), oneIf(!seated),
-			oneIf(t.isAbsent(server)), oneIf(!site.Serving(server)), oneIf(!t.hasRoom(server, site)), t.SeatsOn(server),
+			trouble(server), site.Healing.cuts(server, servers...), oneIf(returns && !site.Healing.well(server)),
+			oneIf(t.sharesCentre(server, servers, site.Voters)), oneIf(!seated), oneIf(t.isAbsent(server)),
+			oneIf(!site.Serving(server)), oneIf(slices.Contains(site.Unknown, server)), oneIf(!t.hasRoom(server, site)), t.SeatsOn(server),
 		}
 	}
 	for len(servers) < count {

@@ -64,6 +64,8 @@ type Beat struct {
 	NodeLoad float32
 	// SiteAge is as in ShareSiteAge, or zero if that is not told.
 	SiteAge time.Duration
+	// Placed and FieldLinks are each one more than in the sender's Standing, or zero if that is not told.
+	Placed, FieldLinks uint64
 }
 
 // Position is how far the sender has got in one stream. Entries are numbered from 1.

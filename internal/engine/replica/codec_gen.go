@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Generation)
 	// array header, size 2
@@ -81,6 +81,8 @@ func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendFloat32(o, z.NodeLoad)
 	o = msgp.AppendDuration(o, z.SiteAge)
+	o = msgp.AppendUint64(o, z.Placed)
+	o = msgp.AppendUint64(o, z.FieldLinks)
 	return
 }
 
@@ -467,6 +469,22 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Placed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Placed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FieldLinks, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FieldLinks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -497,7 +515,7 @@ func (z *Beat) Msgsize() (s int) {
 	for za0007 := range z.Runs {
 		s += z.Runs[za0007].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size)) + msgp.Float32Size + msgp.DurationSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size)) + msgp.Float32Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

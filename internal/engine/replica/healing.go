@@ -12,6 +12,26 @@ type healing struct {
 	fences   []uint64
 	fencedAt clock.Time
 	nodeLoad float32
+	standing *Standing
+}
+
+// Standing is what a server that beats may still lack for a partition to work there.
+type Standing struct {
+	// Placed is the revision of the placement that its log has brought, and FieldLinks counts the field processes that are connected to it.
+	Placed, FieldLinks uint64
+}
+
+// SetStanding takes this server's.
+func (r *Replica) SetStanding(s Standing) { r.standing = &s }
+
+// Standing is what a server has told of that lately. An earlier release tells nothing.
+func (r *Replica) Standing(now clock.Time, server int) (s Standing, told bool) {
+	if p := r.peer(server); p != nil && p.heardWithin(now, giveUpAfter) && p.latest.Placed != 0 {
+		return Standing{p.latest.Placed - 1, p.latest.FieldLinks - 1}, true
+	} else if server == r.self.Server && r.standing != nil {
+		return *r.standing, true
+	}
+	return s, false
 }
 
 // SetFences takes, by partition, the lowest generation that still counts. They only rise, and every beat passes them on.
@@ -64,14 +84,15 @@ func (r *Replica) NodeLoad(server int) float64 {
 }
 
 // Health reports whether a majority finds a server well, or finds it away. It may do neither, as when some beat is late.
-// One that is heard is away too while it has not caught up, or hears no majority itself.
+// One that is heard is away too while it has not caught up, lacks the inventory in force, or hears no majority itself.
 func (r *Replica) Health(now clock.Time, server int) (well, away bool) {
 	p := r.peer(server)
 	switch {
 	case !r.InTouch(now, SuspectAfter):
 		return false, false
 	case server == r.self.Server:
-		return r.live, false
+		lacks := r.built < r.Agreed()
+		return r.live && !lacks, lacks
 	case p == nil:
 		return false, true
 	}
@@ -80,8 +101,24 @@ func (r *Replica) Health(now clock.Time, server int) (well, away bool) {
 	most := func(want bool) bool {
 		return r.majority(heard == want, func(q *peer) bool { return q.heardWithin(now, SuspectAfter) && hears(q.latest, server) == want })
 	}
-	if heard && !(p.live() && r.majority(hears(p.latest, r.self.Server), func(q *peer) bool { return hears(p.latest, q.Server) })) {
+	if heard && !(p.live() && p.latest.Built >= r.Agreed() && r.majority(hears(p.latest, r.self.Server), func(q *peer) bool { return hears(p.latest, q.Server) })) {
 		return false, true
 	}
 	return most(true), most(false)
+}
+
+// Link reports whether two servers hear each other, by the word of those of them that this one hears. With no word it is neither well nor cut.
+func (r *Replica) Link(now clock.Time, a, b int) (well, cut bool) {
+	if !r.InTouch(now, SuspectAfter) {
+		return false, false
+	}
+	told := false
+	for _, ends := range [][2]int{{a, b}, {b, a}} {
+		if p := r.peer(ends[0]); p != nil && p.heardWithin(now, SuspectAfter) {
+			told, cut = true, cut || slices.Contains(p.latest.Suspects, ends[1])
+		} else if ends[0] == r.self.Server {
+			told, cut = true, cut || r.Silence(now, ends[1]) > SuspectAfter
+		}
+	}
+	return told && !cut, cut
 }

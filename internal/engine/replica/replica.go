@@ -204,6 +204,9 @@ func (r *Replica) describe(now clock.Time) *Beat {
 		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted, Trip: r.trip,
 		Fences: r.fences, NodeLoad: r.nodeLoad,
 	}
+	if s := r.standing; s != nil {
+		b.Placed, b.FieldLinks = s.Placed+1, s.FieldLinks+1
+	}
 	if r.siteBegan != nil {
 		b.SiteAge = now.Sub(*r.siteBegan)
 	}

@@ -313,6 +313,7 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 			if reply.Status == api.Answer {
 				c.noteAnswer(r)
 			}
+			tally.Defer(reply, r.any(func(s *share) bool { return s.missed }))
 			if reply.Status == api.Answer || final || !spare || r.gathered() && r.narrowest == nil {
 				q.send(c.site, c.server, reply, instant)
 				return true

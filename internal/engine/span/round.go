@@ -282,7 +282,7 @@ func (r *round) gathered() bool {
 
 // exhausted reports whether waiting would gain nothing. An absent partition may be back at any time until it counts as lost.
 func (r *round) exhausted() bool {
-	return r.unsampled || r.gathered() && !r.any(func(s *share) bool { return s.absent && !s.lost }) && !r.awaitsUnheard()
+	return r.unsampled || r.gathered() && !r.any(func(s *share) bool { return s.absent && !s.lost && !s.missed }) && !r.awaitsUnheard()
 }
 
 func (r *round) disowned() bool { return r.any(func(s *share) bool { return s.disowned }) }

@@ -35,6 +35,8 @@ type share struct {
 	// hopeless says that no replica can speak just now. It is lost once it has also been silent for unreachableAfter.
 	hopeless, lost bool
 	silentSince    clock.Time
+	// missed says that it is hopeless, but perhaps only for this server, which therefore never calls it lost.
+	missed bool
 	// disowned says that it is hopeless, but might speak of another instant.
 	disowned bool
 	// owesLimits says that limits alone would settle the round, which therefore waits for its first report even while it is hopeless.
@@ -130,9 +132,9 @@ func (s *share) replicaOn(server int) *replica {
 // watch reports whether the partition has become absent, hopeless or lost, or has returned.
 // The others may have to probe much to make up for it, so a long deadline waits longer.
 func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (changed bool) {
-	was := [...]bool{s.absent, s.hopeless, s.lost, s.disowned, s.owesLimits}
+	was := [...]bool{s.absent, s.hopeless, s.lost, s.missed, s.disowned, s.owesLimits}
 	if !s.owes() {
-		s.waitingSince, s.absent, s.hopeless, s.lost, s.disowned, s.owesLimits = clock.Never, false, false, false, false, false
+		s.waitingSince, s.absent, s.hopeless, s.lost, s.missed, s.disowned, s.owesLimits = clock.Never, false, false, false, false, false, false
 		return was[0]
 	}
 	s.waitingSince, s.hopeless = min(s.waitingSince, now), !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.usable() })
@@ -140,9 +142,10 @@ func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (chan
 		s.silentSince = ro.lostSince(s.waitingSince, s.Partition, s.replicas)
 	}
 	s.disowned = s.hopeless && !s.shed && s.couldSpeakLater(r, ro, server.Servers(s.Partition))
-	s.lost = s.hopeless && !s.shed && !s.disowned && now.Sub(s.silentSince) >= unreachableAfter
+	s.missed = s.hopeless && !s.shed && !s.disowned && slices.Contains(ro.site.Missed, s.Partition)
+	s.lost = s.hopeless && !s.shed && !s.disowned && !s.missed && now.Sub(s.silentSince) >= unreachableAfter
 	s.owesLimits = r.open.SettledByLimits && s.report == nil && !s.lost && r.replyBy.Sub(now) >= r.open.Deadline/2
-	return was != [...]bool{s.absent, s.hopeless, s.lost, s.disowned, s.owesLimits}
+	return was != [...]bool{s.absent, s.hopeless, s.lost, s.missed, s.disowned, s.owesLimits}
 }
 
 // turn moves on from a replica that cannot speak. When none can, it goes round those that may recover.

@@ -219,7 +219,7 @@ func (w *World) propose(p proposal, slow *server, extra time.Duration) {
 		if s == slow {
 			building += extra
 		}
-		w.after(building, func() {
+		w.after(max(building, s.buildsFrom-w.Now()), func() {
 			if s.life != nil {
 				s.life.build(catalog)
 			}

@@ -40,11 +40,13 @@ type ordeal struct {
 	dice
 	// Two servers of one partition are struck together. Those that are doomed never return.
 	doomed int
+	// cuts says that links are cut, and disks fill up.
+	cuts bool
 }
 
 // newOrdeal gives a site enough servers to lose two, and so little patience that it heals among the other faults.
 func newOrdeal(site *Site, seed uint64) *ordeal {
-	o := &ordeal{dice: dice{rand.New(rand.NewPCG(seed, 11))}}
+	o := &ordeal{dice: dice{rand.New(rand.NewPCG(seed, 11))}, cuts: seed%EditSeeds >= CutSeeds}
 	if site.Servers, o.doomed = oneOf(o.dice, 5, 5, 5, 6, 7), oneOf(o.dice, 0, 0, 1, 2); o.doomed > 0 {
 		site.Spares = 0 // A change of the servers could leave the doomed in the majority.
 	}
@@ -67,6 +69,10 @@ func (o *ordeal) inflict(w *World, healed time.Duration) {
 	for range 1 + o.IntN(3) {
 		at := time.Second + time.Duration(o.Int64N(int64(healed-time.Second)))
 		w.at(at, func() { w.after(min(healed-at, o.between(time.Second, 8*time.Second)), o.strike(w, o.pair(w), healed)) })
+	}
+	for i := 0; o.cuts && i < 5; i++ {
+		at := time.Second + time.Duration(o.Int64N(int64(healed-time.Second)))
+		w.at(at, func() { o.hamper(w, o.pair(w), min(healed-at, o.between(2*time.Second, 12*time.Second))) })
 	}
 	w.at(healed-time.Duration(o.Int64N(int64(healed/2))), func() {
 		// A server whose disk is still empty cannot help to make up a majority.
@@ -109,6 +115,29 @@ func (o *ordeal) strike(w *World, pair []*server, healed time.Duration) (mend fu
 			}
 		}
 	}
+}
+
+// hamper strikes a pair in a way that leaves both beating for the rest of the site.
+func (o *ordeal) hamper(w *World, pair []*server, lasts time.Duration) {
+	if a, b := pair[0].number, pair[1].number; o.IntN(4) > 0 {
+		routes := []route{{a, b}, {b, a}}[:oneOf(o.dice, 1, 2, 2)]
+		w.tracef("the routes %v are cut", routes)
+		w.after(lasts, w.sever(routes))
+		return
+	}
+	for _, s := range pair {
+		s.fillDisk(lasts)
+	}
+	w.reload(nil, 0)
+}
+
+// fillDisk also keeps new inventories from the server, since its log would bring none.
+func (s *server) fillDisk(lasts time.Duration) {
+	w, disk := s.world, s.disk
+	w.tracef("the disk of server %d is full", s.number)
+	disk.SetFull(true)
+	s.buildsFrom = max(s.buildsFrom, w.Now()+lasts)
+	w.after(lasts, func() { disk.SetFull(false) })
 }
 
 // sunder parts some servers from the others. They still hear each other, and the field. So do the strays, which are field machines that hear only them.

@@ -15,7 +15,7 @@ import (
 )
 
 func TestPromisesHoldWhileASiteHeals(t *testing.T) {
-	for family, oneIn := range map[uint64]uint64{0: 40, SecondTrySeeds: 150, LateReadSeeds + EditSeeds: 150, StandstillSeeds: 300} {
+	for family, oneIn := range map[uint64]uint64{0: 40, CutSeeds: 40, CutSeeds + EditSeeds: 150, SecondTrySeeds: 150, LateReadSeeds + EditSeeds: 150, StandstillSeeds: 300} {
 		t.Run(fmt.Sprint(family), func(t *testing.T) {
 			runTrials(t, HealingSeeds+PartitionSeeds+family+*firstSeed, (*seeds+oneIn-1)/oneIn)
 		})

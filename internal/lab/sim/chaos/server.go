@@ -34,6 +34,8 @@ type server struct {
 	heardAt                           time.Duration
 	// logHeld counts those that keep its member of the registry from its turns.
 	logHeld int
+	// It builds no inventory before buildsFrom.
+	buildsFrom time.Duration
 	// syncedAt is when the write in progress becomes durable, if it is syncing.
 	syncing  bool
 	syncedAt time.Duration

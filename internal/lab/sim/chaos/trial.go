@@ -46,6 +46,8 @@ const (
 	AgedSeeds = 1_000_000_000_000_000
 	// HealingSeeds may be added to a trial with partitions. It then has five to seven servers, loses two at a time, and heals quickly.
 	HealingSeeds = 10_000_000_000_000_000
+	// CutSeeds may be added to a trial of healing. Single links between its servers are then cut too, and disks fill up.
+	CutSeeds = 200_000_000
 	// PulseSeeds may be added to a trial with partitions. Its nodes then take their turns in pulses, however few they are.
 	PulseSeeds = 1_000_000_000_000_000_000
 	// SpreadSeeds may be added to any trial. Most of its questions that are not counts or sums are then spreads.
