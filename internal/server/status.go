@@ -63,12 +63,14 @@ func (s *surveyor) Field(ctx context.Context) (*httpapi.Field, error) {
 func (s *surveyor) gather(ctx context.Context, partitions int) (all []census.Replica) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// A call may need a new connection, which takes two round trips more.
+	distance := 3 * s.nodes.FarthestTrip()
 	members := s.peers.Cluster.Status().Members
 	answers := make(chan []census.Replica)
 	for _, member := range members {
 		go func() {
 			var told []census.Replica
-			_ = s.peers.Read(ctx, member.Server, &rpc.Call{Operation: replicasOperation}, serverPatience, &told) // Its replicas then show as not ready.
+			_ = s.peers.Read(ctx, member.Server, &rpc.Call{Operation: replicasOperation}, serverPatience+distance, &told) // Its replicas then show as not ready.
 			answers <- told
 		}()
 	}
@@ -80,7 +82,7 @@ func (s *surveyor) gather(ctx context.Context, partitions int) (all []census.Rep
 			}
 		}
 		if !slices.Contains(heard, false) {
-			time.AfterFunc(lastPatience, cancel)
+			time.AfterFunc(lastPatience+distance, cancel)
 		}
 	}
 	return all
