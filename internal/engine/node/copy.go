@@ -11,11 +11,14 @@ import (
 const (
 	// copySensors bounds one part of a copy, so that neither server's other work waits for long.
 	copySensors = 4096
+	// A part that holds up a barrier for over slowPart is too large for its line. The next is cut to take half that, but to no fewer than fewestSensors.
+	// Parts begin with firstSensors, and double while they take less than that half.
+	slowPart, fewestSensors, firstSensors = 30 * time.Millisecond, 128, 256
 	// askCopyAgain is how often a request is repeated until its part arrives.
 	askCopyAgain = 200 * time.Millisecond
 	// A request is for twice as many parts as the last, up to mostParts, if those came within askCopyAgain each. A thin link gets one at a time.
 	mostParts = 16
-	// A part is most of a megabyte, and shares its server's network with the beats and the field. So parts leave partGap apart,
+	// A full part is most of a megabyte, and shares its server's network with the beats and the field. So parts leave partGap apart,
 	// whoever they are for. While a barrier is over queuedFor late, they wait for up to longestPartGap.
 	partGap, queuedFor, longestPartGap = 16 * time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond
 )
@@ -38,6 +41,12 @@ type copying struct {
 	answered map[int]CopyRequest
 	// sentAt is when the last part left, if answered is not nil.
 	sentAt clock.Time
+	// That part had room for partSensors. Barriers have since been late by up to heldUp.
+	partSensors int
+	heldUp      time.Duration
+	// While that part's copy is unfinished, barriers follow each other. They have since restedAt.
+	unfinished bool
+	restedAt   clock.Time
 }
 
 type wantedCopy struct {
@@ -75,6 +84,12 @@ func (n *Node) wantedCheck() clock.Time {
 func (n *Node) copy(checked clock.Instant) {
 	r := n.replica
 	confirmed := min(r.Confirmed(), checked.At)
+	if n.unfinished && n.now.Sub(n.sentAt) < stalledCopy {
+		n.heldUp = max(n.heldUp, n.now.Sub(max(r.Confirmed(), n.restedAt))-r.Trip())
+		r.Confirm()
+	} else {
+		n.restedAt = n.now
+	}
 	n.wanted = slices.DeleteFunc(n.wanted, func(w *wantedCopy) bool {
 		if w.at <= confirmed && w.Generation == r.Generation() && w.Start == r.Self().Start {
 			return n.partIsDue(w, confirmed) && !n.sendCopy(clock.Instant{At: confirmed, Hidden: checked.Hidden}, w)
@@ -111,22 +126,34 @@ func (n *Node) partIsDue(w *wantedCopy, confirmed clock.Time) bool {
 	if n.answered != nil && (since < partGap || queued && since < longestPartGap) {
 		return false
 	}
-	n.sentAt = n.now
+	n.sentAt, n.partSensors, n.heldUp = n.now, n.nextPartSensors(), 0
 	return true
+}
+
+func (c *copying) nextPartSensors() int {
+	switch {
+	case c.partSensors == 0:
+		return firstSensors
+	case c.heldUp > slowPart:
+		return max(fewestSensors, int(time.Duration(c.partSensors)*slowPart/2/c.heldUp))
+	case c.heldUp > slowPart/2:
+		return min(copySensors, c.partSensors+c.partSensors/8) // A busy server's barriers are that late with no copy.
+	}
+	return min(copySensors, 2*c.partSensors)
 }
 
 // sendCopy sends one part, and reports whether another is to follow.
 func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) (more bool) {
 	c := &Copy{Request: w.CopyRequest, At: at.At, Offset: w.stations}
 	next := w.From + w.stations
-	for sensors := 0; next < len(n.store.Cursors) && sensors < copySensors; next++ {
+	for sensors := 0; next < len(n.store.Cursors) && sensors < n.partSensors; next++ {
 		x := n.store.Export(at, n.store.Cursors[next])
 		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
 	}
 	if c.Last, c.Ledger = next >= len(n.store.Cursors), n.keeper.StableRevision(); c.Last {
 		c.Shortfalls, c.Unlogged = n.Budgets().Shortfalls(n.now), n.Unlogged()
 	}
-	if n.answered == nil {
+	if n.unfinished = !c.Last; n.answered == nil {
 		n.answered = map[int]CopyRequest{}
 	}
 	if c.More = !c.Last && w.parts < w.Extra; c.More {

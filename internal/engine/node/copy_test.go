@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/engine/replica"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -15,6 +16,15 @@ func (g *rig) mustRejoin(server int, limit time.Duration) {
 			g.t.Fatalf("server %d is not ready after %v", server, limit)
 		}
 	}
+}
+
+// fullParts is a rig whose evidence fills so many parts, and whose servers have found that their lines can take those.
+func fullParts(t *testing.T, parts int) *rig {
+	g := newRig(t, parts*copySensors/(perStation+1))
+	for _, s := range g.servers {
+		s.partSensors = copySensors
+	}
+	return g
 }
 
 func TestServerRejoinsOverALongLink(t *testing.T) {
@@ -45,7 +55,7 @@ func TestServerRejoinsOverAThinLink(t *testing.T) {
 func TestPartIsSentAgainOnlyIfItWasLost(t *testing.T) {
 	const parts, eachTakes = 4, 3 * time.Second
 	for lost := range 3 {
-		g, sent := newRig(t, parts*copySensors/(perStation+1)), 0
+		g, sent := fullParts(t, parts), 0
 		var freeAt clock.Time
 		g.delay = func(_, _ int, m *Message) time.Duration {
 			if m.Copy != nil {
@@ -67,7 +77,7 @@ func TestPartIsSentAgainOnlyIfItWasLost(t *testing.T) {
 func TestCopyOverALongLinkKeepsSeveralPartsOnTheirWay(t *testing.T) {
 	const parts = 30
 	for _, lost := range []int{0, 5, 7} {
-		g, sent := newRig(t, parts*copySensors/(perStation+1)), 0
+		g, sent := fullParts(t, parts), 0
 		g.delay = func(_, _ int, m *Message) time.Duration {
 			if m.Copy != nil {
 				if sent++; sent == lost {
@@ -118,5 +128,38 @@ func TestCopyWaitsForItsTurnAndYieldsItOnceStalled(t *testing.T) {
 	turn = true
 	if g.pass(2 * stalledCopy); requests == 0 || s.isCopying(g.now) {
 		t.Errorf("it sent %d requests in vain, and keeps its place: %v", requests, s.isCopying(g.now))
+	}
+}
+
+// The line is 20 Mbit/s.
+func TestCopyFitsItsPartsToANarrowLine(t *testing.T) {
+	const parts, perSensor = 6, 100 * time.Microsecond
+	g, longest := newRig(t, parts*copySensors/(perStation+1)), time.Duration(0)
+	freeAt := map[int]clock.Time{}
+	g.delay = func(from, _ int, m *Message) time.Duration {
+		if freeAt[from] = max(freeAt[from], g.now); m.Copy != nil {
+			freeAt[from] = freeAt[from].Add(time.Duration(len(m.Copy.Stations)*perStation) * perSensor)
+		} else {
+			longest = max(longest, freeAt[from].Sub(g.now))
+		}
+		return freeAt[from].Sub(g.now) + time.Millisecond
+	}
+	if g.mustRejoin(3, 2*parts*copySensors*perSensor); longest > replica.SuspectAfter {
+		t.Errorf("a beat waited %v behind the copy", longest)
+	}
+}
+
+func TestCopyOverAWideLineSoonHasFullParts(t *testing.T) {
+	const parts = 10
+	g, sent := newRig(t, parts*copySensors/(perStation+1)), 0
+	g.delay = func(_, _ int, m *Message) time.Duration {
+		if m.Copy != nil {
+			sent++
+		}
+		return 15 * time.Millisecond
+	}
+	g.pass(3 * time.Second) // The servers forget their quicker round trips.
+	if g.mustRejoin(3, time.Second); sent > parts+4 {
+		t.Errorf("it took %d parts", sent)
 	}
 }
