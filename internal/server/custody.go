@@ -67,16 +67,26 @@ func (c *claims) explain(r *api.Reply) *api.Reply {
 	return &explained
 }
 
-// custodyProposer returns a function that brings an amendment to the log's leader.
-func (s *server) custodyProposer() func(*custody.Amendment) {
+// custodyProposer returns a function that brings an amendment to the log's leader. A repeat also goes by way of the other servers,
+// since this one may be parted from the leader without knowing it.
+func (s *server) custodyProposer() func(a *custody.Amendment, isRepeat bool) {
 	const _ = uint(cluster.MaxAside - custody.MaxAmendment - 1<<10) // It must fit one entry.
 	record := func(_ int, a *custody.Amendment) { go s.cluster.ProposeAside(registry.EncodeCustody(a)) }
 	post := peer.Typed(s.mesh, "custody", record)
-	return func(a *custody.Amendment) {
+	toLeader := func(_ int, a *custody.Amendment) {
 		if leader := s.engine.Leader(); leader == s.engine.self {
 			record(leader, a)
 		} else if leader != 0 {
 			post(leader, a)
+		}
+	}
+	relay := peer.Typed(s.mesh, "custody-relay", toLeader)
+	return func(a *custody.Amendment, isRepeat bool) {
+		toLeader(0, a)
+		for _, member := range s.cluster.Status().Members {
+			if isRepeat && member.Server != s.engine.self {
+				relay(member.Server, a)
+			}
 		}
 	}
 }
@@ -101,19 +111,20 @@ func (s *server) keepCustody(ctx context.Context, g security) {
 		if !s.registryIsCurrent() && (!s.engine.Status().Ready || s.cluster.Outranked()) {
 			continue
 		}
-		state, began := s.registry.State(), time.Now()
+		began := time.Now()
+		state, present := s.custodyState()
 		changed := view == nil || view.Revision != state.Revision || view.Site != state.Site || !view.Ledger.Is(state.Custody)
 		if changed {
 			view = s.registry.CustodyIn(state, g.identity != nil)
 		}
-		if now := s.custodyStanding(state); changed || heard || now != standing || work.Pending && began.Sub(reviewedAt) >= proposeAgain {
-			standing, heard, reviewedAt = now, false, began
+		if isNews := changed || heard || present != standing; isNews || work.Pending && began.Sub(reviewedAt) >= proposeAgain {
+			standing, heard, reviewedAt = present, false, began
 			work = s.claims.review(view, standing)
 			for link, grants := range work.Grants {
 				s.hub.Grant(link, grants)
 			}
 			if len(work.Tenures) > 0 && standing != custody.Unkept {
-				propose(&work.Amendment)
+				propose(&work.Amendment, !isNews || !s.registryIsCurrent())
 			}
 			clock.Sleep(ctx, 3*time.Since(began)) // A large field's claims then come in batches.
 		}
@@ -123,12 +134,17 @@ func (s *server) keepCustody(ctx context.Context, g security) {
 	}
 }
 
-func (s *server) custodyStanding(state *registry.State) custody.Standing {
+// custodyState is the registry, with another server's later parts if this one does not keep up with the log.
+func (s *server) custodyState() (*registry.State, custody.Standing) {
+	state := s.registry.State()
+	later := s.elsewhere.noEarlierThan(state)
 	switch {
 	case state.LevelInForce() < wire.Level3:
-		return custody.Unkept
-	case s.elsewhere.laterThan(state) != nil:
-		return custody.Behind
+		return state, custody.Unkept
+	case later == nil || s.registryIsCurrent():
+		return state, custody.Current
+	case later.InventoryVersion != state.InventoryVersion:
+		return state, custody.Behind
 	}
-	return custody.Current
+	return &registry.State{Revision: later.Revision, Site: state.Site, Processes: later.processes, Custody: later.Custody}, custody.Current
 }

@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/internal/transport/fieldlink"
 )
@@ -81,5 +82,47 @@ func TestServerThatIsPartedFromTheLeaderGoesByTheLatestAssignments(t *testing.T)
 	var list string
 	if err := s.callServer(s.admin, parted, "GET /v1/processes", "", &list); err == nil && !strings.Contains(list, "other") {
 		t.Errorf("it listed %s", list)
+	}
+}
+
+// enrolMeter makes the inventory one Modbus meter that reads 7.
+func (s *site) enrolMeter(n int, station string) {
+	csv := fmt.Sprintf("id,station,quantity,min,max,period_ms,source,assume\nm,%s,load,0,10,200,modbus://%s/holding/0?type=float32&order=abcd,reports_loss sole_master\n", station, meters(s.t, func(int) float64 { return 7 }))
+	s.do(n, "PUT /v1/inventory?if_version=1&retire=3", csv, nil)
+}
+
+func TestClaimAtAServerThatIsPartedFromTheLeaderIsRecorded(t *testing.T) {
+	t.Parallel()
+	s, cut := relayedSite(t)
+	leader := s.status(1).Leader
+	parted := leader%3 + 1
+	s.enrolMeter(leader, "north")
+	cut(leader, parted)
+	s.do(leader, "POST /v1/tokens", `{"name": "a-later-revision"}`, nil)
+	s.poll(t.Context(), "north", []string{s.configs[parted].Field})
+	s.awaitAnswer(leader, "sum(load)", 7)
+	testtool.Eventually(t, "the leader knows who reads the meter", func() bool {
+		var backup string
+		s.do(leader, "GET /v1/backup", "", &backup)
+		ledger, err := custody.Load(testtool.MustGet(registry.ReadBackup([]byte(backup))).Custody)
+		return err == nil && slices.Equal(ledger.ReadBy("field"), []string{"north"})
+	})
+}
+
+func TestRestoreRemembersAProcessThatIsAway(t *testing.T) {
+	t.Parallel()
+	lost := newSite(t, 1, true)
+	lost.enrolMeter(1, "north")
+	lost.poll(t.Context(), "north", lost.fieldAddresses())
+	lost.awaitAnswer(1, "sum(load)", 7)
+	var backup string
+	testtool.Eventually(t, "its claim is recorded", func() bool {
+		lost.do(1, "GET /v1/backup", "", &backup)
+		return len(testtool.MustGet(registry.ReadBackup([]byte(backup))).Custody) > 0
+	})
+	s, done := newSite(t, 1, true, func(c *Config) { c.Inventory = "" }), admin.Assigned{}
+	s.do(1, "PUT /v1/backup", backup, nil)
+	if s.do(1, "POST /v1/processes/assign", `{"process": "other", "stations": ["north"]}`, &done); len(done.Waiting) != 1 {
+		t.Errorf("the move told of %v", done.Waiting)
 	}
 }

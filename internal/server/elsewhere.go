@@ -10,6 +10,7 @@ import (
 
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -17,10 +18,10 @@ import (
 
 const (
 	assignmentsOperation = "later assignments"
-	askElsewhereEvery    = 500 * time.Millisecond
+	askElsewhereEvery    = 250 * time.Millisecond
 )
 
-// elsewhere has the assignments of a server that keeps up with the log, while this one does not.
+// elsewhere has the assignments and the custody of a server that keeps up with the log, while this one does not.
 // One that is parted from the leader goes on serving, and the others take the frames that it passes on.
 type elsewhere struct {
 	latest atomic.Pointer[assignments]
@@ -30,7 +31,7 @@ type elsewhere struct {
 	answered bool
 }
 
-// assignments is the result of assignmentsOperation. It is zero from a server that has nothing later, and lists nothing unless it Differs.
+// assignments is the result of assignmentsOperation. It is zero from a server that has nothing later, and leaves out what the asker has.
 type assignments struct {
 	Cluster    string             `json:"cluster"`
 	Generation uint64             `json:"generation"`
@@ -38,6 +39,10 @@ type assignments struct {
 	Differs    bool               `json:"differs"`
 	List       []registry.Process `json:"processes"`
 	processes  *registry.Processes
+	// Custody goes with the inventory of that version.
+	InventoryVersion uint64         `json:"inventory_version"`
+	CustodyDiffers   bool           `json:"custody_differs"`
+	Custody          custody.Ledger `json:"custody"`
 }
 
 // laterThan returns nil unless another server has shown a later revision.
@@ -48,23 +53,37 @@ func (e *elsewhere) laterThan(state *registry.State) *assignments {
 	return nil
 }
 
-// tellAssignments takes the asker's revision as the call's name, and the digest of its assignments as the body.
+// noEarlierThan is as laterThan, but also for the same revision: custody changes within one.
+func (e *elsewhere) noEarlierThan(state *registry.State) *assignments {
+	if a := e.latest.Load(); a != nil && a.Revision >= state.Revision {
+		return a
+	}
+	return nil
+}
+
+func digestOfLedger(l custody.Ledger) string { return strconv.FormatUint(l.Digest(), 16) }
+
+// tellAssignments takes the asker's revision as the call's name, and the digests of its assignments and its custody as the body and the parameters.
 func (s *server) tellAssignments(_ context.Context, call *rpc.Call) (any, error) {
 	theirs, err := strconv.ParseUint(call.Name, 10, 64)
 	generation, state := s.cluster.Applied().Renewal.Epoch, s.registry.State()
-	if err != nil || !s.registryIsCurrent() || state.Revision <= theirs {
+	custodyDiffers := call.Parameters != digestOfLedger(state.Custody)
+	if err != nil || !s.registryIsCurrent() || state.Revision < theirs || state.Revision == theirs && !custodyDiffers {
 		return assignments{}, err
 	}
 	a := assignments{Cluster: s.cluster.Status().Cluster, Generation: generation, Revision: state.Revision, Differs: string(call.Body) != state.Processes.Digest()}
 	if a.Differs {
 		a.List = state.Processes.All()
 	}
+	if a.InventoryVersion, a.CustodyDiffers = state.InventoryVersion, custodyDiffers; custodyDiffers {
+		a.Custody = state.Custody
+	}
 	return a, nil
 }
 
 // followAssignments asks the others for theirs while this server's may be old, until ctx ends.
-func (s *server) followAssignments(ctx context.Context, g security) {
-	for g.identity != nil && clock.Sleep(ctx, askElsewhereEvery) {
+func (s *server) followAssignments(ctx context.Context) {
+	for clock.Sleep(ctx, askElsewhereEvery) {
 		if s.registryIsCurrent() {
 			s.elsewhere.latest.Store(nil)
 		} else {
@@ -82,11 +101,11 @@ func (s *server) askElsewhere() bool {
 		return e.answered
 	}
 	state, status := s.registry.State(), s.cluster.Status()
-	known := e.laterThan(state)
+	known := e.noEarlierThan(state)
 	if e.askedAt = time.Now(); known == nil {
-		known = &assignments{Revision: state.Revision, processes: state.Processes}
+		known = &assignments{Revision: state.Revision, processes: state.Processes, Custody: state.Custody}
 	}
-	call := &rpc.Call{Operation: assignmentsOperation, Name: strconv.FormatUint(known.Revision, 10), Body: []byte(known.processes.Digest())}
+	call := &rpc.Call{Operation: assignmentsOperation, Name: strconv.FormatUint(known.Revision, 10), Body: []byte(known.processes.Digest()), Parameters: digestOfLedger(known.Custody)}
 	replies, voters := make(chan *assignments, len(status.Members)), 0
 	for _, member := range status.Members {
 		if member.Voter {
@@ -97,7 +116,7 @@ func (s *server) askElsewhere() bool {
 	heard, latest := 0, known
 	for i := 0; i < voters && heard <= voters/2; i++ {
 		if a := <-replies; a != nil {
-			if heard++; a.Cluster == status.Cluster && a.Revision > latest.Revision {
+			if heard++; a.Cluster == status.Cluster && a.Revision >= max(latest.Revision, 1) {
 				latest = a
 			}
 		}
@@ -105,6 +124,9 @@ func (s *server) askElsewhere() bool {
 	if latest != known {
 		if latest.processes = known.processes; latest.Differs {
 			latest.processes = registry.NewProcesses(latest.List)
+		}
+		if !latest.CustodyDiffers {
+			latest.Custody = known.Custody
 		}
 		e.latest.Store(latest)
 	}

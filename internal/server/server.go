@@ -128,7 +128,7 @@ func Run(stop context.Context, c Config) error {
 	parts.Go(func() { guards.checkProvider(ctx) })
 	parts.Go(func() { s.offerWitnesses(ctx, guards) })
 	parts.Go(func() { s.tellRevocations(ctx, guards) })
-	parts.Go(func() { s.followAssignments(ctx, guards) })
+	parts.Go(func() { s.followAssignments(ctx) })
 	parts.Go(func() { s.keepCustody(ctx, guards) })
 	select {
 	case <-stop.Done():

@@ -17,6 +17,8 @@
 - A displaced station stops polling. The server tells the rival of a new claim, since an idle station could otherwise never hear that it was displaced.
 - A server that does not keep up with the log goes by the assignments of one that does, and asks a majority before it passes a hello on.
 
+**What the check of this fix found.** A server that was only parted from the leader granted claims unrecorded, as if the log were stuck. It now goes by another server's ledger, and sends its amendments through the others. A restore forgot the ledger, which backups now keep. And a process that returned under another host name waited for itself, with all its devices. A place is now its device folder, and a start elsewhere takes over what never moved, while a remnant holds the rest.
+
 **What I decided against.** Working out the waits when an edit is made misses a retirement that is followed by an addition, and a grant that is under way. One owner for each address fails where many substations use the same private addresses. Refusing every link at a lagging server would blind its stations after any change of a token.
 
 **What it let me delete.** `Record.IsInherited`, and the flag behind it.

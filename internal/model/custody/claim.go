@@ -48,7 +48,7 @@ func those(devices []Device, keep func(Device) bool) (kept []Device) {
 type Claimant struct {
 	// Process is the name in its certificate, or without one that of its first station.
 	Process string
-	// Place is the same for each start on one machine with the same device folder and --station. Start is random.
+	// Place is the same for each start with one device folder. Start is random.
 	Place, Start uint64
 }
 

@@ -172,3 +172,28 @@ func TestKnownBugSecondStartReadsBesideOneThatIsCutOff(t *testing.T) {
 		}
 	})
 }
+
+func TestStartElsewhereReadsWhatNeverMovedWhileTheRestWaits(t *testing.T) {
+	for _, release := range []func(*world, *process){
+		func(w *world, _ *process) { w.stopped("p") },
+		func(_ *world, first *process) { first.cut(false) },
+	} {
+		withSite(t, func(w *world, first, _ *process) {
+			w.change(func() { w.units[3] = "a" })
+			w.expect(2*time.Second, 3, "p")
+			first.cut(true)
+			w.change(func() { w.units[1] = "b" })
+			w.run(5 * time.Second)
+			for at, r := range first.readers { // It is paused. Once it wakes, it finds that it is displaced.
+				r.release()
+				delete(first.readers, at)
+			}
+			first.Process = "displaced"
+			w.start("p", 2)
+			w.expect(RivalWait, 3, "p", Wait{"b", "p", "a"})
+			w.expect(time.Minute, 1, "", Wait{"b", "p", "a"})
+			release(w, first)
+			w.expect(2*time.Second, 1, "q")
+		})
+	}
+}

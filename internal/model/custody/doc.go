@@ -4,7 +4,7 @@
 // grants it when the registry's Ledger records the claim. The holder withdraws a claim after its last request has ended, and so lets go.
 //
 // A tenure is stale once the registry no longer gives its process the station, or the station one of its devices. The invariant:
-// while a stale tenure is reading, its station goes to no other process, and its stale devices to no station that lacked them.
+// while a stale tenure is reading, a station that has moved goes to no other process, and its stale devices to no station that lacked them.
 // It ends only by a word from its holder, from a later start in the same place, or from an operator.
 //
 // A device is known by its address. Many stations may use one private address, so a station that has had a device never waits for another.
@@ -12,5 +12,6 @@
 // Two cases are granted without that proof, since nothing has been moved and waiting could blind sound devices for good:
 //
 //   - A process that starts with another's station takes over when that one lets go, or after RivalWait at the most.
-//   - If the log takes nothing for RecordWait, a server grants what its own copy shows to be free. No move can be made meanwhile either.
+//   - If the log takes nothing for RecordWait, a server grants what is free in the latest copy that it can get. No move can be made meanwhile either.
+//     A server that is only parted from the leader goes by another's copy, and reaches the log through that one.
 package custody

@@ -104,7 +104,7 @@ type Standing uint8
 const (
 	// Current is the usual one.
 	Current Standing = iota
-	// Behind says that other servers have later changes.
+	// Behind says that other servers have a later inventory.
 	Behind
 	// Unkept says that the site's level has no ledger. A claim then waits only for linked processes, and only for RivalWait.
 	Unkept
@@ -125,6 +125,11 @@ func (w *Work) put(t Tenure) {
 		t.Version++
 		w.Tenures, w.size = append(w.Tenures, t), w.size+t.Msgsize()
 	}
+}
+
+func (w *Work) end(t Tenure) {
+	t.Reading = false
+	w.put(t)
 }
 
 // Review is to be called after each Hear, with each new view, and again soon while its work is pending.
@@ -157,6 +162,7 @@ func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 		}
 	}
 	endEarlierStarts(v, linked, w)
+	k.endRemnants(v, w)
 	forgetLostDevices(v, w)
 	return w
 }
@@ -196,13 +202,18 @@ func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, linke
 	case c.recorded || !l.speaksFor(c.Station):
 		return nil
 	case l.follows(held.Holder):
-	case v.isAwaited(&held):
+	case v.hasMoved(&held) && l.Process != held.Holder.Process:
 		return &Grant{Withheld: c.Devices, WaitsFor: held.Holder.Process}
 	case waited < patience:
 		w.Pending = true
 		return nil
 	default:
 		waited -= patience
+		if remnant := v.remnantOf(&held); len(remnant.Devices) > 0 && !v.Ledger.of(remnant.Station).Reading {
+			if w.put(remnant); waited < RecordWait {
+				return nil
+			}
+		}
 	}
 	next, grant := l.tenureFor(c, &held, v)
 	if next.isLike(&held) || !next.Reading && held.Holder != l.Claimant {
@@ -210,7 +221,7 @@ func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, linke
 		return grant
 	}
 	w.put(next)
-	if grant.Unrecorded = true; waited < RecordWait || standing == Behind && !l.follows(held.Holder) {
+	if grant.Unrecorded = true; waited < RecordWait || standing == Behind {
 		return nil
 	}
 	return grant
@@ -245,9 +256,21 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 func endEarlierStarts(v *View, linked map[Claimant]bool, w *Work) {
 	for _, t := range v.stale {
 		if linked[t.Holder.place()] && !linked[t.Holder] {
-			ended := *t
-			ended.Reading = false
-			w.put(ended)
+			w.end(*t)
+		}
+	}
+}
+
+// endRemnants is for a process that has returned to find its station taken over, and has let go.
+func (k *Keeper) endRemnants(v *View, w *Work) {
+	for _, t := range v.stale {
+		if t.station() == t.Station {
+			continue
+		}
+		for _, l := range k.links {
+			if c := l.claims[t.station()]; l.Claimant == t.Holder && c != nil && c.Serial > t.Serial && !slices.ContainsFunc(c.Devices, func(d Device) bool { return has(t.Devices, d) }) {
+				w.end(*t)
+			}
 		}
 	}
 }

@@ -3,6 +3,9 @@ package custody
 import (
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
 )
 
 //go:generate go tool msgp -file ledger.go -o ledger_gen.go -io=false -tests=false
@@ -22,6 +25,15 @@ type Tenure struct {
 	Reading bool
 	// Assigned says that the holder had the station by an assignment, and not only by its certificate.
 	Assigned bool
+}
+
+// remnantMark follows the station's name in that of a remnant: the stale devices of a tenure whose station another start has taken over.
+// No station has such a name, so a remnant stays stale until it ends.
+const remnantMark = "\x00"
+
+func (t *Tenure) station() string {
+	name, _, _ := strings.Cut(t.Station, remnantMark)
+	return name
 }
 
 func (t *Tenure) isLike(other *Tenure) bool {
@@ -75,11 +87,38 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	return next
 }
 
+// Save gives what a backup keeps, or nil.
+func (l Ledger) Save() []byte {
+	if len(l) == 0 {
+		return nil
+	}
+	saved, _ := (&Amendment{Tenures: l}).MarshalMsg(nil) // Appending to a slice cannot fail.
+	return saved
+}
+
+// Load takes every holder to be reading, since it may have begun again since the backup.
+func Load(saved []byte) (Ledger, error) {
+	var a Amendment
+	if len(saved) == 0 {
+		return nil, nil
+	} else if _, err := msgp.Skip(saved); err != nil { // The decoder allocates for whatever length a list claims.
+		return nil, err
+	}
+	_, err := a.UnmarshalMsg(saved)
+	for i := range a.Tenures {
+		a.Tenures[i].Version, a.Tenures[i].Reading = 1, true
+	}
+	return Ledger{}.Amended(&a, a.Revision), err
+}
+
+// Digest tells ledgers apart.
+func (l Ledger) Digest() uint64 { return xxhash.Sum64(l.Save()) }
+
 // ReadBy lists the stations whose devices a process may be reading.
 func (l Ledger) ReadBy(process string) (stations []string) {
 	for _, t := range l {
 		if t.Reading && t.Holder.Process == process {
-			stations = append(stations, t.Station)
+			stations = append(stations, t.station())
 		}
 	}
 	return stations

@@ -19,7 +19,7 @@ func TestMessagesPassBetweenReleases(t *testing.T) {
 	linktest.Check(t, new(Claims), new(Grants), new(Amendment))
 }
 
-// Units and stations move among three processes, which are cut off, killed and stopped. The operator states only what is true.
+// Units and stations move among three processes, which are cut off, killed, stopped and, in odd seeds, started elsewhere. The operator states only what is true.
 func TestNoUnitEverHasTwoReadersAndAllAreReadInTheEnd(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil)))
@@ -48,7 +48,7 @@ func TestNoUnitEverHasTwoReadersAndAllAreReadInTheEnd(t *testing.T) {
 					p.end(random.IntN(2) == 0)
 				case 7, 9, 10:
 					if !p.running {
-						w.start(p.Process, 1)
+						w.start(p.Process, 1+seed%2*random.Uint64N(2))
 					}
 				case 8:
 					if !p.running {
@@ -65,6 +65,10 @@ func TestNoUnitEverHasTwoReadersAndAllAreReadInTheEnd(t *testing.T) {
 				}
 			}
 			w.run(15 * time.Second)
+			for i := 0; i < len(names) && seed%2 == 1; i++ { // A start in another place has not returned.
+				w.stopped(names[i])
+				w.run(3 * time.Second)
+			}
 			for _, unit := range slices.Sorted(maps.Keys(w.units)) {
 				if owner := w.owners[w.units[unit]]; w.readerOf(unit) != owner {
 					t.Errorf("seed %d: unit %d is read by %q, and should be by %q: %s", seed, unit, w.readerOf(unit), owner, fmt.Sprint(w.ledger))

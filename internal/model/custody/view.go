@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -125,7 +126,7 @@ func (x *Index) View(r Registry) *View {
 		for _, station := range r.Site.Slices()[i].Stations {
 			for _, d := range v.devicesOf(station.Name) {
 				if t := v.blocker(station.Name, d); t != nil {
-					waits[Wait{station.Name, t.Holder.Process, t.Station}] = true
+					waits[Wait{station.Name, t.Holder.Process, t.station()}] = true
 				}
 			}
 		}
@@ -160,7 +161,10 @@ func (v *View) WaitsFor(station string) string {
 	return ""
 }
 
-// isAwaited reports whether some station waits for a tenure to end.
-func (v *View) isAwaited(t *Tenure) bool {
-	return slices.ContainsFunc(v.Awaited, func(w Wait) bool { return w.From == t.Station })
+// remnantOf has no devices unless the station has lost some that the tenure reads.
+func (v *View) remnantOf(t *Tenure) Tenure {
+	remnant, given := v.Ledger.of(fmt.Sprintf("%s%s%x", t.Station, remnantMark, t.Holder.Start)), v.devicesOf(t.Station)
+	remnant.Holder, remnant.Serial, remnant.Reading = t.Holder, t.Serial, true
+	remnant.Devices = those(t.Devices, func(d Device) bool { return !has(given, d) })
+	return remnant
 }

@@ -42,3 +42,14 @@ func (a *Admin) processStopped(ctx context.Context, call *rpc.Call) (_ any, err 
 	}
 	return done, err
 }
+
+// seedCustody keeps a process that is away from being forgotten with the disks. A site that has an inventory knows better.
+func (r *restoring) seedCustody() (err error) {
+	if r.state.InventoryVersion > 0 {
+		return nil
+	}
+	if r.change.Restore.Custody, err = custody.Load(r.saved.Custody); err != nil {
+		return rpc.Mistake("bad_backup", "its record of who reads which devices cannot be read: %v", err)
+	}
+	return nil
+}

@@ -29,11 +29,10 @@ var parts = []part{
 	{[]string{"Questions"}, (*restoring).addQuestions},
 	{[]string{"Mappings", "EverMapped"}, (*restoring).seedMappings},
 	{[]string{"Processes", "NoneAssigned"}, (*restoring).seedProcesses},
+	{[]string{"Custody"}, (*restoring).seedCustody},
 	{[]string{"Revoked", "Tokens", "NoneRevoked"}, (*restoring).addTokens},
 	// These last for hours at most. A dry run shows their changes as entries that the site's trail lacks.
 	{[]string{"SignIns", "Acknowledgements", "Hold"}, nil},
-	// Each field process that is linked claims its devices again.
-	{[]string{"Custody"}, nil},
 	// These belong to one cluster's servers, or count its changes.
 	{[]string{"PartitionSize", "Placement", "Alarms", "Removals", "Revision", "InventoryVersion", "GroupsVersion", "LastChange", "EarlierChanges"}, nil},
 }

@@ -44,6 +44,8 @@ type Backup struct {
 	Audit     []byte           `json:"audit,omitempty"`
 	Groups    inventory.Groups `json:"groups,omitempty"`
 	Processes []Process        `json:"processes,omitempty"`
+	// Custody is for custody.Load.
+	Custody []byte `json:"custody,omitempty"`
 	// Epoch, from level 3, is one that a cluster must pass before it takes the backup, so that no reply's version falls.
 	Epoch uint64 `json:"epoch,omitempty,string"`
 	// Inventory is CSV, with the out-of-service marks.
@@ -68,7 +70,7 @@ func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
 		b.Format, b.Level, b.Audit, b.Groups = levelTwoFormat, s.LevelInForce(), s.Trail.Save(), s.Site.Groups()
 	}
 	if s.LevelInForce() >= wire.Level3 {
-		b.Format, b.Epoch = backupFormat, from.Epoch
+		b.Format, b.Epoch, b.Custody = backupFormat, from.Epoch, s.Custody.Save()
 	}
 	b.Roles, b.Processes = s.Mappings, s.Processes.All()
 	f := &BackupFile{head: b, site: s.Site}

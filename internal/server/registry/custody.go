@@ -22,6 +22,13 @@ func (s *State) handedOver(data []byte) (State, error) {
 	return next, err
 }
 
+func (s *State) custodyAfter(c *Change) custody.Ledger {
+	if c.Restore != nil && len(c.Restore.Custody) > 0 {
+		return c.Restore.Custody
+	}
+	return s.Custody.Stopped(c.Stopped)
+}
+
 // CustodyIn works out who waits for whom. Assignments count only on a site with credentials.
 func (r *Registry) CustodyIn(s *State, secured bool) *custody.View {
 	processes := s.Processes

@@ -166,6 +166,8 @@ type Restore struct {
 	Edits    History
 	Breaches []breach.Breach
 	Trail    trail.Trail
+	// Custody is given only to a cluster with no inventory.
+	Custody custody.Ledger
 }
 
 // Removal says when a server was to leave the cluster, with its record of replies, in Unix milliseconds.
@@ -415,7 +417,7 @@ func (s *State) settingsAfter(c *Change) State {
 	}
 	next.Revoked = s.revokedAfter(c)
 	next.Processes, next.NoneAssigned = s.Processes.with(c.Assign), s.NoneAssigned && len(c.Assign) == 0 && (c.Restore == nil || max(s.Level, c.Level) < wire.Level2)
-	if next.Custody = s.Custody.Stopped(c.Stopped); c.SetHold {
+	if next.Custody = s.custodyAfter(c); c.SetHold {
 		next.Hold = c.Hold
 	}
 	if c.SetTokens {

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/base/memory"
@@ -122,8 +119,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 const leaveWithin = time.Second
 
 func (c *stationCommand) claimant(identity *creds.Identity) custody.Claimant {
-	machine, _ := os.Hostname() // Without it, the folder and the stations still tell processes apart.
-	who := custody.Claimant{Place: xxhash.Sum64(fmt.Appendf(nil, "%q %q %q", machine, c.DeviceDir, c.Station)), Start: rand.Uint64() | 1}
+	who := custody.Claimant{Place: placeOf(c.DeviceDir), Start: rand.Uint64() | 1}
 	if identity == nil {
 		who.Process = c.Station[0]
 	} else {
