@@ -73,8 +73,10 @@ type driver struct {
 	channels [][]*channel
 	pollers  [][]*poller
 	proofs   map[int]*proofs
-	running  sync.WaitGroup
-	samples  chan sample
+	// leaseEnds is Never once it has.
+	leaseEnds clock.Time
+	running   sync.WaitGroup
+	samples   chan sample
 	// replies wait until the host has returned from the call that gave their commands.
 	replies []reply
 }
@@ -130,12 +132,16 @@ func Run(ctx context.Context, config Config) {
 				d.receive(<-config.Links.Inbox())
 			}
 		}
+		d.keepLease(clock.Now())
 		nextSample := d.fed.tick(clock.Now())
-		timer.Reset(min(nextSample, d.host.Tick(clock.Now()), d.hub.Tick(clock.Now())).Sub(clock.Now()))
+		timer.Reset(min(d.leaseEnds, nextSample, d.host.Tick(clock.Now()), d.hub.Tick(clock.Now())).Sub(clock.Now()))
 	}
 }
 
 func (d *driver) receive(in fieldlink.Incoming) {
+	if d.keepLease(clock.Now()); in.Down != nil && in.Down.Serving {
+		d.leaseEnds = clock.Now().Add(custody.Lease)
+	}
 	d.host.Connected(in.Handshake)
 	d.host.Receive(clock.Now(), in.Server, in.Down)
 	d.followFacts(in.Down)
@@ -189,6 +195,9 @@ func (d *driver) take(s sample) {
 }
 
 func (d *driver) contested(station string, displaced bool) {
+	if d.Custody != nil {
+		d.Custody.Share(station)
+	}
 	if displaced {
 		slog.Warn("another process has started with this station's name; this one leaves its devices alone, and takes it back when that one ends", "station", station)
 	} else {

@@ -2,7 +2,9 @@ package driver
 
 import (
 	"context"
+	"log/slog"
 
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/model/inventory/source"
 )
@@ -37,6 +39,21 @@ func (h hold) await(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// keepLease gives up the stations that another process will take, if this one is cut off.
+func (d *driver) keepLease(now clock.Time) {
+	if now < d.leaseEnds {
+		return
+	}
+	if d.leaseEnds = clock.Never; d.Custody == nil {
+		return
+	}
+	for _, station := range d.Custody.Shared() {
+		if d.host.Yield(now, station) {
+			slog.Warn("no server is heard and another process may take this station, so its devices are left alone", "station", station)
+		}
+	}
 }
 
 func (d *driver) rivalled() <-chan []string {

@@ -221,10 +221,7 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 	case o.Displaced:
 		if !s.displaced {
 			h.contested(s.name, true)
-			s.welcomed, s.displaced, s.knockAt = false, true, sampling
-			if s.pollsDevices() { // Two processes would take each other's replies.
-				h.readAfresh(index, sampling)
-			}
+			h.displace(index, sampling)
 		}
 	case o.Contested:
 		h.contested(s.name, false)
@@ -260,6 +257,23 @@ func (h *Host) contested(station string, displaced bool) {
 	if h.Contested != nil {
 		h.Contested(station, displaced)
 	}
+}
+
+func (h *Host) displace(index int, sampling clock.Time) {
+	s := &h.stations[index]
+	if s.welcomed, s.displaced, s.knockAt = false, true, sampling; s.pollsDevices() { // Two processes would take each other's replies.
+		h.readAfresh(index, sampling)
+	}
+}
+
+// Yield has a station leave its devices alone, as if it were displaced, until a server welcomes it again.
+func (h *Host) Yield(now clock.Time, station string) (yielded bool) {
+	i, known := h.byName[station]
+	if yielded = known && !h.stations[i].displaced; yielded {
+		h.due[i] = now
+		h.displace(i, h.Driver.Sampling(i, now))
+	}
+	return yielded
 }
 
 // Knock has a station speak, so that it hears if another process has taken its name.

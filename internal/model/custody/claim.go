@@ -52,22 +52,25 @@ type Claimant struct {
 	Place, Start uint64
 }
 
-// place is equal for all the starts of one process.
-func (c Claimant) place() Claimant { return Claimant{Process: c.Process, Place: c.Place} }
-
-func (c Claimant) follows(other Claimant) bool { return c.place() == other.place() }
+func (c Claimant) follows(other Claimant) bool {
+	return c.Process == other.Process && c.Place == other.Place
+}
 
 // Claim is all the devices of a station that a process reads or wants to read. Serial orders those of one start.
 type Claim struct {
 	Station string
 	Serial  uint64
 	Devices []Device
+	// Shared says that the process knows of another that hosts the station.
+	Shared bool
 }
 
 // Claims is a process's message. It leaves out the stations that have no news.
 type Claims struct {
 	Claimant Claimant
 	List     []Claim
+	// Outlives repeats the Earlier of a server's message.
+	Outlives []uint64
 }
 
 // Grant answers a claim.
@@ -79,6 +82,8 @@ type Grant struct {
 	WaitsFor string
 	// Unrecorded says that the log has not taken the claim in time.
 	Unrecorded bool
+	// Shared says that another process hosts the station too.
+	Shared bool
 }
 
 // Grants is a server's message.
@@ -86,4 +91,6 @@ type Grants struct {
 	List []Grant
 	// Rivalled has the process's stations that another has just claimed.
 	Rivalled []string
+	// Earlier has other starts in its place. It must show that it still runs, since the link of one that has ended may linger.
+	Earlier []uint64
 }

@@ -9,14 +9,15 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
 	for za0001 := range z.Devices {
 		o = msgp.AppendUint64(o, uint64(z.Devices[za0001]))
 	}
+	o = msgp.AppendBool(o, z.Shared)
 	return
 }
 
@@ -70,6 +71,14 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Shared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -84,7 +93,7 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Claim) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size))
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -153,8 +162,8 @@ func (z Claimant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Claims) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Claimant.Process)
@@ -167,6 +176,10 @@ func (z *Claims) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "List", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outlives)))
+	for za0002 := range z.Outlives {
+		o = msgp.AppendUint64(o, z.Outlives[za0002])
 	}
 	return
 }
@@ -243,6 +256,27 @@ func (z *Claims) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outlives")
+			return
+		}
+		if cap(z.Outlives) >= int(zb0004) {
+			z.Outlives = (z.Outlives)[:zb0004]
+		} else {
+			z.Outlives = make([]uint64, zb0004)
+		}
+		for za0002 := range z.Outlives {
+			z.Outlives[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outlives", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -261,6 +295,7 @@ func (z *Claims) Msgsize() (s int) {
 	for za0001 := range z.List {
 		s += z.List[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Outlives) * (msgp.Uint64Size))
 	return
 }
 
@@ -295,8 +330,8 @@ func (z Device) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Withheld)))
@@ -305,6 +340,7 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.WaitsFor)
 	o = msgp.AppendBool(o, z.Unrecorded)
+	o = msgp.AppendBool(o, z.Shared)
 	return
 }
 
@@ -374,6 +410,14 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Shared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -388,15 +432,15 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Grant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Withheld) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.WaitsFor) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Withheld) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.WaitsFor) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Grants) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
 	for za0001 := range z.List {
 		o, err = z.List[za0001].MarshalMsg(o)
@@ -408,6 +452,10 @@ func (z *Grants) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rivalled)))
 	for za0002 := range z.Rivalled {
 		o = msgp.AppendString(o, z.Rivalled[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+	for za0003 := range z.Earlier {
+		o = msgp.AppendUint64(o, z.Earlier[za0003])
 	}
 	return
 }
@@ -463,6 +511,27 @@ func (z *Grants) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier")
+			return
+		}
+		if cap(z.Earlier) >= int(zb0004) {
+			z.Earlier = (z.Earlier)[:zb0004]
+		} else {
+			z.Earlier = make([]uint64, zb0004)
+		}
+		for za0003 := range z.Earlier {
+			z.Earlier[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -485,5 +554,6 @@ func (z *Grants) Msgsize() (s int) {
 	for za0002 := range z.Rivalled {
 		s += msgp.StringPrefixSize + len(z.Rivalled[za0002])
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size))
 	return
 }

@@ -92,6 +92,11 @@ func TestStartElsewhereWaitsForItsRivalButNotForEver(t *testing.T) {
 			t.Error("the second start does not read, although the first has let go")
 		}
 		second.end(false)
+		w.start("p", 3)
+		w.expect(sharedWait+2*time.Second, 1, "p")
+	})
+	withSite(t, func(w *world, p, _ *process) {
+		p.end(false)
 		w.run(5 * time.Second)
 		third := w.start("p", 3)
 		w.expect(unlinkedWait+2*time.Second, 1, "p")
@@ -145,7 +150,7 @@ func TestProcessWhoseLinkHasJustClosedIsWaitedForWithNoLedger(t *testing.T) {
 	withSite(t, func(w *world, _, _ *process) {
 		var k Keeper
 		claims := func(process string, place uint64) *Claims {
-			return &Claims{Claimant{process, place, w.random.Uint64()}, []Claim{{"a", 1, w.latest.devicesOf("a")}}}
+			return &Claims{Claimant{process, place, w.random.Uint64()}, []Claim{{"a", 1, w.latest.devicesOf("a"), false}}, nil}
 		}
 		always := func(string) bool { return true }
 		k.Hear(0, 1, claims("p", 1), always)
@@ -188,7 +193,7 @@ func TestStartElsewhereReadsWhatNeverMovedWhileTheRestWaits(t *testing.T) {
 				r.release()
 				delete(first.readers, at)
 			}
-			first.Process = "displaced"
+			first.displaced = true
 			w.start("p", 2)
 			w.expect(RivalWait, 3, "p", Wait{"b", "p", "a"})
 			w.expect(time.Minute, 1, "", Wait{"b", "p", "a"})
@@ -196,4 +201,59 @@ func TestStartElsewhereReadsWhatNeverMovedWhileTheRestWaits(t *testing.T) {
 			w.expect(2*time.Second, 1, "q")
 		})
 	}
+}
+
+func TestDisplacedProcessTakesAStationBackOnlyFromOneThatKeepsToALease(t *testing.T) {
+	for _, standbyIsLinked := range []bool{true, false} {
+		withSite(t, func(w *world, first, _ *process) {
+			first.displaced = true
+			first.holder.Share("a")
+			first.enrol(nil)
+			w.run(time.Second)
+			first.cut(!standbyIsLinked)
+			w.run(5 * time.Second)
+			second := w.start("p", 2)
+			w.expect(3*time.Second, 1, "p")
+			second.cut(true)
+			first.cut(false)
+			w.run(2 * time.Second)
+			first.enrol(map[place]bool{{1, "a"}: true})
+			if w.run(Lease); standbyIsLinked {
+				second.enrol(nil)
+			}
+			if w.run(time.Minute); first.reads(1) != standbyIsLinked {
+				t.Errorf("beside a holder whose lease is %v, it reads: %v", standbyIsLinked, first.reads(1))
+			}
+		})
+	}
+}
+
+func TestProcessThatDisplacesALiveOneKeepsToALeaseFromItsFirstRead(t *testing.T) {
+	withSite(t, func(w *world, first, q *process) {
+		second := w.start("p", 2)
+		first.enrol(nil)
+		if w.run(3 * time.Second); !second.reads(1) || !slices.Equal(second.holder.Shared(), []string{"a"}) {
+			t.Errorf("it shares %v", second.holder.Shared())
+		}
+		w.change(func() { w.owners["a"] = "q" })
+		if w.expect(3*time.Second, 1, "q"); len(q.holder.Shared()) > 0 {
+			t.Error("a station that was moved is shared")
+		}
+	})
+}
+
+func TestLingeringLinkOfAnEndedStartSpeaksForNoLaterOne(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		first.enrol(nil)
+		w.run(time.Second)
+		first.running = false // Its machine is reset, and no server notices.
+		first.stop()
+		clear(first.open)
+		second := w.start("p", 1)
+		w.expect(2*time.Second, 1, "p")
+		second.cut(true)
+		w.run(5 * time.Second)
+		w.change(func() { w.units[1] = "b" })
+		w.expect(time.Minute, 1, "p", Wait{"b", "p", "a"})
+	})
 }

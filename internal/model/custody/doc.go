@@ -9,9 +9,12 @@
 //
 // A device is known by its address. Many stations may use one private address, so a station that has had a device never waits for another.
 //
+// A station is shared once two live processes are known to host it. Either may then take it when the other falls silent,
+// so its holder polls only within a Lease of hearing a server, and a rival waits for longer than that.
+//
 // Two cases are granted without that proof, since nothing has been moved and waiting could blind sound devices for good:
 //
-//   - A process that starts with another's station takes over when that one lets go, or after RivalWait at the most.
+//   - A process that starts with another's unshared station takes over when that one lets go, or after RivalWait at the most.
 //   - If the log takes nothing for RecordWait, a server grants what is free in the latest copy that it can get. No move can be made meanwhile either.
 //     A server that is only parted from the leader goes by another's copy, and reaches the log through that one.
 package custody

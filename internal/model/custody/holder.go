@@ -48,6 +48,7 @@ type holding struct {
 	// outdated says that the claim does not list those devices. Once it is settled, it need not be sent again.
 	outdated, settled bool
 	waitsFor          string
+	shared            bool
 }
 
 type hold struct {
@@ -96,6 +97,28 @@ func (h *Holder) Hold(station string, d Device) (granted <-chan struct{}, releas
 	}
 }
 
+// Share notes that another process hosts a station too. It does nothing for one that has had no device.
+func (h *Holder) Share(station string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s := h.stations[station]; s != nil && !s.shared {
+		s.shared, s.outdated = true, true
+		h.wake()
+	}
+}
+
+// Shared lists the stations whose devices must be left alone once no server has been heard for a Lease.
+func (h *Holder) Shared() (stations []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for name, s := range h.stations {
+		if s.shared {
+			stations = append(stations, name)
+		}
+	}
+	return stations
+}
+
 func (h *Holder) wake() {
 	select {
 	case h.changed <- struct{}{}:
@@ -142,7 +165,7 @@ func (h *Holder) tell(idleFor time.Duration, repeats bool) (lingers bool) {
 		}
 		if s.outdated {
 			h.serial++
-			s.claim, s.settled, s.waitsFor = Claim{name, h.serial, slices.Sorted(maps.Keys(s.devices))}, false, ""
+			s.claim, s.settled, s.waitsFor = Claim{name, h.serial, slices.Sorted(maps.Keys(s.devices)), s.shared}, false, ""
 		}
 		if s.outdated || repeats && !s.settled {
 			news, s.outdated = append(news, s.claim), false
@@ -158,7 +181,7 @@ func (h *Holder) tell(idleFor time.Duration, repeats bool) (lingers bool) {
 
 func (h *Holder) send(l *Link, claims []Claim) {
 	if !l.Deaf {
-		l.Send(&Claims{h.claimant, claims})
+		l.Send(&Claims{Claimant: h.claimant, List: claims})
 	}
 	for i := 0; l.Deaf && !h.kept && i < len(claims); i++ { // A site with such a server has no ledger.
 		h.take(&Grant{Station: claims[i].Station, Serial: claims[i].Serial})
@@ -193,6 +216,11 @@ func (h *Holder) Hear(g *Grants) {
 	for i := range g.List {
 		h.take(&g.List[i])
 	}
+	for l := range h.links {
+		if len(g.Earlier) > 0 && !l.Deaf {
+			l.Send(&Claims{Claimant: h.claimant, Outlives: g.Earlier})
+		}
+	}
 	if len(g.Rivalled) > 0 {
 		select {
 		case h.rivalled <- g.Rivalled:
@@ -207,7 +235,7 @@ func (h *Holder) take(g *Grant) {
 	if s == nil || s.claim.Serial != g.Serial || s.settled || g.Unrecorded && s.waitsFor != "" {
 		return
 	}
-	s.settled = true
+	s.settled, s.shared = true, s.shared || g.Shared
 	for _, d := range s.claim.Devices {
 		if held := s.devices[d]; !has(g.Withheld, d) {
 			held.grant()

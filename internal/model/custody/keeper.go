@@ -13,6 +13,8 @@ const (
 	// RivalWait is longer than a running process takes to hear that it is displaced, and to end its requests.
 	// One with no link to this server is most likely dead, and gets less.
 	RivalWait, unlinkedWait = 5 * time.Second, time.Second
+	// Lease is how long a process goes on polling a shared station after it last heard a server. A rival waits for sharedWait.
+	Lease, sharedWait = 5 * time.Second, 7 * time.Second
 	// relinkWithin is how soon a process is back whose link a server has closed, as it does for a station that has moved.
 	relinkWithin = 2 * time.Second
 	// RecordWait is longer than an election.
@@ -28,6 +30,8 @@ type Keeper struct {
 	links map[uint64]*link
 	// latest has the link that last claimed each station.
 	latest map[string]*link
+	// linked has, during a review, the latest link of each start. Numbers begin at 1.
+	linked map[Claimant]uint64
 	// closed has those that have just been dropped, oldest first.
 	closed []*link
 }
@@ -39,6 +43,18 @@ type link struct {
 	claimed   int
 	closedAt  clock.Time
 	rivalled  []string
+	// outlived has the other starts in its place that it has been asked about, and whether it has answered. earlier is yet to be sent.
+	outlived map[uint64]bool
+	earlier  []uint64
+}
+
+// outlives reports whether the process has shown that it runs since another start in its place did. If not, it is asked to.
+func (l *link) outlives(other Claimant) bool {
+	answered, asked := l.outlived[other.Start]
+	if !asked {
+		l.outlived[other.Start], l.earlier = false, append(l.earlier, other.Start)
+	}
+	return answered
 }
 
 type heard struct {
@@ -56,9 +72,14 @@ func (k *Keeper) Hear(now clock.Time, number uint64, c *Claims, speaksFor func(s
 	}
 	l := k.links[number]
 	if l == nil {
-		l = &link{Claimant: c.Claimant, speaksFor: speaksFor, claims: map[string]*heard{}}
+		l = &link{Claimant: c.Claimant, speaksFor: speaksFor, claims: map[string]*heard{}, outlived: map[uint64]bool{}}
 		k.links[number] = l
 		k.closed = slices.DeleteFunc(k.closed, func(old *link) bool { return l.follows(old.Claimant) })
+	}
+	for _, start := range c.Outlives {
+		if _, asked := l.outlived[start]; asked {
+			l.outlived[start] = true
+		}
 	}
 	for _, claim := range c.List {
 		known, claimed := l.claims[claim.Station], l.claimed+1+len(claim.Devices)
@@ -135,9 +156,9 @@ func (w *Work) end(t Tenure) {
 // Review is to be called after each Hear, with each new view, and again soon while its work is pending.
 func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 	w := &Work{Amendment: Amendment{Revision: v.Revision}, Grants: map[uint64]*Grants{}}
-	linked := map[Claimant]bool{}
-	for _, l := range k.links {
-		linked[l.Claimant], linked[l.place()] = true, true
+	k.linked = map[Claimant]uint64{}
+	for number, l := range k.links {
+		k.linked[l.Claimant] = max(k.linked[l.Claimant], number)
 	}
 	k.forgetClosed(now)
 	contested := sync.OnceValue(func() map[Device]bool { return k.contested(v) })
@@ -148,8 +169,8 @@ func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 			c := l.claims[station]
 			grant := &Grant{}
 			if standing != Unkept {
-				grant = l.judge(now, c, v, standing, linked, w)
-			} else if c.told == nil && now.Sub(c.at) < RivalWait && slices.ContainsFunc(c.Devices, func(d Device) bool { return contested()[d] }) {
+				grant = k.judge(now, l, c, v, standing, w)
+			} else if c.told == nil && c.waitsWithNoLedger(now, contested) {
 				grant, w.Pending = nil, true
 			}
 			if grant != nil && (c.told == nil || !grant.isLike(c.told)) {
@@ -157,14 +178,29 @@ func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 				news.List, c.told = append(news.List, *grant), grant
 			}
 		}
-		if l.rivalled = nil; len(news.List)+len(news.Rivalled) > 0 {
+		k.endEarlierStarts(l, v, w)
+		if news.Earlier, l.earlier, l.rivalled = l.earlier, nil, nil; len(news.List)+len(news.Rivalled)+len(news.Earlier) > 0 {
 			w.Grants[number] = news
 		}
 	}
-	endEarlierStarts(v, linked, w)
 	k.endRemnants(v, w)
 	forgetLostDevices(v, w)
 	return w
+}
+
+func (c *heard) waitsWithNoLedger(now clock.Time, contested func() map[Device]bool) bool {
+	waited := now.Sub(c.at)
+	return c.Shared && len(c.Devices) > 0 && waited < sharedWait || waited < RivalWait && slices.ContainsFunc(c.Devices, func(d Device) bool { return contested()[d] })
+}
+
+// hasStandby reports whether a linked process in another place hosts the station too.
+func (k *Keeper) hasStandby(l *link, station string) bool {
+	for _, other := range k.links {
+		if !other.follows(l.Claimant) && other.claims[station] != nil && other.speaksFor(station) {
+			return true
+		}
+	}
+	return false
 }
 
 // contested stands in for the ledger. It has the devices that linked processes have yet to let go of.
@@ -184,13 +220,15 @@ func (k *Keeper) contested(v *View) map[Device]bool {
 }
 
 func (g *Grant) isLike(other *Grant) bool {
-	return g.WaitsFor == other.WaitsFor && g.Unrecorded == other.Unrecorded && slices.Equal(g.Withheld, other.Withheld)
+	return g.WaitsFor == other.WaitsFor && g.Shared == other.Shared && g.Unrecorded == other.Unrecorded && slices.Equal(g.Withheld, other.Withheld)
 }
 
 // judge returns nil while there is nothing to say.
-func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, linked map[Claimant]bool, w *Work) *Grant {
+func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Standing, w *Work) *Grant {
 	held, waited, patience := v.Ledger.of(c.Station), now.Sub(c.at), unlinkedWait
-	if linked[held.Holder] {
+	if held.Shared {
+		patience = sharedWait
+	} else if k.linked[held.Holder] > 0 {
 		patience = RivalWait
 	}
 	switch rival := held.Reading && held.Holder != l.Claimant; {
@@ -199,10 +237,16 @@ func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, linke
 	case held.Holder != l.Claimant && len(c.Devices) == 0:
 		return &Grant{}
 	case !rival:
-	case c.recorded || !l.speaksFor(c.Station):
+	case !l.speaksFor(c.Station) || l.follows(held.Holder) && k.linked[held.Holder] > k.linked[l.Claimant]:
 		return nil
 	case l.follows(held.Holder):
-	case v.hasMoved(&held) && l.Process != held.Holder.Process:
+		if !l.outlives(held.Holder) {
+			return nil
+		}
+	case c.recorded:
+		return nil
+	// One that was displaced knows that the holder lived, and that it keeps to no lease.
+	case v.hasMoved(&held) && l.Process != held.Holder.Process, c.Shared && !held.Shared:
 		return &Grant{Withheld: c.Devices, WaitsFor: held.Holder.Process}
 	case waited < patience:
 		w.Pending = true
@@ -216,6 +260,11 @@ func (l *link) judge(now clock.Time, c *heard, v *View, standing Standing, linke
 		}
 	}
 	next, grant := l.tenureFor(c, &held, v)
+	if held.Holder != l.Claimant {
+		next.Shared = (held.Shared || held.Version > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
+	}
+	next.Shared = next.Shared || c.Shared
+	grant.Shared = next.Shared
 	if next.isLike(&held) || !next.Reading && held.Holder != l.Claimant {
 		c.recorded = c.recorded || next.isLike(&held)
 		return grant
@@ -253,9 +302,9 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 }
 
 // endEarlierStarts is for a process that was stopped when its devices were moved, and has started again.
-func endEarlierStarts(v *View, linked map[Claimant]bool, w *Work) {
+func (k *Keeper) endEarlierStarts(l *link, v *View, w *Work) {
 	for _, t := range v.stale {
-		if linked[t.Holder.place()] && !linked[t.Holder] {
+		if l.follows(t.Holder) && k.linked[t.Holder] == 0 && l.outlives(t.Holder) {
 			w.end(*t)
 		}
 	}

@@ -25,6 +25,8 @@ type Tenure struct {
 	Reading bool
 	// Assigned says that the holder had the station by an assignment, and not only by its certificate.
 	Assigned bool
+	// Shared says that the holder knows of another process for the station, and so keeps to a Lease.
+	Shared bool
 }
 
 // remnantMark follows the station's name in that of a remnant: the stale devices of a tenure whose station another start has taken over.
@@ -37,7 +39,7 @@ func (t *Tenure) station() string {
 }
 
 func (t *Tenure) isLike(other *Tenure) bool {
-	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && slices.Equal(t.Devices, other.Devices)
+	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && t.Shared == other.Shared && slices.Equal(t.Devices, other.Devices)
 }
 
 // Amendment replaces tenures. It counts only at the revision of the registry that it was made from.

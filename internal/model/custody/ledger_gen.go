@@ -85,8 +85,8 @@ func (z *Amendment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -105,6 +105,7 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Reading)
 	o = msgp.AppendBool(o, z.Assigned)
+	o = msgp.AppendBool(o, z.Shared)
 	return
 }
 
@@ -186,6 +187,14 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Shared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -204,6 +213,6 @@ func (z *Tenure) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -56,10 +57,17 @@ type process struct {
 	Claimant
 	holder         *Holder
 	running, isCut bool
-	stop           func()
-	open           map[uint64]*Link
-	sent           chan func()
-	readers        map[place]*reader
+	// displaced says that it is given no more lists.
+	displaced bool
+	stop      func()
+	open      map[uint64]*Link
+	sent      chan sending
+	readers   map[place]*reader
+}
+
+type sending struct {
+	link uint64
+	hear func()
 }
 
 type place struct {
@@ -122,7 +130,7 @@ func (w *world) stopped(process string) { w.change(func() { w.ledger = w.ledger.
 
 // start replaces the entry of an earlier start, which goes on unless it has been ended.
 func (w *world) start(name string, at uint64) *process {
-	p := &process{world: w, Claimant: Claimant{name, at, w.random.Uint64()}, running: true, readers: map[place]*reader{}, sent: make(chan func(), 1000)}
+	p := &process{world: w, Claimant: Claimant{name, at, w.random.Uint64()}, running: true, readers: map[place]*reader{}, sent: make(chan sending, 1000)}
 	ctx, stop := context.WithCancel(w.Context())
 	p.holder, p.stop = NewHolder(p.Claimant), stop
 	go p.holder.Run(ctx)
@@ -141,7 +149,7 @@ func (p *process) learn() {
 		wanted[place{unit, station}] = p.owners[station] == p.Process
 	}
 	p.later(fmt.Sprint("lists", p.Start), time.Second, func() {
-		if p.running && !p.isCut {
+		if p.running && !p.isCut && !p.displaced {
 			p.enrol(wanted)
 		}
 	})
@@ -173,7 +181,7 @@ func (p *process) connect() {
 			s.Hear(p.now, number, c, func(station string) bool { return s.view.Owner(station) == p.Process })
 		}
 		p.open[number] = &Link{Kept: true, Send: func(c *Claims) {
-			p.sent <- func() { p.later(fmt.Sprint("up", number), 300*time.Millisecond, func() { hear(c) }) }
+			p.sent <- sending{number, func() { hear(c) }}
 		}}
 		p.holder.Open(p.open[number])
 	}
@@ -194,9 +202,15 @@ func (p *process) disconnect() {
 	p.open = nil
 }
 
+// flush sorts, since a holder goes through its links in any order.
 func (p *process) flush() {
+	var all []sending
 	for len(p.sent) > 0 {
-		(<-p.sent)()
+		all = append(all, <-p.sent)
+	}
+	slices.SortStableFunc(all, func(a, b sending) int { return cmp.Compare(a.link, b.link) })
+	for _, s := range all {
+		p.later(fmt.Sprint("up", s.link), 300*time.Millisecond, s.hear)
 	}
 }
 
