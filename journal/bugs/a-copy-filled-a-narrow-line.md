@@ -8,7 +8,7 @@
 
 **Fix.** The source runs barriers while it sends, and sizes each part by how late the last one made them. Parts begin at 256 sensors and double up to the old size. One that holds a barrier up for over 30 ms is cut to take half that.
 
-**Result.** In one run on real processes, 100% were answered from 3 s after the restart, and the server was ready after about 16 s. With no limit on the lines the run was valid, and it was ready within 5 s.
+**Result.** In two runs on real processes, on crowded cores, 100% and 97.7% were answered in the 10 s from 3 s after the restart. The server was ready after 15 to 25 s. Neither run was valid, for the reason under "Left", and they had 5 and 49 late replies. With no limit on the lines a run was valid, and the server was ready within 5 s.
 
 **Cost.** A copy on a wide line has about four more parts. A source whose barriers are often 30 ms late for lack of CPU also sends small parts, so a copy from it is slower. That was not measured.
 

@@ -23,6 +23,8 @@ The fence, on which true replies rest, is unchanged. `Replicas.isLost` and three
 
 Healing's search never cut a single link or filled a disk, and it demanded answers only after all such faults had ended. `CutSeeds` adds both faults. `TestSiteHealsAroundFaultsThatLast` demands answers, and an end to the moves, while they go on.
 
+The new rules ran 2,300 new seeds with `CutSeeds`, and no reply broke a promise. In one, 10000100777000216, the healed site refused an average as `too_slow`. It does the same without these rules, and was not traced. The search of lasting faults passed 200 new seeds, and failed 5 of 12 on the old rules.
+
 Nothing had shown that `TestSurvivorsEvidenceIsNotUsed` could fail. A survivor that keeps its store is stopped by a second rule: its peers are all new, so nobody can vouch for its clock, and it dates nothing that it holds. With both rules broken, the test fails. That bug is now planted.
 
 `TestHealingMovesOnlyWhatWasLostAndKeepsCentresApart` demanded that nothing move within ten minutes of a return. It now demands exactly one move for each centre that a partition gains, and no other.
