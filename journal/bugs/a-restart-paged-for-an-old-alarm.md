@@ -10,6 +10,6 @@
 
 **Cost.** At most one small entry of the log every 10 s, while ends are ageing. An older release skips the mark, so the fix needs an upgraded leader but no level.
 
-**Left.** A server whose own snapshot has the end unmarked gives it as news until it has caught up with the log.
+**Left.** A server whose own snapshot has the end unmarked gives it as news until it has caught up with the log. On a site with one old server, a new one that restarted also gave an old end as news, probably since the old one led and had no mark. That pages only if Prometheus never saw the end. With three new servers, seven restarts gave none.
 
 **Test.** `TestAnOldEndInTheLogIsNoNewsToAServerThatStarts`.
