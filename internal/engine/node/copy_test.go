@@ -76,8 +76,9 @@ func TestPartIsSentAgainOnlyIfItWasLost(t *testing.T) {
 
 func TestCopyOverALongLinkKeepsSeveralPartsOnTheirWay(t *testing.T) {
 	const parts = 30
-	for _, lost := range []int{0, 5, 7} {
-		g, sent := fullParts(t, parts), 0
+	// A server's first copy begins with small parts, so it has a few more.
+	for _, c := range []struct{ lost, small int }{{0, 0}, {5, 0}, {7, 0}, {0, 4}, {5, 4}, {7, 4}} {
+		g, sent, lost := fullParts(t, parts), 0, c.lost
 		g.delay = func(_, _ int, m *Message) time.Duration {
 			if m.Copy != nil {
 				if sent++; sent == lost {
@@ -86,10 +87,16 @@ func TestCopyOverALongLinkKeepsSeveralPartsOnTheirWay(t *testing.T) {
 			}
 			return 15 * time.Millisecond
 		}
+		if c.small > 0 {
+			for _, s := range g.servers {
+				s.partSensors = 0
+			}
+			g.pass(3 * time.Second) // The servers forget their quicker round trips.
+		}
 		began := g.now
 		g.mustRejoin(3, 10*time.Second)
-		if took := g.now.Sub(began); took > 1200*time.Millisecond || sent > parts+min(lost, 1)*mostParts {
-			t.Errorf("with part %d lost, it took %v and %d parts", lost, took, sent)
+		if took := g.now.Sub(began); took > 1200*time.Millisecond || sent > parts+c.small+min(lost, 1)*mostParts {
+			t.Errorf("with %+v, it took %v and %d parts", c, took, sent)
 		}
 	}
 }
@@ -161,5 +168,29 @@ func TestCopyOverAWideLineSoonHasFullParts(t *testing.T) {
 	g.pass(3 * time.Second) // The servers forget their quicker round trips.
 	if g.mustRejoin(3, time.Second); sent > parts+4 {
 		t.Errorf("it took %d parts", sent)
+	}
+}
+
+// A full part takes this line 3 s, and a smaller one its share of that.
+func TestFirstCopySendsAPartAgainOnlyIfItWasLost(t *testing.T) {
+	const parts, eachTakes = 4, 3 * time.Second
+	for lost := range 3 {
+		g, sent, stations := newRig(t, parts*copySensors/(perStation+1)), 0, 0
+		var freeAt clock.Time
+		g.delay = func(_, _ int, m *Message) time.Duration {
+			if m.Copy != nil {
+				if sent++; sent <= lost {
+					return time.Hour
+				}
+				stations += len(m.Copy.Stations)
+				freeAt = max(freeAt, g.now).Add(eachTakes * time.Duration(len(m.Copy.Stations)*(perStation+1)) / copySensors)
+			} else if !m.OfCopy() {
+				return 0
+			}
+			return max(0, freeAt.Sub(g.now))
+		}
+		if g.mustRejoin(3, (parts+1)*eachTakes); stations != parts*copySensors/(perStation+1) {
+			t.Errorf("with %d lost, %d stations arrived in %d parts", lost, stations, sent)
+		}
 	}
 }
