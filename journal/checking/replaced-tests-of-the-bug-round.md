@@ -1,6 +1,6 @@
 # The tests that the bug round replaced
 
-A test that is replaced must be as strict as before. A reader who wrote none of them checked each test, judge, planted bug, seed and case that changed after e5d2cb5c, up to cdc8c2c5.
+A test that is replaced must be as strict as before. A reader who wrote none of them checked each test, judge, planted bug, seed and case that changed after e5d2cb5c, up to fb0d6d2d.
 A verdict comes from reading, unless it names a run. Changes that only follow a new name or signature, or only add checks, are left out.
 
 | what changed | verdict |
@@ -28,9 +28,14 @@ A verdict comes from reading, unless it names a run. Changes that only follow a 
 | `invalid_client` gives 401, where it gave 502. | As strict. The advice is the same, and a command stops polling. |
 | The console's test of an edit swaps its two roles. | The old one contradicted the manual, whose rule now has a test. |
 | `TestLogAtLevel1GivesTheStatesOfTheLastRelease` leaves out `Stranded`. | Sound. The ledger is still compared, and no entry's effect reads that field. |
+| Two tests of a copy begin with full parts. | **Were narrower,** since no server begins so. A first copy now has the same time limits, and passes on a steady link. The old inputs fail: one charged 3 s for a part of any size, and in the other the delay rises just as the copy begins. That copy takes 1.4 s if a part is lost, where 1.2 was allowed, and has 46 parts for 30. |
+| `TestHealingMovesOnlyWhatWasLostAndKeepsCentresApart` allows moves soon after a return. | The old rule kept a centre that had returned without a copy. It now wants exactly one move for each centre gained, and no other. |
+| The search of alerts ends alarms at some edits. | Sound. The real leader does so, and the judge is the same. |
+| The search of custody has its operator state a stop in odd seeds, and a third start waits longer. | Sound. Those seeds start a process elsewhere, and the even ones are as before. The longer wait follows a shared station's lease, and the short one is still tested. |
 | Level 3, the stamp of an export of groups, `seen_version`, `service` and the console's words | As strict. Each expects the new text exactly. |
 
-## The registry's new tests
+## New tests that nobody had seen fail
 
-Their author had not seen them fail. Each fix was undone, one line at a time, in 17 ways: six for the conditions, four for the revocation's entry, two for the lone clock, four for the follower and one for two desks. Its test failed each time.
+Each of five fixes in the registry was undone, one line at a time, in 17 ways: six for the conditions, four for the revocation's entry, two for the lone clock, four for the follower and one for two desks. Its test failed each time.
 No Go test has a real server pass on the author of a revocation as it starts, so `audit-entry-of-a-revocation-names-nobody` is now in known/mended.
+Healing's tests of an added server and of a centre that returns also fail without their fixes. Its new planted bug is caught.
