@@ -20,3 +20,15 @@ We first meant to refuse "float" beside any source of whole numbers. But a SCADA
 **Cost.** A few files that were read rightly now need a heading changed, since they could mean two things: a note headed `sensor` among points, and a group's new number that is named like a label, a factor or an offset.
 
 **Tests.** `TestColumnThatLooksLikeASettingIsAppliedOrRefusedByName` walks one table of headings through all three kinds of file. `TestLabelThatAgreesWithItsRowOrWasExportedStillApplies` and `TestNumberWithALabelsNameIsNoSecondLabel` keep sound files applying.
+
+## A number that names the groups
+
+**Found by** the check of the later fixes. The sensors had `number:feeder` and a plain label `rating`. The file `feeder,rating` was confirmed, and gave the group `rating=400` a number `feeder`. The release before read it rightly. `substation,feeder,capacity` still went to the substations, and `feeder,capacity` was refused if the sensors had both as numbers.
+
+**Cause.** The fix above let any plain label silently outrank a column that was one of the sensors' numbers.
+
+**Fix.** The first such column names the groups, as it used to. A later plain label is always a rival. A later number of the sensors is one if its cells could name groups: none is empty or repeated, and some sensor has one of them. A file with a rival is refused. Headings alone could not do, since `substation,feeder,capacity` and `feeder,capacity,trip` have the same shape. The refusal of a column such as `meters` now offers `number:meters`.
+
+**Cost.** `trip,feeder` has the shape of `feeder,rating`, so it now needs `number:trip`, unless some group has that number. Two rows of the tests above expected it to apply, and now expect the refusal.
+
+**Test.** `TestSensorsNumberNamesTheGroupsOnlyIfNoOtherColumnCould`.

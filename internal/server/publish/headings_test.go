@@ -39,7 +39,7 @@ func TestColumnThatLooksLikeASettingIsAppliedOrRefusedByName(t *testing.T) {
 		{"Read mode", "when_asked", "ig"}, {"Polling", "When asked", "ig"}, {"Mode", "on demand", "ig"}, {"When asked", "yes", "ig"}, {"When asked?", "x", "ig"},
 		{"Read mode", "periodic", "g"}, {"When asked", "no", "g"}, {"Maintenance", "on demand", "g"},
 		{"Sensor", "m2", "gp"}, {"Meter ID", "4711", "gp"}, {"Groups", "17", "p"},
-		{"Substation", "4", "g"}, {"Station", "4", "g"}, {"Rating", "500", ""}, {"Derating factor", "0.9", "ip"},
+		{"Substation", "4", "g"}, {"Station", "4", "g"}, {"Rating", "500", "g"}, {"number:Rating", "500", ""}, {"Derating factor", "0.9", "ip"},
 		{"Remarks", "new cable", ""}, {"Description", "0.1", ""}, {"label:Scale", "0.1", ""}, {"number:Scale", "0.1", ""},
 	} {
 		for kind, read := range kinds {

@@ -14,7 +14,9 @@ import (
 type groupHeader struct {
 	header
 	// label is the place of the column that names the groups.
-	label   int
+	label int
+	// rivals are the places of later columns that might name them instead.
+	rivals  []int
 	numbers []numberColumn
 }
 
@@ -67,9 +69,10 @@ func isNumberOf(site *inventory.Site, name string) bool {
 	return slices.Contains(slices.Concat(site.NumberNames(), site.Groups().Names()), name) && !hasGroupsOf(site, name)
 }
 
-// placesOfLabels takes a name that may be a label or a number for the label only if there is no other.
+// placesOfLabels returns the columns that may name the groups, in order.
+// One that is already a number of some group, or is headed as a number or a remark, counts only if there is no other.
 func (h *header) placesOfLabels(site *inventory.Site) []int {
-	var sure, possible, unlikely []int
+	var likely, groupsNumbers, unlikely []int
 	for i, c := range h.columns {
 		switch {
 		case c.name == "", site.Column(c.name) == nil && site.Column(inventory.NumberMark+c.name) == nil && !hasGroupsOf(site, c.name):
@@ -77,25 +80,56 @@ func (h *header) placesOfLabels(site *inventory.Site) []int {
 			return []int{0} // An export has its label first.
 		case c.isNumber(), remarks.MatchString(c.name):
 			unlikely = append(unlikely, i)
-		case isNumberOf(site, c.name) && !c.marked:
-			possible = append(possible, i)
+		case c.mayBeNumberOf(site) && slices.Contains(site.Groups().Names(), c.name):
+			groupsNumbers = append(groupsNumbers, i)
 		default:
-			sure = append(sure, i)
+			likely = append(likely, i)
 		}
 	}
 	switch {
-	case sure != nil:
-		return sure
-	case possible != nil:
-		return possible
+	case likely != nil:
+		return likely
+	case groupsNumbers != nil:
+		return groupsNumbers
 	}
 	return unlikely
 }
 
+func (c heading) mayBeNumberOf(site *inventory.Site) bool {
+	return !c.marked && isNumberOf(site, c.name)
+}
+
+func (h *groupHeader) rivalled(by int) error {
+	return fmt.Errorf("the columns %s and %s could each name the groups; remove one, or head it %sNAME if it is a number of the other's groups",
+		h.columns[h.label].name, h.columns[by].name, inventory.NumberMark)
+}
+
+// checkRivals refuses a file if the cells of a later column, which is one of the sensors' numbers, could name its groups too.
+func (h *groupHeader) checkRivals(site *inventory.Site, all []inventory.GroupNumber) error {
+	if len(h.numbers) == 1 && !h.columns[h.label].mayBeNumberOf(site) {
+		return nil // A label and then one number is the usual file.
+	}
+	for _, place := range h.rivals {
+		name, cells, isKey := h.columns[place].name, map[string]bool{}, true
+		for _, n := range all {
+			if n.Name == name {
+				isKey = isKey && n.Cell != "" && !cells[n.Cell]
+				cells[n.Cell] = true
+			}
+		}
+		if held := site.Column(inventory.NumberMark + name); isKey && held != nil && held.Any(func(cell string) bool { return cells[cell] }) {
+			return atLine(h.line, h.rivalled(place))
+		}
+	}
+	return nil
+}
+
 func (h *groupHeader) assign(site *inventory.Site, labels []int) error {
-	if h.label = labels[0]; len(labels) > 1 {
-		return fmt.Errorf("the columns %s and %s could each name the groups; remove one, or head it %sNAME if it is a number of the other's groups",
-			h.columns[labels[0]].name, h.columns[labels[1]].name, inventory.NumberMark)
+	h.label, h.rivals = labels[0], labels[1:]
+	for _, place := range h.rivals {
+		if c := h.columns[place]; !c.mayBeNumberOf(site) {
+			return h.rivalled(place)
+		}
 	}
 	for i, c := range h.columns {
 		isKnown := c.isNumber() || isNumberOf(site, c.name) || h.stamp >= 0
@@ -137,7 +171,9 @@ func (h *groupHeader) checkUnused(cells []string, row int) error {
 	for _, n := range h.numbers {
 		switch found := settingsIn(n.meant, n.name, Tidy(cells[n.place])); {
 		case found == nil:
-		case found[0].Name == SettingMeasure, found[0].Name == SettingSensor:
+		case found[0].Name == SettingSensor:
+			return fmt.Errorf("%w, or %s%s if it is a number of the group", found[0].Refusal("each number is a whole group's"), inventory.NumberMark, n.name)
+		case found[0].Name == SettingMeasure:
 			return found[0].Refusal("each number is a whole group's, in the unit of its sensors")
 		default:
 			return fmt.Errorf("column %s holds %.40q, which would not be applied to the other numbers; work it into them and remove the column, or head it %s%[1]s to keep it as a number",

@@ -48,6 +48,9 @@ func ReadGroups(site *inventory.Site, r io.Reader) (all []inventory.GroupNumber,
 	if err == nil {
 		all, err = readGroupRows(in, &h)
 	}
+	if err == nil {
+		err = h.checkRivals(site, all)
+	}
 	return all, h.exportedFrom.Digest, err
 }
 

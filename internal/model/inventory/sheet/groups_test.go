@@ -58,6 +58,8 @@ func TestMistakenFileOfGroupsNamesItsCause(t *testing.T) {
 		"substation,feeder,capacity\n4,17,9\n": "substation and feeder could each",
 		",feeder,capacity\n400,17,9\n":         "no heading; name the column, or remove it",
 		"feeder,capacity,owner\n17,9,Ana\n":    "or remove it",
+		"feeder,capacity,meters\n17,9,40\n":    "number:meters",
+		"trip,feeder\n5,17\n":                  "trip and feeder could each",
 		"feeder,remarks\n17,new\n":             "no column of numbers",
 		zipSignature + "\n":                    "spreadsheet",
 	} {
@@ -82,10 +84,35 @@ func TestWrittenGroupsReadBack(t *testing.T) {
 
 func TestNumberWithALabelsNameIsNoSecondLabel(t *testing.T) {
 	for _, file := range []string{
-		"trip,feeder\n5,17\n", "feeder,number:trip\n17,5\n", "number:substation,feeder\n5,17\n", "feeder,substation,exported_from_0123456789abcdef\n17,5,\n",
+		"number:trip,feeder\n5,17\n", "feeder,trip\n17,5\n", "feeder,number:trip\n17,5\n", "number:substation,feeder\n5,17\n", "feeder,substation,exported_from_0123456789abcdef\n17,5,\n",
 	} {
 		if got := numbersIn(t, file); len(got) != 1 || got[0].String() != "feeder=17" || got[0].Cell != "5" {
 			t.Errorf("%q gives %v", file, got)
+		}
+	}
+}
+
+func TestSensorsNumberNamesTheGroupsOnlyIfNoOtherColumnCould(t *testing.T) {
+	site := inventory.SiteOf(mustRead(t, "id,quantity,min,max,number:feeder,substation,rating,number:capacity\na,load,0,9,17,4,400,500\nb,load,0,9,18,5,630,500\n"))
+	for file, want := range map[string]string{
+		"feeder,rating\n17,400\n18,630\n":                  "feeder and rating could each",
+		"feeder,rating\n19,400\n":                          "feeder and rating could each",
+		"substation,feeder,capacity\n4,17,400\n5,19,300\n": "substation and feeder could each",
+		"capacity,feeder\n500,17\n":                        "capacity and feeder could each",
+		"feeder,number:rating\n17,400\n":                   "feeder=17 rating",
+		"feeder,capacity\n17,400\n18,300\n":                "feeder=17 capacity",
+		"feeder,capacity\n17,500\n18,500\n":                "feeder=17 capacity",
+		"substation,capacity\n4,500\n":                     "substation=4 capacity",
+		"substation,capacity,trip\n4,900,950\n":            "substation=4 capacity",
+		"substation,number:capacity,trip\n4,500,950\n":     "substation=4 capacity",
+	} {
+		numbers, _, err := ReadGroups(site, strings.NewReader(file))
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprint(numbers[0].Group, " ", numbers[0].Name)
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%q gives %s", file, got)
 		}
 	}
 }
