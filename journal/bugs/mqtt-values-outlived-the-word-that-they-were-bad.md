@@ -15,3 +15,17 @@ Sparkplug had neither hole, and now has a test of that.
 **Left.** A message that leaves out a value of 0, with a good quality, looks like one about another field. The manual now lists that as taken on trust.
 
 **Tests.** `TestWordThatAMeterIsBadCountsWithAnyValueAndStamp` walks eight shapes of payload, with messages that must end the value and others that must not. `TestLastWillsAndBareMarksEndValues` is a new search. The searches had missed it because their bad messages always had a value and a new stamp, and no judge asked whether a value had ended.
+
+## The fix blinded sound sensors
+
+**Found by** the check of the later fixes. A sound `load` was refused in every query beside a dead thermometer's `{"temp":null,"quality":"bad"}`, a signal report's `"quality":78`, or a bad entry that named another tag. So was one with `"status":"failover"`.
+
+**Cause.** Every mark in a message without the value counted as the sensor's own, and `fail` was matched as a prefix.
+
+**Fix.** subject.go asks what such a message is about. It is another's if it names another tag, or has a member that is null or that another sensor reads. That member must not have come with the sensor's own last value, nor be named like a fault's details. Any other such number excuses only a numeric quality that was never declared. Marks of the whole device, and those named after the value, always count.
+
+We first meant to take any foreign member for another subject. But `{"quality":"bad","rssi":-110}` may well be this meter's end.
+
+**Left.** `{"event":"door","code":17}` still blinds a source with `quality=code`, since `{"event":"lost","code":24}` looks the same. So does a bad mark beside a number that no sensor reads. The true answer wins.
+
+**Tests.** More shapes in `TestWordThatAMeterIsBadCountsWithAnyValueAndStamp`, and `TestMarkBesideAnotherSensorsValueIsThatSensors`.

@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,8 +37,12 @@ type document struct {
 	list    []*document
 	// choosers are the fields that lead to it by a name.
 	choosers []*field
+	// readers are the fields of its topic, if it is a whole payload.
+	readers []*field
 	// These are made when they are first needed.
 	spellings map[string][]*document
+	names     []string
+	read      map[*document]bool
 	indexes   map[string]map[string][]*document
 }
 
@@ -81,7 +83,7 @@ func (d *document) usual(name string) *document {
 func (d *document) allUsual(name string) []*document {
 	if d.parse(); d.spellings == nil && d.members != nil && d.list == nil {
 		d.spellings = make(map[string][]*document, len(d.members))
-		for _, spelt := range slices.Sorted(maps.Keys(d.members)) {
+		for _, spelt := range d.memberNames() {
 			plain := plainName(spelt)
 			d.spellings[plain] = append(d.spellings[plain], d.members[spelt])
 		}

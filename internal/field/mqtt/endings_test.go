@@ -14,10 +14,20 @@ var shapes = []struct{ options, time, good, bad, others string }{
 	{
 		"v", "t", `{"v": 5, "t": $T}`,
 		`{"v": null, "t": $T}|{"v": "offline", "t": $T}|{"v": 5, "quality": "bad", "t": $T}|{"quality": "bad", "t": $T}|{"quality": "bad"}|{"online": false}|` +
-			`{"v_valid": 0, "t": $T}|{"quality": 0}|{"status": "fault"}|{"online": "no"}|offline`,
-		`{"w": 1, "t": $T}|{"online": true}|{"w": null, "w_quality": "bad"}|{"w": {"q": false}}`,
+			`{"v_valid": 0, "t": $T}|{"quality": 0}|{"status": "fault"}|{"online": "no"}|offline|` +
+			`{"quality": "bad", "errno": 5, "rssi": -110, "reason": "lost"}|{"value": null, "quality": "bad"}|{"quality": 0, "ts": 5, "error_code": 7}|` +
+			`{"w": null, "online": false}|{"w": null, "status": "fault"}|{"w": null, "v_quality": "bad"}|{"w": 1, "v_quality": 0}|{"v": 5, "status": "FAILED_TO_READ"}`,
+		`{"w": 1, "t": $T}|{"online": true}|{"w": null, "w_quality": "bad"}|{"w": {"q": false}}|` +
+			`{"w": null, "quality": "bad", "t": $T}|{"rssi": -60, "quality": 78, "t": $T}|{"status": "failover"}|{"status": "fault-free"}`,
 	},
-	{"v&quality=c&good=192", "t", `{"v": 5, "c": 192, "t": $T}`, `{"c": 24, "t": $T}|{"c": 24}|{"connected": 0}`, `{"w": 1, "t": $T}|{"w": 1, "c": 192, "quality": 3}`},
+	{"v", "t", `{"v": 5, "w": 1, "t": $T}`, `{"w": null, "quality": "bad", "t": $T}|{"w": 1, "quality": 0}`, `{"x": null, "valid": false}`},
+	{"v&quality=vq&good=1", "t", `{"v": 5, "vq": 1, "t": $T}`, `{"w": null, "vq": 0}`, `{"w": null, "wq": 0}`},
+	{
+		"d[n=a].v", "t", `{"d": {"n": "a", "v": 5}, "t": $T}`,
+		`{"d": {"n": "a"}, "quality": "bad"}|{"d": {"n": "", "v": 0}, "quality": "bad"}|{"d": {}, "quality": "bad"}|{"d": {"n": "b"}, "connected": false}`,
+		`{"d": {"n": "b", "v": 0}, "quality": "bad", "t": $T}|{"d": {"n": "b", "v": 0}, "quality": 0}`,
+	},
+	{"v&quality=c&good=192", "t", `{"v": 5, "c": 192, "t": $T}`, `{"c": 24, "t": $T}|{"c": 24}|{"connected": 0}|{"c": 24, "event": "lost"}`, `{"w": null, "c": 24}|{"w": 1, "t": $T}|{"w": 1, "c": 192, "quality": 3}`},
 	{"v&quality=none", "t", `{"v": 5, "t": $T}`, `{"v": null, "t": $T}`, `{"quality": "bad", "t": $T}`},
 	{
 		"L.Value", "L.T", `{"L": {"Value": 5, "T": $T}}`,
@@ -65,6 +75,20 @@ func TestWordThatAMeterIsBadCountsWithAnyValueAndStamp(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestMarkBesideAnotherSensorsValueIsThatSensors(t *testing.T) {
+	const load, temp, errno = "mqtt://b/t?json=v", "mqtt://b/t?json=w", "mqtt://b/t?json=errno"
+	y := newYard(load, temp, errno)
+	for _, payload := range []string{`{"v": 5}`, `{"w": 1}`, `{"w": 0, "quality": "bad"}`} {
+		y.hear(payload, "")
+	}
+	if !strings.HasPrefix(y.shown(load), "5 of") || !strings.Contains(y.shown(temp), "is bad") {
+		t.Errorf("they have %s and %s", y.shown(load), y.shown(temp))
+	}
+	if y.hear(`{"errno": 7, "quality": "bad"}`, ""); !strings.Contains(y.shown(load), "is bad") {
+		t.Errorf("beside the reason for a bad mark, it has %s", y.shown(load))
 	}
 }
 

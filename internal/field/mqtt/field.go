@@ -29,6 +29,8 @@ type field struct {
 	number            float64
 	stands, withdrawn bool
 	tie               tie
+	// company has the names in each object that held its last value.
+	company [][]string
 	// waits says that it has yet to be given its topic's suspect.
 	waits bool
 	pace  pace
@@ -81,10 +83,14 @@ func (f *field) take(m *message, content *document) (skipped error) {
 // read fails for a missing value only if something says that it is bad.
 func (f *field) read(value, quality trail) (number float64, bad error) {
 	if value.isMissing() {
-		return 0, cmp.Or(value.checkHolder(), f.checkQuality(value, quality))
+		if bad = f.checkQuality(value, quality, maybeThis); bad != nil {
+			bad = f.checkQuality(value, quality, f.subjectOf(value)) // Finding the subject is too slow for every message.
+		}
+		return 0, cmp.Or(value.checkHolder(), bad)
 	}
+	f.noteCompany(value)
 	number, bad = value.end().number(len(value) == 1)
-	return number, cmp.Or(bad, f.checkRivals(value.end()), f.checkQuality(value, quality))
+	return number, cmp.Or(bad, f.checkRivals(value.end()), f.checkQuality(value, quality, maybeThis))
 }
 
 // isUndated reports whether the station must look for copies and backlogs by itself.

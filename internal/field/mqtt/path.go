@@ -16,6 +16,8 @@ type step struct {
 	left int
 	// missing says that the message lacks it, so that it has only a name.
 	missing bool
+	// anothers says that an entry with another name stands in the place of a missing one.
+	anothers bool
 }
 
 // trail leads from a payload to a field.
@@ -24,6 +26,8 @@ type trail []step
 func (t trail) end() *document { return t[len(t)-1].document }
 
 func (t trail) isMissing() bool { return t[len(t)-1].missing }
+
+func (t trail) firstMissing() int { return slices.IndexFunc(t, func(s step) bool { return s.missing }) }
 
 // find returns each field that a path leads to. Only a choice, as in values[id=t1].v, can lead to several.
 func (d *document) find(path string) []trail {
@@ -103,7 +107,9 @@ func (t trail) choose(path string) (found []trail) {
 	case len(entries) == 0 || t.end().list != nil:
 		return t.lacks(rest)
 	case len(holders) > 0:
-		return holders.lacks(rest) // It is another's entry, so only the marks of what holds it count.
+		found = holders.lacks(rest) // It is another's entry, so only the marks of what holds it can count.
+		found[0][len(holders)].anothers = entries[""] == nil && entries["null"] == nil
+		return found
 	}
 	return nil
 }

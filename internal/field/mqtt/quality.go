@@ -15,16 +15,21 @@ var (
 	errUnstatedCode = errors.New("its quality is a number, which gateways use in different ways; say which is good, as in quality=FIELD&good=192, or add quality=none")
 	qualityNames    = []string{"q", "quality", "qual", "qualitycode", "opcquality", "dataquality", "status", "statuscode", "validity", "valid", "isvalid", "good", "isgood", "online", "connected"}
 	badWord         = regexp.MustCompile(`(?i)^(status)?(bad|uncertain)|\bstatus(bad|uncertain)|^(invalid|questionable|stale|offline|disconnected|not.?connected|unavailable|timeout|error|fault|fail)`)
+	// soundWord only begins like a bad one.
+	soundWord = regexp.MustCompile(`(?i)^(fail(ed)?.?over|fault.?(less|free))$`)
 )
 
+func isBadWord(word string) bool { return badWord.MatchString(word) && !soundWord.MatchString(word) }
+
 // checkQuality fails unless nothing that the publisher says casts doubt on a value.
-func (f *field) checkQuality(value, stated trail) error {
+func (f *field) checkQuality(value, stated trail, about subject) error {
 	switch {
 	case f.QualityField == "none":
 		return nil
 	case f.QualityField == "":
-		return marks{}.checkUsual(value, nil)
+		return marks{about: about}.checkUsual(value, nil)
 	case stated == nil && value.isMissing():
+	case stated != nil && about == otherValue && value.mayBeAnothers(stated.end()):
 	case stated == nil, f.Good != "" && !slices.Contains(strings.Split(f.Good, ","), stated.end().word()):
 		return errNotGood
 	case f.Good == "":
@@ -32,12 +37,12 @@ func (f *field) checkQuality(value, stated trail) error {
 			return err
 		}
 	}
-	return marks{skipsCodes: true}.checkUsual(value, stated)
+	return marks{skipsCodes: true, about: about}.checkUsual(value, stated)
 }
 
 // checkHolder fails if text such as offline stands where the object with a missing value should be.
 func (t trail) checkHolder() error {
-	holder := t[slices.IndexFunc(t, func(s step) bool { return s.missing })-1]
+	holder := t[t.firstMissing()-1]
 	if holder.members != nil {
 		return nil
 	}
@@ -59,6 +64,7 @@ func kindOfStated(name string) string {
 type marks struct {
 	// skipsCodes leaves out the numbers that gateways use in several ways. A source that states its quality has settled which counts.
 	skipsCodes bool
+	about      subject
 }
 
 // checkUsual looks beside the value, and beside each object that holds it. No good mark outweighs a bad one.
@@ -70,9 +76,12 @@ func (f marks) checkUsual(value, stated trail) error {
 				if value.passes(q) || stated.passes(q) {
 					continue
 				}
-				if err := f.checkMark(name, q); errors.Is(err, errNotGood) {
+				switch err := f.checkMark(name, q); {
+				case err == nil:
+				case (f.about == otherValue || f.about == otherNumber && errors.Is(err, errUnstatedCode)) && value.mayBeAnothers(q):
+				case errors.Is(err, errNotGood):
 					return fmt.Errorf("its %q says that it is bad; if that field means something else, add quality=none", name)
-				} else if err != nil {
+				default:
 					return err
 				}
 			}
@@ -115,7 +124,7 @@ func (f marks) checkMark(name string, q *document) error {
 	switch {
 	case validity != nil && f.checkWord("validity", validity.word()) != nil:
 		return errNotGood
-	case slices.ContainsFunc(parts, func(part *document) bool { return badWord.MatchString(part.word()) }):
+	case slices.ContainsFunc(parts, func(part *document) bool { return isBadWord(part.word()) }):
 		return errNotGood
 	}
 	f.skipsCodes = f.skipsCodes || slices.ContainsFunc(parts, func(part *document) bool { return strings.EqualFold(part.word(), "good") })
@@ -127,7 +136,7 @@ func (f marks) checkWord(name, word string) error {
 	isBad, hasCodes := false, strings.Contains(name, "qual")
 	switch code, err := codeOf(word); {
 	case err != nil:
-		isBad = badWord.MatchString(word) || name != "status" && (strings.EqualFold(word, "false") || strings.EqualFold(word, "no"))
+		isBad = isBadWord(word) || name != "status" && (strings.EqualFold(word, "false") || strings.EqualFold(word, "no"))
 	case name == "q":
 	case code >= 1<<30 || code <= -1<<30: // OPC UA's codes for uncertain and bad.
 		isBad = true

@@ -10,7 +10,7 @@ func (f *field) choices() int { return strings.Count(f.Field, "[") }
 
 // contentOf notes which sources choose each entry of a message, by whatever connection they read it.
 func (t *topic) contentOf(m *message) *document {
-	content := &document{text: m.payload, tooLarge: m.tooLarge}
+	content := &document{text: m.payload, tooLarge: m.tooLarge, readers: t.fields}
 	for _, same := range t.everywhere() {
 		for _, f := range same.fields {
 			if f.choices() == 0 || content.check(f.Field) != nil {
