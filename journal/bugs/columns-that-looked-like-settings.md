@@ -32,3 +32,11 @@ We first meant to refuse "float" beside any source of whole numbers. But a SCADA
 **Cost.** `trip,feeder` has the shape of `feeder,rating`, so it now needs `number:trip`, unless some group has that number. Two rows of the tests above expected it to apply, and now expect the refusal.
 
 **Test.** `TestSensorsNumberNamesTheGroupsOnlyIfNoOtherColumnCould`.
+
+## Floats under other words (open)
+
+**Found by** the check of the later fixes. A DNP3 list that says `REAL` under `Type`, `FP32` or `30/5` still applies, and 0.97 is answered as 0. No list of words will end that.
+
+We weighed asking an analog with no `type` for variation 0, the outstation's own choice, and did not build it. An outstation may scale its integer variations and not its floats, so a sound source with `scale=0.1` would turn wrong at the upgrade. One whose default has 16 bits would lose its large values. The fix that is left is to demand `type` of new sources.
+
+**Test.** `TestKnownBugAnalogWithNoTypeLosesItsFraction`.
