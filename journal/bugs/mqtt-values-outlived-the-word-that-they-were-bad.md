@@ -26,6 +26,6 @@ Sparkplug had neither hole, and now has a test of that.
 
 We first meant to take any foreign member for another subject. But `{"quality":"bad","rssi":-110}` may well be this meter's end.
 
-**Left.** `{"event":"door","code":17}` still blinds a source with `quality=code`, since `{"event":"lost","code":24}` looks the same. So does a bad mark beside a number that no sensor reads. The true answer wins.
+**Left.** `{"event":"door","code":17}` still blinds a source with `quality=code`, since `{"event":"lost","code":24}` looks the same. So does a bad mark beside a number that no sensor reads. The true answer wins, as `TestKnownBugAnotherMessagesCodeBlindsASensor` shows.
 
 **Tests.** More shapes in `TestWordThatAMeterIsBadCountsWithAnyValueAndStamp`, and `TestMarkBesideAnotherSensorsValueIsThatSensors`.

@@ -136,3 +136,16 @@ func TestKnownBugValueThatIsLeftOutForBeingZeroLeavesTheLastStanding(t *testing.
 		t.Errorf("it has %s: update docs/known-issues.md", y.shown(text))
 	}
 }
+
+// A meter's own report of a fault can look the same.
+func TestKnownBugAnotherMessagesCodeBlindsASensor(t *testing.T) {
+	const text = "mqtt://b/t?json=v&quality=code&good=192"
+	for _, other := range []string{`{"event": "door", "code": 17}`, `{"unread": 0, "quality": "bad"}`} {
+		y := newYard(text)
+		y.hear(`{"v": 5, "code": 192}`, "")
+		y.hear(other, "")
+		if strings.HasPrefix(y.shown(text), "5 of") {
+			t.Errorf("it stands after %s, so its known issue may have gone", other)
+		}
+	}
+}
