@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// A poll comes as soon as after pollSoonest, if a reader waits for it.
-	pollEvery, pollSoonest = 250 * time.Millisecond, 100 * time.Millisecond
+	pollEvery = 250 * time.Millisecond
+	// If a reader waits, the next poll comes after a rest as long as the last one took, up to longestRest. That spares the servers.
+	longestRest = 50 * time.Millisecond
 	// A poll that has taken hedgeAfter may have met a paused server, so another begins beside it, up to maxPolls.
 	hedgeAfter, maxPolls = time.Second, 3
 	// Up to fewQuestions are fetched by name, since the site's whole list may be far longer.
@@ -65,21 +66,26 @@ func (f *Follower) Read(p board.Point) (board.Reading, clock.Time) {
 	return f.board.Read(now, p), now
 }
 
-// readSince waits until the board has nothing good from before since, which takes at most its lease. It then calls read, under the lock.
-func (f *Follower) readSince(since clock.Time, read func(now clock.Time)) {
+// readSince calls read, under the lock, with a board that has nothing good from before since.
+// It waits for a poll to bring that about, but at until it leaves out the questions that are still unheard.
+func (f *Follower) readSince(since, until clock.Time, read func(b board.Board, now clock.Time)) {
 	for {
 		f.mu.RLock()
 		now, taken := clock.Now(), f.taken
-		if f.board.HeardSince(now, since) {
+		if heard := f.board.HeardSince(now, since); heard || now >= until {
 			defer f.mu.RUnlock()
-			read(now)
+			if heard {
+				read(f.board, now)
+			} else {
+				read(f.board.Since(since), now)
+			}
 			return
 		}
 		f.mu.RUnlock()
 		signal(f.wanted)
 		select {
 		case <-taken:
-		case <-time.After(pollEvery):
+		case <-time.After(min(pollEvery, until.Sub(now))):
 		}
 	}
 }
@@ -112,9 +118,11 @@ func (f *Follower) Follow(ctx context.Context) {
 			<-running
 		})
 		<-patience.Done()
+		ended := clock.Now()
+		rested := min(ended.Add(min(ended.Sub(began), longestRest)), began.Add(pollEvery))
 		select {
 		case <-f.wanted:
-			clock.Sleep(ctx, began.Add(pollSoonest).Sub(clock.Now()))
+			clock.Sleep(ctx, rested.Sub(clock.Now()))
 		case <-time.After(began.Add(pollEvery).Sub(clock.Now())):
 		case <-ctx.Done():
 		}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -89,25 +90,32 @@ const (
 	mostRegisters, allAddresses                   = 125, 1 << 16
 )
 
+// longestWait outlasts hedgeAfter, and is within the 2 s that a master is told to allow.
+const longestWait = 1600 * time.Millisecond
+
 // conversation is the reads of one connection.
 type conversation struct {
 	*registers
 	master string
-	// Its reads show only what was polled after since. Those until sharedUntil need no later poll, so that a long scan seldom waits.
-	since, sharedUntil clock.Time
+	scan   scan
 }
 
-func (r *registers) converse(master string) responder {
-	return (&conversation{registers: r, master: master, sharedUntil: -clock.Never}).respond
+func (r *registers) converse(master string) responder { return r.begin(master).respond }
+
+func (r *registers) begin(master string) *conversation {
+	return &conversation{registers: r, master: master, scan: newScan()}
 }
 
 // read waits for the servers' word, since the board cannot tell that this machine has been paused with its clock.
 func (c *conversation) read(unit, first, count int) (values []uint16, err error) {
-	if now := clock.Now(); now > c.sharedUntil {
-		c.since = now
-		defer func() { c.sharedUntil = clock.Now().Add(pollEvery) }()
+	at, came := place{unit, first}, clock.Now()
+	since := c.scan.sinceFor(at, came)
+	c.follower.readSince(since, since.Add(longestWait), func(b board.Board, now clock.Time) {
+		values, err = b.Registers(now, c.units[unit], first, count)
+	})
+	if err == nil {
+		c.scan.answered(at, came, clock.Now())
 	}
-	c.follower.readSince(c.since, func(now clock.Time) { values, err = c.follower.board.Registers(now, c.units[unit], first, count) })
 	return values, err
 }
 

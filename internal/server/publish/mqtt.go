@@ -92,7 +92,7 @@ func (b *Broker) session(ctx context.Context, name string, f *Follower) error {
 		return err
 	}
 	slog.Info("publishing to the broker", "broker", b.to.Address, "topic", b.prefix, "points", len(s.points))
-	f.readSince(clock.Now(), func(clock.Time) {}) // A pause of this machine may have ended the last session.
+	f.readSince(clock.Now(), clock.Never, func(board.Board, clock.Time) {}) // A pause of this machine may have ended the last session.
 	for s.sent = map[board.Point]sending{}; ctx.Err() == nil; {
 		if err := s.send(f.Read); err != nil {
 			return err

@@ -2,6 +2,7 @@
 package board
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -127,12 +128,21 @@ func (b Board) Take(s *api.StandingStatus, sent, received clock.Time) {
 // Only that shows that it is not from before a pause in which this machine's clock stood still.
 func (b Board) HeardSince(now, since clock.Time) bool {
 	for _, w := range b {
-		if w.sent < since && w.lack == "" && now <= clock.After(w.sent, Lease) {
+		if w.goodFromBefore(since) && now <= clock.After(w.sent, Lease) {
 			return false
 		}
 	}
 	return true
 }
+
+// Since is a copy in which all that HeardSince would wait for has no server.
+func (b Board) Since(since clock.Time) Board {
+	later := maps.Clone(b)
+	maps.DeleteFunc(later, func(_ string, w *word) bool { return w.goodFromBefore(since) })
+	return later
+}
+
+func (w *word) goodFromBefore(t clock.Time) bool { return w.sent < t && w.lack == "" }
 
 // Read judges a point as of now.
 func (b Board) Read(now clock.Time, p Point) Reading {
