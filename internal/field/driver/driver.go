@@ -108,8 +108,8 @@ func Run(ctx context.Context, config Config) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-		case <-reads.due:
-			reads.save()
+		case <-reads.ticks:
+			reads.saveIfDue()
 		case s := <-d.samples:
 			d.take(s)
 			for range len(d.samples) {

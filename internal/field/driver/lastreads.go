@@ -21,6 +21,8 @@ import (
 const (
 	// Last reads are saved as the process ends, and so often besides. An older one shows only a larger jump.
 	saveReadsEvery = 10 * time.Minute
+	// A sensor's first is saved sooner, since without it no jump shows.
+	saveFirstAfter = 2 * time.Second
 	readsKeptFor   = 30 * 24 * time.Hour
 	readsPattern   = "last-reads-*.json"
 )
@@ -57,10 +59,31 @@ func loadLastReads(dir string) (all []station.LastRead) {
 	return all
 }
 
+// savings spares a flash disk: while first reads keep coming, each wait is twice the last.
+type savings struct {
+	last clock.Time
+	wait time.Duration
+}
+
+// due counts a saving as made if it reports true.
+func (s *savings) due(now clock.Time, hasFirstReads bool) bool {
+	switch since := now.Sub(s.last); {
+	case hasFirstReads && since >= s.wait:
+		s.wait = min(max(2*s.wait, saveFirstAfter), saveReadsEvery)
+	case since >= saveReadsEvery:
+		s.wait = 0
+	default:
+		return false
+	}
+	s.last = now
+	return true
+}
+
 // readsFile belongs to the driver's goroutine, which never waits for the disk.
 type readsFile struct {
-	host *station.Host
-	due  <-chan time.Time
+	host    *station.Host
+	ticks   <-chan time.Time
+	savings savings
 	// latest is nil if there is no folder.
 	latest chan []storedRead
 }
@@ -69,7 +92,8 @@ func (d *driver) keepLastReads() *readsFile {
 	if d.Dir == "" {
 		return new(readsFile)
 	}
-	f, name := &readsFile{d.host, time.Tick(saveReadsEvery), make(chan []storedRead, 1)}, sha256.Sum256([]byte(d.Stations[0]))
+	f := &readsFile{d.host, time.Tick(saveFirstAfter), savings{last: clock.Now()}, make(chan []storedRead, 1)}
+	name := sha256.Sum256([]byte(d.Stations[0]))
 	path := filepath.Join(d.Dir, fmt.Sprintf("last-reads-%x.json", name[:8]))
 	d.running.Go(func() {
 		for reads := range f.latest {
@@ -83,6 +107,12 @@ func (d *driver) keepLastReads() *readsFile {
 		}
 	})
 	return f
+}
+
+func (f *readsFile) saveIfDue() {
+	if f.savings.due(clock.Now(), f.host.HasFirstReads()) {
+		f.save()
+	}
 }
 
 func (f *readsFile) save() {

@@ -20,11 +20,22 @@ type LastRead struct {
 func (h *Host) LastReads(now clock.Time) (all []LastRead) {
 	for key, t := range h.trails {
 		if t.begun {
+			t.listed = t.listed || t.readBy != ""
 			since := clock.StartOf(t.last.sampleIn(wire.LiveSample), wire.LiveSample)
 			all = append(all, LastRead{key, t.declared, t.last.truth, since.Add(-h.stoodSince(now, t.last.asked))})
 		}
 	}
 	return all
+}
+
+// HasFirstReads reports whether some sensor has been read by this process, and LastReads has given no such read of it.
+func (h *Host) HasFirstReads() bool {
+	for _, t := range h.trails {
+		if t.readBy != "" && !t.listed {
+			return true
+		}
+	}
+	return false
 }
 
 func recallTrails(reads []LastRead) trails {

@@ -190,15 +190,8 @@ func TestRateIsJudgedByTimeWhenASensorIsReadInAnotherWay(t *testing.T) {
 }
 
 func TestJumpAcrossARestartIsFoundUnlessTheTimeExplainsIt(t *testing.T) {
-	list := &wire.SensorList{Sensors: []wire.Spec{{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}}}
-	start := func(earlier []LastRead, at clock.Time, value float64) *Host {
-		h := NewHost(Config{Stations: []string{"a"}, Servers: 1, Driver: newYard(), Earlier: earlier})
-		h.stations[0].enrol(list, at, true)
-		h.Reading(at, 0, 0, at.Sample(time.Second), at, 0, value)
-		return h
-	}
 	for away, found := range map[time.Duration]bool{5 * time.Second: true, 40 * time.Second: false} {
-		if r := start(start(nil, 0, 10).LastReads(0), clock.Time(away), 50).stations[0].members[0].rate; r.doubted != found {
+		if r := startAndRead(startAndRead(nil, 0, 10).LastReads(0), clock.Time(away), 50).stations[0].members[0].rate; r.doubted != found {
 			t.Errorf("after %v it has %+v", away, r)
 		}
 	}

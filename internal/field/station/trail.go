@@ -39,6 +39,8 @@ type trail struct {
 	// So comparing a read with them compares it with all. The slack between each two in a row would hide a steady climb.
 	floor, ceiling read
 	begun          bool
+	// listed is set once LastReads has given a read that this process took.
+	listed bool
 	// jumpedAt names a station that has seen a jump which nothing has excused.
 	jumpedAt string
 	// excess and since are as in that station's rate. So excess is zero once the rate is broken.
