@@ -34,6 +34,8 @@
 | the same, a connection for each | 0.01 | 5.0 | 0.5 |
 | 1,000 points in 67 reads, one connection | 0.01 | 0.11 | 0.04 |
 | the same, a connection for each | 0.01 | 6.8 | 1.9 |
+| 8,000 points in 534 reads, one connection | 0.05 | 0.54 | 0.58 |
+| the same, a connection for each | 0.11 | about 210, from 20 reads | the same |
 
 **Left.** If a pause falls within a scan, its remaining reads can be shown old replies for 250 ms. So can a read that the connection has never made before. A cheap request for a server's clock with each read might close that, and was not tried. A pause can also still fall between a poll and its MQTT messages.
 
