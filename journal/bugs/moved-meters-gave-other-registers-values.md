@@ -19,7 +19,7 @@
 
 **What the check of this fix found.** A server that was only parted from the leader granted claims unrecorded, as if the log were stuck. It now goes by another server's ledger, and sends its amendments through the others. A restore forgot the ledger, which backups now keep. And a process that returned under another host name waited for itself, with all its devices. A place is now its device folder, and a start elsewhere takes over what never moved, while a remnant holds the rest.
 
-Worst, a displaced process took its station back from one that was only cut off. A station that two live processes host now has a lease: its holder stops polling 5 s after it last heard a server, and the other waits 7 s. That makes a standby's return take about 12 s. A lease for every station would have lost the excursions that a process sees while it is cut off.
+Worst, a displaced process took its station back from one that was only cut off. A station that two live processes host now has a lease: its holder stops polling 5 s after [a server last heard it](a-one-way-cut-renewed-the-lease.md), and the other waits 7 s. That makes a standby's return take about 12 s. A lease for every station would have lost the excursions that a process sees while it is cut off.
 
 A deeper search then let the lingering link of a dead start replace or end its successor's tenure, twice in 4,200 seeds. Going by the order of links cured only one. A start must now show that it still runs before it does either.
 

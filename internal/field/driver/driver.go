@@ -73,10 +73,8 @@ type driver struct {
 	channels [][]*channel
 	pollers  [][]*poller
 	proofs   map[int]*proofs
-	// leaseEnds is Never once it has.
-	leaseEnds clock.Time
-	running   sync.WaitGroup
-	samples   chan sample
+	running  sync.WaitGroup
+	samples  chan sample
 	// replies wait until the host has returned from the call that gave their commands.
 	replies []reply
 }
@@ -123,6 +121,10 @@ func Run(ctx context.Context, config Config) {
 			for _, name := range stations {
 				d.host.Knock(clock.Now(), name)
 			}
+		case <-d.sharing():
+			for _, name := range d.Custody.Shared() {
+				d.host.Lease(clock.Now(), name, custody.Lease)
+			}
 		case first := <-datagrams:
 			d.takeDatagrams(first)
 		case in := <-config.Links.Inbox():
@@ -132,16 +134,13 @@ func Run(ctx context.Context, config Config) {
 				d.receive(<-config.Links.Inbox())
 			}
 		}
-		d.keepLease(clock.Now())
+		nextLease := d.keepLeases(clock.Now())
 		nextSample := d.fed.tick(clock.Now())
-		timer.Reset(min(d.leaseEnds, nextSample, d.host.Tick(clock.Now()), d.hub.Tick(clock.Now())).Sub(clock.Now()))
+		timer.Reset(min(nextLease, nextSample, d.host.Tick(clock.Now()), d.hub.Tick(clock.Now())).Sub(clock.Now()))
 	}
 }
 
 func (d *driver) receive(in fieldlink.Incoming) {
-	if d.keepLease(clock.Now()); in.Down != nil && in.Down.Serving {
-		d.leaseEnds = clock.Now().Add(custody.Lease)
-	}
 	d.host.Connected(in.Handshake)
 	d.host.Receive(clock.Now(), in.Server, in.Down)
 	d.followFacts(in.Down)

@@ -41,19 +41,20 @@ func (h hold) await(ctx context.Context) bool {
 	return true
 }
 
-// keepLease gives up the stations that another process will take, if this one is cut off.
-func (d *driver) keepLease(now clock.Time) {
-	if now < d.leaseEnds {
-		return
+// keepLeases gives up the stations that another process will take, if no server hears this one. It returns when to look again.
+func (d *driver) keepLeases(now clock.Time) clock.Time {
+	ended, next := d.host.KeepLeases(now)
+	for _, station := range ended {
+		slog.Warn("no server is heard in time and another process may take this station, so its devices are left alone", "station", station)
 	}
-	if d.leaseEnds = clock.Never; d.Custody == nil {
-		return
+	return next
+}
+
+func (d *driver) sharing() <-chan struct{} {
+	if d.Custody == nil {
+		return nil
 	}
-	for _, station := range d.Custody.Shared() {
-		if d.host.Yield(now, station) {
-			slog.Warn("no server is heard and another process may take this station, so its devices are left alone", "station", station)
-		}
-	}
+	return d.Custody.Sharing()
 }
 
 func (d *driver) rivalled() <-chan []string {

@@ -9,8 +9,8 @@ import (
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
-func TestOnlyASharedStationStopsPollingWhenNoServerIsHeard(t *testing.T) {
-	for name, shared := range map[string]bool{"shared": true, "alone": false} {
+func TestOnlyASharedStationStopsPollingWhenNoServerHearsIt(t *testing.T) {
+	for name, c := range map[string]struct{ shared, hears bool }{"shared": {true, false}, "cut one way": {true, true}, "alone": {}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, sources := twoPoints["Modbus"](t)
@@ -20,14 +20,22 @@ func TestOnlyASharedStationStopsPollingWhenNoServerIsHeard(t *testing.T) {
 			l := startStationWith(t, Config{Custody: holder})
 			l.enrol(sources[0])
 			l.stream(0)
-			if l.await(0, 10, nil); shared {
+			if l.await(0, 10, nil); c.shared {
 				l.order(wire.Order{Contested: true})
 			}
-			time.Sleep(custody.Lease + time.Second)
+			time.Sleep(time.Second)
+			for range custody.Lease / time.Second {
+				if time.Sleep(time.Second); c.hears {
+					l.stream(0)
+				}
+			}
 			testtool.Eventually(t, "it polls only if it is alone", func() bool {
+				if c.hears {
+					l.stream(0)
+				}
 				before := l.devices.Traffic().Requests
 				time.Sleep(5 * period)
-				return (l.devices.Traffic().Requests == before) == shared
+				return (l.devices.Traffic().Requests == before) == c.shared
 			})
 		})
 	}

@@ -88,8 +88,8 @@ func (s *station) pollsDevices() bool {
 }
 
 // beginReading is for a station that has had an order. So its snapshot has been applied, and no rival's frame will be.
-func (h *Host) beginReading(index int) {
-	if s := &h.stations[index]; s.idle && s.welcomed {
+func (h *Host) beginReading(now clock.Time, index int) {
+	if s := &h.stations[index]; s.idle && s.welcomed && !s.lease.lapsed(now) {
 		s.idle = false
 		h.Driver.Enrol(index, s.sensorList, slices.Repeat([]int{-1}, len(s.sensorList)))
 	}

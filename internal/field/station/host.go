@@ -74,6 +74,7 @@ type Host struct {
 	key          uint64
 	// routes begins with the site's. Each station speaks on one of them at a time.
 	routes, routeOf []*route
+	leases          []*lease
 	trails          trails
 	traffic         trafficNews
 	stops           int
@@ -104,7 +105,7 @@ func (h *Host) Restart(now clock.Time, station int) {
 		delete(last.trails, pointOf(spec))
 	}
 	fresh.incarnation, fresh.sent, fresh.acked = last.incarnation, last.sent, last.sent
-	fresh.excursions = last.excursions
+	fresh.excursions, fresh.lease = last.excursions, last.lease
 	*last, h.due[station], h.spokeAt[station] = fresh, now, -clock.Never
 	h.Driver.Enrol(station, nil, nil)
 }
@@ -226,7 +227,7 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 	case o.Contested:
 		h.contested(s.name, false)
 	case o.First:
-		if h.beginReading(index); s.opening && h.First != nil {
+		if h.beginReading(now, index); s.opening && h.First != nil {
 			h.First(index)
 		}
 	case o.Incarnation != 0:
@@ -240,7 +241,10 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 			s.carry(true)
 		}
 		if !o.Resync && !o.Resend {
-			h.beginReading(index)
+			if o.Ack <= s.sent {
+				s.lease.acknowledged(o.Ack)
+			}
+			h.beginReading(now, index)
 		}
 		if s.isLate(o.Ack, sampling) {
 			h.routeOf[index].lateAt = now
@@ -264,16 +268,6 @@ func (h *Host) displace(index int, sampling clock.Time) {
 	if s.welcomed, s.displaced, s.knockAt = false, true, sampling; s.pollsDevices() { // Two processes would take each other's replies.
 		h.readAfresh(index, sampling)
 	}
-}
-
-// Yield has a station leave its devices alone, as if it were displaced, until a server welcomes it again.
-func (h *Host) Yield(now clock.Time, station string) (yielded bool) {
-	i, known := h.byName[station]
-	if yielded = known && !h.stations[i].displaced; yielded {
-		h.due[i] = now
-		h.displace(i, h.Driver.Sampling(i, now))
-	}
-	return yielded
 }
 
 // Knock has a station speak, so that it hears if another process has taken its name.
@@ -365,7 +359,11 @@ func (h *Host) look(now clock.Time, index int) *wire.Frame {
 	s, r, sampling := &h.stations[index], h.routeOf[index], h.Driver.Sampling(index, now)
 	h.noteTurns(index, sampling)
 	s.terse = r.terse()
+	sent := s.sent
 	frame, wake := s.next(sampling, r.answeredAt >= h.spokeAt[index] && now.Add(-2*r.waits.patience()) >= h.spokeAt[index])
+	if s.sent > sent {
+		s.lease.sent(now, s.sent, frame.Routine())
+	}
 	switch {
 	case s.resendDue > 0 && s.welcomed:
 	case wake == clock.Never:

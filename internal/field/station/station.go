@@ -45,8 +45,10 @@ type station struct {
 	linked bool
 	// verdictDue says that some member's jump may be waiting for one.
 	verdictDue bool
-	// checkOwed says that a check of the clock needs a frame which is acknowledged at once.
+	// checkOwed says that a check of the clock, or the lease, needs a frame which is acknowledged at once.
 	checkOwed bool
+	// lease is nil unless another process hosts the station too.
+	lease *lease
 	// terse is that of the link in use.
 	terse bool
 	vouching

@@ -10,7 +10,7 @@
 // A device is known by its address. Many stations may use one private address, so a station that has had a device never waits for another.
 //
 // A station is shared once two live processes are known to host it. Either may then take it when the other falls silent,
-// so its holder polls only within a Lease of hearing a server, and a rival waits for longer than that.
+// so its holder polls only within a Lease of sending a frame that was acknowledged, and a rival waits for longer than that.
 //
 // Two cases are granted without that proof, since nothing has been moved and waiting could blind sound devices for good:
 //

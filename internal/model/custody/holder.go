@@ -24,6 +24,7 @@ const (
 type Holder struct {
 	claimant Claimant
 	changed  chan struct{}
+	sharing  chan struct{}
 	rivalled chan []string
 
 	mu       sync.Mutex
@@ -68,7 +69,7 @@ func (d *hold) grant() {
 
 // NewHolder returns one that claims nothing until Run.
 func NewHolder(c Claimant) *Holder {
-	return &Holder{claimant: c, changed: make(chan struct{}, 1), rivalled: make(chan []string, 16), stations: map[string]*holding{}, links: map[*Link]bool{}}
+	return &Holder{claimant: c, changed: make(chan struct{}, 1), sharing: make(chan struct{}, 1), rivalled: make(chan []string, 16), stations: map[string]*holding{}, links: map[*Link]bool{}}
 }
 
 // Hold claims a device for a reader, which may use it once granted is closed. It must call release once, after its last request.
@@ -84,7 +85,7 @@ func (h *Holder) Hold(station string, d Device) (granted <-chan struct{}, releas
 	if held == nil {
 		held = &hold{granted: make(chan struct{})}
 		s.devices[d], s.outdated = held, true
-		h.wake()
+		signal(h.changed)
 	}
 	held.readers++
 	return held.granted, func() {
@@ -92,7 +93,7 @@ func (h *Holder) Hold(station string, d Device) (granted <-chan struct{}, releas
 		defer h.mu.Unlock()
 		if held.readers--; held.readers == 0 {
 			held.idleSince = time.Now()
-			h.wake()
+			signal(h.changed)
 		}
 	}
 }
@@ -103,11 +104,12 @@ func (h *Holder) Share(station string) {
 	defer h.mu.Unlock()
 	if s := h.stations[station]; s != nil && !s.shared {
 		s.shared, s.outdated = true, true
-		h.wake()
+		signal(h.changed)
+		signal(h.sharing)
 	}
 }
 
-// Shared lists the stations whose devices must be left alone once no server has been heard for a Lease.
+// Shared lists the stations whose devices must be left alone once no server is known to have heard them for a Lease.
 func (h *Holder) Shared() (stations []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -119,9 +121,12 @@ func (h *Holder) Shared() (stations []string) {
 	return stations
 }
 
-func (h *Holder) wake() {
+// Sharing delivers when Shared has grown.
+func (h *Holder) Sharing() <-chan struct{} { return h.sharing }
+
+func signal(c chan<- struct{}) {
 	select {
-	case h.changed <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -235,7 +240,10 @@ func (h *Holder) take(g *Grant) {
 	if s == nil || s.claim.Serial != g.Serial || s.settled || g.Unrecorded && s.waitsFor != "" {
 		return
 	}
-	s.settled, s.shared = true, s.shared || g.Shared
+	if s.settled = true; g.Shared && !s.shared {
+		s.shared = true
+		signal(h.sharing)
+	}
 	for _, d := range s.claim.Devices {
 		if held := s.devices[d]; !has(g.Withheld, d) {
 			held.grant()
