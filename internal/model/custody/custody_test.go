@@ -210,7 +210,9 @@ func TestDisplacedProcessTakesAStationBackOnlyFromOneThatKeepsToALease(t *testin
 			first.holder.Share("a")
 			first.enrol(nil)
 			w.run(time.Second)
-			first.cut(!standbyIsLinked)
+			if first.cut(!standbyIsLinked); !standbyIsLinked {
+				w.stopped("p") // Or the next start would inherit the lease.
+			}
 			w.run(5 * time.Second)
 			second := w.start("p", 2)
 			w.expect(3*time.Second, 1, "p")

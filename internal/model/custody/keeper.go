@@ -15,6 +15,8 @@ const (
 	RivalWait, unlinkedWait = 5 * time.Second, time.Second
 	// Lease is how long a process goes on polling a shared station after it last heard a server. A rival waits for sharedWait.
 	Lease, sharedWait = 5 * time.Second, 7 * time.Second
+	// twinWait is how long a linked holder has to show that it runs, when another start has its place.
+	twinWait = time.Second
 	// relinkWithin is how soon a process is back whose link a server has closed, as it does for a station that has moved.
 	relinkWithin = 2 * time.Second
 	// RecordWait is longer than an election.
@@ -38,11 +40,11 @@ type Keeper struct {
 
 type link struct {
 	Claimant
-	speaksFor func(station string) bool
-	claims    map[string]*heard
-	claimed   int
-	closedAt  clock.Time
-	rivalled  []string
+	speaksFor          func(station string) bool
+	claims             map[string]*heard
+	claimed            int
+	openedAt, closedAt clock.Time
+	rivalled           []string
 	// outlived has the other starts in its place that it has been asked about, and whether it has answered. earlier is yet to be sent.
 	outlived map[uint64]bool
 	earlier  []uint64
@@ -72,7 +74,12 @@ func (k *Keeper) Hear(now clock.Time, number uint64, c *Claims, speaksFor func(s
 	}
 	l := k.links[number]
 	if l == nil {
-		l = &link{Claimant: c.Claimant, speaksFor: speaksFor, claims: map[string]*heard{}, outlived: map[uint64]bool{}}
+		l = &link{Claimant: c.Claimant, speaksFor: speaksFor, openedAt: now, claims: map[string]*heard{}, outlived: map[uint64]bool{}}
+		for _, other := range k.links {
+			if other.follows(l.Claimant) && other.Start != l.Start {
+				other.outlives(l.Claimant) // One that answers is a clone's twin, and no earlier start.
+			}
+		}
 		k.links[number] = l
 		k.closed = slices.DeleteFunc(k.closed, func(old *link) bool { return l.follows(old.Claimant) })
 	}
@@ -170,6 +177,7 @@ func (k *Keeper) Review(now clock.Time, v *View, standing Standing) *Work {
 			grant := &Grant{}
 			if standing != Unkept {
 				grant = k.judge(now, l, c, v, standing, w)
+				l.noteStandby(c, v, w)
 			} else if c.told == nil && c.waitsWithNoLedger(now, contested) {
 				grant, w.Pending = nil, true
 			}
@@ -203,6 +211,28 @@ func (k *Keeper) hasStandby(l *link, station string) bool {
 	return false
 }
 
+// isTwin reports whether a linked start in a link's place has shown that it runs beside it.
+func (k *Keeper) isTwin(start Claimant, l *link) bool {
+	other := k.links[k.linked[start]]
+	return other != nil && other.outlives(l.Claimant)
+}
+
+// noteStandby tells a holder of its standby through the ledger, since they may have no server in common.
+func (l *link) noteStandby(c *heard, v *View, w *Work) {
+	if !c.Shared || len(c.Devices) > 0 {
+		return
+	}
+	if held := v.Ledger.of(c.Station); held.Reading && held.Holder != l.Claimant && !held.isPaired() && l.isRightful(c.Station, v) {
+		held.Standby = true
+		w.put(held)
+	}
+}
+
+func (l *link) isRightful(station string, v *View) bool {
+	owner := v.Owner(station)
+	return l.speaksFor(station) && (owner == "" || owner == l.Process)
+}
+
 // contested stands in for the ledger. It has the devices that linked processes have yet to let go of.
 func (k *Keeper) contested(v *View) map[Device]bool {
 	all := map[Device]bool{}
@@ -226,7 +256,7 @@ func (g *Grant) isLike(other *Grant) bool {
 // judge returns nil while there is nothing to say.
 func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Standing, w *Work) *Grant {
 	held, waited, patience := v.Ledger.of(c.Station), now.Sub(c.at), unlinkedWait
-	if held.Shared {
+	if held.Shared || c.Shared {
 		patience = sharedWait
 	} else if k.linked[held.Holder] > 0 {
 		patience = RivalWait
@@ -239,14 +269,17 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	case !rival:
 	case !l.speaksFor(c.Station) || l.follows(held.Holder) && k.linked[held.Holder] > k.linked[l.Claimant]:
 		return nil
-	case l.follows(held.Holder):
-		if !l.outlives(held.Holder) {
+	case l.follows(held.Holder) && !l.outlives(held.Holder):
+		return nil
+	case l.follows(held.Holder) && !held.Shared && !c.Shared && !k.isTwin(held.Holder, l):
+		if k.linked[held.Holder] > 0 && now.Sub(l.openedAt) < twinWait {
+			w.Pending = true
 			return nil
 		}
 	case c.recorded:
 		return nil
 	// One that was displaced knows that the holder lived, and that it keeps to no lease.
-	case v.hasMoved(&held) && l.Process != held.Holder.Process, c.Shared && !held.Shared:
+	case v.hasMoved(&held) && l.Process != held.Holder.Process, c.Shared && !held.Shared && !held.Restored:
 		return &Grant{Withheld: c.Devices, WaitsFor: held.Holder.Process}
 	case waited < patience:
 		w.Pending = true
@@ -261,10 +294,12 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	}
 	next, grant := l.tenureFor(c, &held, v)
 	if held.Holder != l.Claimant {
-		next.Shared = (held.Shared || held.Version > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
+		inherits := held.isPaired() && l.Process == held.Holder.Process // The standby may only be away.
+		next.Shared = inherits || (held.isPaired() || held.Version > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
+		next.Standby = false
 	}
-	next.Shared = next.Shared || c.Shared
-	grant.Shared = next.Shared
+	next.Shared, next.Restored = next.Shared || c.Shared, false
+	grant.Shared = next.isPaired()
 	if next.isLike(&held) || !next.Reading && held.Holder != l.Claimant {
 		c.recorded = c.recorded || next.isLike(&held)
 		return grant
@@ -279,8 +314,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 // tenureFor returns what a claim comes to, if no rival stands in its way.
 func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 	next, grant, given := *held, new(Grant), v.devicesOf(c.Station)
-	reads, owner := held.Reading && held.Holder == l.Claimant, v.Owner(c.Station)
-	rightful := l.speaksFor(c.Station) && (owner == "" || owner == l.Process)
+	reads, rightful := held.Reading && held.Holder == l.Claimant, l.isRightful(c.Station, v)
 	granted := those(c.Devices, func(d Device) bool {
 		blocker := v.blocker(c.Station, d)
 		if reads && has(held.Devices, d) || rightful && has(given, d) && blocker == nil {
@@ -296,7 +330,7 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 		next.Devices = granted
 	}
 	if rightful {
-		next.Assigned = owner != ""
+		next.Assigned = v.Owner(c.Station) != ""
 	}
 	return next, grant
 }

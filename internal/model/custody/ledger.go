@@ -27,7 +27,13 @@ type Tenure struct {
 	Assigned bool
 	// Shared says that the holder knows of another process for the station, and so keeps to a Lease.
 	Shared bool
+	// Standby says that a server has heard from such a process, which the holder may not know yet.
+	Standby bool
+	// Restored says that it is from a backup, and so may be long out of date.
+	Restored bool
 }
+
+func (t *Tenure) isPaired() bool { return t.Shared || t.Standby }
 
 // remnantMark follows the station's name in that of a remnant: the stale devices of a tenure whose station another start has taken over.
 // No station has such a name, so a remnant stays stale until it ends.
@@ -39,7 +45,8 @@ func (t *Tenure) station() string {
 }
 
 func (t *Tenure) isLike(other *Tenure) bool {
-	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && t.Shared == other.Shared && slices.Equal(t.Devices, other.Devices)
+	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && t.Shared == other.Shared &&
+		t.Standby == other.Standby && t.Restored == other.Restored && slices.Equal(t.Devices, other.Devices)
 }
 
 // Amendment replaces tenures. It counts only at the revision of the registry that it was made from.
@@ -108,7 +115,7 @@ func Load(saved []byte) (Ledger, error) {
 	}
 	_, err := a.UnmarshalMsg(saved)
 	for i := range a.Tenures {
-		a.Tenures[i].Version, a.Tenures[i].Reading = 1, true
+		a.Tenures[i].Version, a.Tenures[i].Reading, a.Tenures[i].Restored = 1, true, true
 	}
 	return Ledger{}.Amended(&a, a.Revision), err
 }
@@ -126,16 +133,21 @@ func (l Ledger) ReadBy(process string) (stations []string) {
 	return stations
 }
 
-// Stopped takes an operator's word that a process reads nothing. An empty name changes nothing.
+// Stopped takes an operator's word that a process reads nothing, and so has no standby. An empty name changes nothing.
 func (l Ledger) Stopped(process string) Ledger {
 	if process == "" {
 		return l
 	}
 	next := slices.Clone(l)
 	for i := range next {
-		if t := &next[i]; t.Reading && t.Holder.Process == process {
-			t.Reading, t.Version = false, t.Version+1
+		if t := &next[i]; (t.Reading || t.isPaired()) && t.Holder.Process == process {
+			t.Reading, t.Shared, t.Standby, t.Version = false, false, false, t.Version+1
 		}
 	}
 	return next
+}
+
+// IsSharedBy reports whether a process's next start would keep to a lease.
+func (l Ledger) IsSharedBy(process string) bool {
+	return slices.ContainsFunc(l, func(t Tenure) bool { return t.Holder.Process == process && t.isPaired() })
 }

@@ -85,8 +85,8 @@ func (z *Amendment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -106,6 +106,8 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Reading)
 	o = msgp.AppendBool(o, z.Assigned)
 	o = msgp.AppendBool(o, z.Shared)
+	o = msgp.AppendBool(o, z.Standby)
+	o = msgp.AppendBool(o, z.Restored)
 	return
 }
 
@@ -195,6 +197,22 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Standby, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Standby")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Restored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -213,6 +231,6 @@ func (z *Tenure) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -77,3 +77,54 @@ func TestNoUnitEverHasTwoReadersAndAllAreReadInTheEnd(t *testing.T) {
 		})
 	}
 }
+
+// Two machines host one station, and in odd seeds one is a clone. They restart, lose their links and die, but never start beside an unknown rival that is cut off.
+func TestStationOfAPairNeverHasTwoReadersAndIsAlwaysTakenOver(t *testing.T) {
+	for seed := range testtool.Sample(40) {
+		synctest.Test(t, func(t *testing.T) {
+			w, random := newWorld(t, seed), rand.New(rand.NewPCG(seed, 2))
+			w.change(func() { w.units, w.owners = map[int]string{1: "a"}, map[string]string{"a": "p"} })
+			start := func(at uint64) *process {
+				p := w.start("p", at)
+				w.processes[fmt.Sprint(p.Start)] = p
+				delete(w.processes, "p")
+				return p
+			}
+			standby := start(1)
+			w.run(3 * time.Second)
+			holder := start(2 - seed%2)
+			w.run(2 * time.Second)
+			standby.standBy()
+			for step := 0; step < 8; step++ {
+				if w.run(sharedWait + 4*time.Second); !holder.reads(1) || t.Failed() {
+					t.Fatalf("seed %d, step %d: %v", seed, step, w.ledger)
+				}
+				switch random.IntN(4) {
+				case 0:
+					standby.cut(!standby.isCut)
+				case 1:
+					holder.end(random.IntN(2) == 0)
+					holder = start(holder.Place)
+				case 2: // It dies, and later returns to displace the standby.
+					holder.end(false)
+					standby.cut(false)
+					standby.takeBack()
+					if w.run(sharedWait + 4*time.Second); !standby.reads(1) {
+						t.Fatalf("seed %d, step %d: no takeover: %v", seed, step, w.ledger)
+					}
+					holder = start(holder.Place)
+					w.run(2 * time.Second)
+					standby.standBy()
+				case 3:
+					holder.cut(true)
+					standby.cut(false)
+					standby.takeBack()
+					if w.run(Lease); len(holder.holder.Shared()) > 0 {
+						holder.standBy()
+					}
+					holder, standby = standby, holder
+				}
+			}
+		})
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"halden.example/bracket/internal/base/durable"
 )
 
-// placeOf tells one device folder from every other, whatever its machine is called. A folder that takes no file is a new one at each start.
+// placeOf tells one device folder from every other and from its copies, whatever its machine is called. A folder that takes no file is a new one at each start.
 func placeOf(dir string) uint64 {
 	path := filepath.Join(dir, "place")
 	name, err := os.ReadFile(path)
@@ -22,5 +22,5 @@ func placeOf(dir string) uint64 {
 			slog.Warn("the servers will not know this process after a restart; mend --device-dir", "file", path, "cause", err)
 		}
 	}
-	return xxhash.Sum64(name)
+	return xxhash.Sum64(name) ^ inodeOf(path)
 }

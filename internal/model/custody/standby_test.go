@@ -1,0 +1,112 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+// standBy does what a process does on hearing that it is displaced.
+func (p *process) standBy() {
+	p.displaced = true
+	p.holder.Share("a")
+	p.enrol(nil)
+}
+
+// takeBack does what it does on being welcomed again.
+func (p *process) takeBack() { p.enrol(map[place]bool{{1, "a"}: true}) }
+
+func TestCloneOfARunningMachineWaitsLikeAnyRival(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		clone := w.start("p", 1)
+		if w.run(3 * time.Second); clone.reads(1) {
+			t.Fatal("the clone did not wait for the first to let go")
+		}
+		first.standBy()
+		if w.run(3 * time.Second); !clone.reads(1) || len(clone.holder.Shared()) == 0 {
+			t.Fatal("the clone does not read, or keeps to no lease")
+		}
+		clone.cut(true)
+		first.takeBack()
+		w.run(Lease)
+		clone.enrol(nil)
+		if w.run(sharedWait); !first.reads(1) {
+			t.Error("the first did not take its station back")
+		}
+	})
+}
+
+// replace has a second machine displace the first, which stays linked.
+func (w *world) replace(first *process) (second *process) {
+	second = w.start("p", 2)
+	first.standBy()
+	w.expect(4*time.Second, 1, "p")
+	return second
+}
+
+func TestStandbyTakesOverFromAHolderThatRestartedWhileItWasAway(t *testing.T) {
+	for _, gently := range []bool{false, true} {
+		withSite(t, func(w *world, first, _ *process) {
+			second := w.replace(first)
+			first.cut(true)
+			second.end(gently)
+			w.run(5 * time.Second)
+			second = w.start("p", 2)
+			w.expect(sharedWait+3*time.Second, 1, "p")
+			second.end(false)
+			first.cut(false)
+			first.takeBack()
+			w.expect(sharedWait+2*time.Second, 1, "p")
+		})
+	}
+}
+
+func TestHolderLearnsOfAStandbyThatItDidNotMeetAtItsStart(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		first.cut(true)
+		first.standBy()
+		w.run(5 * time.Second)
+		second := w.start("p", 2)
+		w.expect(4*time.Second, 1, "p")
+		first.cut(false)
+		if w.run(3 * time.Second); len(second.holder.Shared()) == 0 {
+			t.Error("the holder keeps to no lease")
+		}
+		second.end(false)
+		first.takeBack()
+		w.expect(sharedWait+2*time.Second, 1, "p")
+	})
+}
+
+func TestOperatorsWordEndsTheLeaseOfAPairThatIsGone(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		second := w.replace(first)
+		first.end(true)
+		second.end(true)
+		if w.run(5 * time.Second); !w.ledger.IsSharedBy("p") {
+			t.Error("the operator's word would be dropped as needless")
+		}
+		w.stopped("p")
+		second = w.start("p", 2)
+		if w.expect(3*time.Second, 1, "p"); len(second.holder.Shared()) > 0 {
+			t.Error("it still keeps to a lease")
+		}
+	})
+}
+
+func TestReplacementReadsAfterABackupOfItsForerunnerIsRestored(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		saved := w.ledger.Save()
+		second := w.replace(first)
+		first.end(true)
+		second.cut(true)
+		second.standBy()
+		w.run(5 * time.Second)
+		w.change(func() { w.ledger = testtool.MustGet(Load(saved)) })
+		second.cut(false)
+		second.takeBack()
+		w.expect(Lease, 1, "") // The forerunner may be a standby that is cut off.
+		w.expect(sharedWait, 1, "p")
+	})
+}
