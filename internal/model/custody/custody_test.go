@@ -210,10 +210,10 @@ func TestDisplacedProcessTakesAStationBackOnlyFromOneThatKeepsToALease(t *testin
 			first.holder.Share("a")
 			first.enrol(nil)
 			w.run(time.Second)
-			if first.cut(!standbyIsLinked); !standbyIsLinked {
+			first.cut(!standbyIsLinked)
+			if w.run(5 * time.Second); !standbyIsLinked {
 				w.stopped("p") // Or the next start would inherit the lease.
 			}
-			w.run(5 * time.Second)
 			second := w.start("p", 2)
 			w.expect(3*time.Second, 1, "p")
 			second.cut(true)
