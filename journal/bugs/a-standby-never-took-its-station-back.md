@@ -8,7 +8,7 @@
 
 **The fix.** A process's later starts inherit the lease. Any server that hears a standby notes that in the ledger, the holder learns it from its grant, and claims again as shared. Only then may the standby take over, since a holder that is cut off has heard nothing. `bracket process stopped` ends the pairing.
 
-**What it costs.** A machine that once ran beside another keeps its lease through restarts, until it is stopped and an operator says so. Till then it stops polling when it is cut off, and waits 7 s after a crash. A tenure has one more field, and a holder that learns of a standby makes one more entry in the log.
+**What it costs.** A machine that once ran beside another keeps its lease through restarts, until it is stopped and an operator says so. Till then it stops polling when it is cut off. A tenure has one more field, and a holder that learns of a standby makes one more entry in the log.
 
 **What is left.** A holder that dies before any server has heard its standby still has to be declared stopped, since it cannot be told from one that is cut off and polling. Only the standby's log names that wait.
 

@@ -222,8 +222,12 @@ func (l *link) noteStandby(c *heard, v *View, w *Work) {
 	if !c.Shared || len(c.Devices) > 0 {
 		return
 	}
-	if held := v.Ledger.of(c.Station); held.Reading && held.Holder != l.Claimant && !held.isPaired() && l.isRightful(c.Station, v) {
-		held.Standby = true
+	held := v.Ledger.of(c.Station)
+	if !held.Reading || held.Holder == l.Claimant || !l.isRightful(c.Station, v) {
+		return
+	}
+	if cloned := held.Cloned || l.follows(held.Holder) && l.outlives(held.Holder); !held.isPaired() || cloned != held.Cloned {
+		held.Standby, held.Cloned = true, cloned
 		w.put(held)
 	}
 }
@@ -271,7 +275,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 		return nil
 	case l.follows(held.Holder) && !l.outlives(held.Holder):
 		return nil
-	case l.follows(held.Holder) && !held.Shared && !c.Shared && !k.isTwin(held.Holder, l):
+	case l.follows(held.Holder) && !held.Cloned && !c.Shared && !k.isTwin(held.Holder, l):
 		if k.linked[held.Holder] > 0 && now.Sub(l.openedAt) < twinWait {
 			w.Pending = true
 			return nil
@@ -296,7 +300,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	if held.Holder != l.Claimant {
 		inherits := held.isPaired() && l.Process == held.Holder.Process // The standby may only be away.
 		next.Shared = inherits || (held.isPaired() || held.Version > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
-		next.Standby = false
+		next.Standby, next.Cloned = false, inherits && held.Cloned || l.follows(held.Holder) && k.isTwin(held.Holder, l)
 	}
 	next.Shared, next.Restored = next.Shared || c.Shared, false
 	grant.Shared = next.isPaired()

@@ -31,6 +31,8 @@ type Tenure struct {
 	Standby bool
 	// Restored says that it is from a backup, and so may be long out of date.
 	Restored bool
+	// Cloned says that the standby has the holder's place, so that a later start there may be either's.
+	Cloned bool
 }
 
 func (t *Tenure) isPaired() bool { return t.Shared || t.Standby }
@@ -46,7 +48,7 @@ func (t *Tenure) station() string {
 
 func (t *Tenure) isLike(other *Tenure) bool {
 	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && t.Shared == other.Shared &&
-		t.Standby == other.Standby && t.Restored == other.Restored && slices.Equal(t.Devices, other.Devices)
+		t.Standby == other.Standby && t.Restored == other.Restored && t.Cloned == other.Cloned && slices.Equal(t.Devices, other.Devices)
 }
 
 // Amendment replaces tenures. It counts only at the revision of the registry that it was made from.
@@ -141,7 +143,7 @@ func (l Ledger) Stopped(process string) Ledger {
 	next := slices.Clone(l)
 	for i := range next {
 		if t := &next[i]; (t.Reading || t.isPaired()) && t.Holder.Process == process {
-			t.Reading, t.Shared, t.Standby, t.Version = false, false, false, t.Version+1
+			t.Reading, t.Shared, t.Standby, t.Cloned, t.Version = false, false, false, false, t.Version+1
 		}
 	}
 	return next

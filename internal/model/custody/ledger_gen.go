@@ -85,8 +85,8 @@ func (z *Amendment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -108,6 +108,7 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Shared)
 	o = msgp.AppendBool(o, z.Standby)
 	o = msgp.AppendBool(o, z.Restored)
+	o = msgp.AppendBool(o, z.Cloned)
 	return
 }
 
@@ -213,6 +214,14 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Cloned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cloned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -231,6 +240,6 @@ func (z *Tenure) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

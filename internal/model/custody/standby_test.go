@@ -37,6 +37,21 @@ func TestCloneOfARunningMachineWaitsLikeAnyRival(t *testing.T) {
 	})
 }
 
+func TestCloneThatRestartsWaitsForTheLeaseOfItsTwin(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		clone := w.start("p", 1)
+		w.run(2 * time.Second)
+		first.standBy()
+		w.expect(4*time.Second, 1, "p")
+		first.end(true)
+		clone.cut(true)
+		w.start("p", 1)
+		w.run(Lease)
+		clone.standBy()
+		w.expect(sharedWait, 1, "p")
+	})
+}
+
 // replace has a second machine displace the first, which stays linked.
 func (w *world) replace(first *process) (second *process) {
 	second = w.start("p", 2)
@@ -53,7 +68,7 @@ func TestStandbyTakesOverFromAHolderThatRestartedWhileItWasAway(t *testing.T) {
 			second.end(gently)
 			w.run(5 * time.Second)
 			second = w.start("p", 2)
-			w.expect(sharedWait+3*time.Second, 1, "p")
+			w.expect(2*time.Second, 1, "p")
 			second.end(false)
 			first.cut(false)
 			first.takeBack()
