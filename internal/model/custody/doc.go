@@ -11,6 +11,10 @@
 //
 // A station is shared once two live processes are known to host it. Either may then take it when the other falls silent,
 // so its holder polls only within a Lease of sending a frame that was acknowledged, and a rival waits for longer than that.
+// The ledger tells the holder of a standby, and counts the station as shared only once the holder knows.
+// The process's later starts inherit that, until an operator says that it is stopped.
+//
+// A cloned machine has its twin's place. So a later start there waits like any rival once both are known to have run together.
 //
 // Two cases are granted without that proof, since nothing has been moved and waiting could blind sound devices for good:
 //

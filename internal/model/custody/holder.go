@@ -102,7 +102,12 @@ func (h *Holder) Hold(station string, d Device) (granted <-chan struct{}, releas
 func (h *Holder) Share(station string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if s := h.stations[station]; s != nil && !s.shared {
+	h.share(h.stations[station])
+}
+
+// share claims again, so that the ledger knows of the lease.
+func (h *Holder) share(s *holding) {
+	if s != nil && !s.shared {
 		s.shared, s.outdated = true, true
 		signal(h.changed)
 		signal(h.sharing)
@@ -236,14 +241,14 @@ func (h *Holder) Hear(g *Grants) {
 
 func (h *Holder) take(g *Grant) {
 	s := h.stations[g.Station]
+	if g.Shared {
+		h.share(s)
+	}
 	// A server that cannot reach the log may not know of the process that another has named.
 	if s == nil || s.claim.Serial != g.Serial || s.settled || g.Unrecorded && s.waitsFor != "" {
 		return
 	}
-	if s.settled = true; g.Shared && !s.shared {
-		s.shared = true
-		signal(h.sharing)
-	}
+	s.settled = true
 	for _, d := range s.claim.Devices {
 		if held := s.devices[d]; !has(g.Withheld, d) {
 			held.grant()
