@@ -95,7 +95,7 @@ func TestStationOfAPairNeverHasTwoReadersAndIsAlwaysTakenOver(t *testing.T) {
 			holder := start(2 - seed%2)
 			w.run(2 * time.Second)
 			standby.standBy()
-			for step := 0; step < 8; step++ {
+			for step := range 8 {
 				if w.run(sharedWait + 4*time.Second); !holder.reads(1) || t.Failed() {
 					t.Fatalf("seed %d, step %d: %v", seed, step, w.ledger)
 				}
