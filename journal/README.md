@@ -632,3 +632,83 @@ These were found at d92c87f0, or since.
 - [A call doubled the queue](bugs/a-call-doubled-the-queue.md)
 - [An aged answer went back on a fresh one](bugs/an-aged-answer-went-back.md)
 - [A busy planner refused from a still](bugs/a-refusal-about-a-still.md)
+
+## Bugs of the round after the tenth release
+
+These were found at e5d2cb5c, or since. Start with [where the round stands](bugs/where-the-bug-round-stands.md).
+
+- [A busy server stayed unready after one stall](bugs/a-busy-server-stayed-unready.md)
+- [A copied birth passed for news](bugs/a-copied-birth-passed-for-news.md)
+- [A copy filled a narrow line](bugs/a-copy-filled-a-narrow-line.md)
+- [A crossing row spent a probe](bugs/a-crossing-row-spent-a-probe.md)
+- [A dead device was called back](bugs/a-dead-device-was-called-back.md)
+- [A fed value went back to an older one](bugs/a-fed-value-went-back.md)
+- [The Go client kept a connection that a firewall had forgotten](bugs/a-forgotten-connection-stayed-in-use.md)
+- [The company's certificate shut out clients at a forwarded address](bugs/a-forwarded-address-got-the-companys-certificate.md)
+- [A request whose head ended in a bare newline was a second late](bugs/a-head-with-a-bare-newline-was-late.md)
+- [One held-up look delayed a query that asked for an explanation](bugs/a-held-up-look-delayed-an-explanation.md)
+- [A hold had two numbers, and two holds had one](bugs/a-hold-had-two-numbers.md)
+- [A jump during a restart of the whole site went unseen](bugs/a-jump-during-a-restart-went-unseen.md)
+- [A lagging server ended true alarms, and kept ended ones](bugs/a-lagging-server-ended-and-kept-alarms.md)
+- [A late first value kept its probe in flight](bugs/a-late-first-value-kept-its-probe-in-flight.md)
+- [One Modbus master that leaked connections shut out all others](bugs/a-leaky-master-shut-out-the-rest.md)
+- [A margin from an edit left new groups in doubt](bugs/a-margin-from-an-edit-left-new-groups-in-doubt.md)
+- [A partition was answered from its limits, or called lost, before it could speak](bugs/a-partition-was-answered-from-its-limits.md)
+- [A point missed its accented group](bugs/a-point-missed-its-accented-group.md)
+- [A proxy that named itself used up its files](bugs/a-proxy-passed-queries-to-itself.md)
+- [A published age left out that of its instant](bugs/a-published-age-left-out-its-instants.md)
+- [A read had one date for two things](bugs/a-read-had-one-date-for-two-things.md)
+- [A relayed reply was dated late](bugs/a-relayed-reply-was-dated-late.md)
+- [A release could not be made or installed as the manual says](bugs/a-release-did-not-install-as-the-manual-says.md)
+- [A restart paged for an alarm that was long over](bugs/a-restart-paged-for-an-old-alarm.md)
+- [A scaled max had two limits](bugs/a-scaled-max-had-two-limits.md)
+- [A signed-out token worked at a server that the log did not reach](bugs/a-sign-out-stayed-in-the-log.md)
+- [A paused server called a sound pattern a mistake](bugs/a-stall-was-blamed-on-a-pattern.md)
+- [A station that moved back revived a reading outside the limits](bugs/a-station-that-moved-back-revived-a-reading.md)
+- [A still skipped the check of a lone server's clock](bugs/a-still-skipped-the-check-of-the-clock.md)
+- [A storm of alarms delayed the next save](bugs/a-storm-of-alarms-delayed-the-next-save.md)
+- [A summary overlooked a silence](bugs/a-summary-overlooked-a-silence.md)
+- [A topic that ended like a silent one was never read](bugs/a-topic-that-ended-like-a-silent-one.md)
+- [A woken publisher showed an old all-clear](bugs/a-woken-publisher-showed-an-old-all-clear.md)
+- [A woken station answered from before its stop](bugs/a-woken-station-answered-from-before-its-stop.md)
+- [Alerts lost their labels, or kept old ones](bugs/alerts-lost-their-labels.md)
+- [Alerts missed their desks](bugs/alerts-missed-their-desks.md)
+- [A no with an age ended a later hold](bugs/an-aged-no-ended-a-later-hold.md)
+- [An edit blinded a meter that is read when asked](bugs/an-edit-blinded-a-when-asked-meter.md)
+- [An edit kept an alarm whose meaning it had changed](bugs/an-edit-kept-an-alarm-that-it-had-changed.md)
+- [An old end or an old hold came back as news](bugs/an-old-end-or-hold-came-back-as-news.md)
+- [An old frame put off a station's loss](bugs/an-old-frame-put-off-a-stations-loss.md)
+- [An upgrade paged for an alarm that had lately ended](bugs/an-upgrade-paged-for-a-recent-alarm.md)
+- [Changes were missing from the JSON log, from the saved trail, or from their author's name](bugs/changes-missing-from-the-logs.md)
+- [Columns that looked like settings were passed over](bugs/columns-that-looked-like-settings.md)
+- [Open consoles, or many alarms, outlasted every scrape](bugs/consoles-shut-out-the-scrape.md)
+- [The Go client gave up a third of each deadline for 5 s after an outage](bugs/deadlines-stayed-short-after-an-outage.md)
+- [`--each` said no of a reply that said yes](bugs/each-said-no-of-a-reply-that-said-yes.md)
+- [Revoked tokens were served by a woken server, by watches and in interim refusals](bugs/each-way-out-had-its-own-guard.md)
+- [Whatever came first chose a new cluster's level](bugs/first-change-chose-the-level.md)
+- [A form or an export undid someone else's change](bugs/forms-and-exports-undo-other-changes.md)
+- [Healing judged servers, and not partitions](bugs/healing-judged-servers-and-not-partitions.md)
+- [Frames that were applied on several cores raced on the store's recovery](bugs/helpers-raced-on-the-recovery.md)
+- [A long wait ended in a stall](bugs/looks-piled-up-behind-a-long-wait.md)
+- [Moved meters gave other registers' values](bugs/moved-meters-gave-other-registers-values.md)
+- [An MQTT value stood through a lost connection](bugs/mqtt-value-stood-through-a-lost-connection.md)
+- [MQTT values outlived the word that they were bad](bugs/mqtt-values-outlived-the-word-that-they-were-bad.md)
+- [New samples were dated before a stop](bugs/new-samples-were-dated-before-a-stop.md)
+- [A caller that hung up on its queries used up a server's memory](bugs/nobody-owned-a-query-that-was-hung-up-on.md)
+- [Old assignments were believed](bugs/old-assignments-were-believed.md)
+- [An old leader's edit and a restart lost a reading outside the limits](bugs/old-leader-and-a-restart-lose-a-reading.md)
+- [The registry's rules belonged to its operations, and a restore missed several](bugs/rules-belonged-to-operations.md)
+- [Signing in failed with common providers, or misled](bugs/signing-in-failed-or-misled.md)
+- [Slips in the fixes of restores and alarms](bugs/slips-in-the-fixes-of-restores-and-alarms.md)
+- [Sound DNP3 outstations were not read](bugs/sound-dnp3-outstations-were-not-read.md)
+- [The status called distant copies not ready](bugs/status-called-distant-copies-not-ready.md)
+- [Stills served sensors that have none](bugs/stills-served-sensors-that-have-none.md)
+- [Stored sources that proved too little were still read](bugs/stored-sources-were-guessed-at.md)
+- [The bench called true refusals of groups wrong](bugs/the-bench-called-refusals-of-groups-wrong.md)
+- [The console misled in small ways](bugs/the-console-misled.md)
+- [The image ignored its time zone](bugs/the-image-ignored-its-time-zone.md)
+- [The manual contradicted itself, and had weakened its promises](bugs/the-manual-contradicted-itself.md)
+- [The audit trail dropped the wrong entries, and slowly](bugs/the-trail-dropped-the-wrong-entries.md)
+- [Values that nothing dated passed for new ones](bugs/undated-values-passed-for-new.md)
+- [`version` fell after a restore, if the lost site's clock had been fast](bugs/version-fell-after-a-restore.md)
+- [The tests that the bug round replaced](checking/replaced-tests-of-the-bug-round.md)

@@ -285,7 +285,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	if r.dealt != nil {
 		r.dealt.took += took
 	}
-	if r.took > 0 && r.lane.parts <= manyParts && !r.lane.detailed {
+	if r.took > 0 && r.lane.parts <= manyParts {
 		took = min(took, lookGrowth*r.took)
 	}
 	r.took = took

@@ -1,0 +1,64 @@
+# Where the bug round stands
+
+The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs/known-issues.md) has each open symptom, with its test.
+
+| bug | state |
+| --- | --- |
+| 1, moved meters | Fixed. Still open: a second start beside a process that is cut off, an address that is spelled anew, and a process that has been away since before level 3. |
+| 2, 4 and 5, dates, ages and verdicts | Fixed. |
+| 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
+| 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed. Two askers can still give a new hold two numbers, for a moment. |
+| 12, misread files | Fixed. A file that is ambiguous is refused by name. |
+| 13, known losses | Fixed, except for disks that take no write. That is a trade, and has not been shown to be unfixable. |
+| 14, 27 and 33, the other admitted rows | Mostly not reached. W20, W24, W28, W36 and W37 were not looked at. |
+| 15 to 19, crashes, holes and blind partitions | Fixed. |
+| 20, collapse under load | A data race, a restarted station and a long wait are fixed. The gate that stays shut and the narrow field link are open. |
+| 21 to 25, and 28 to 30 | Fixed. |
+| 26, lost sensors and report numbers | Fixed in part. Report numbers at level 1, a retired sensor's rate, P8, P14 and P15 are open. |
+| 31, tests that hide bugs | The bench's false alarm, T7 and the named seeds are fixed. The rest is open. |
+| 32, the manual | Its pages agree. Most of the weakened promises are known issues again, and not fixed. |
+
+## The narrow field link
+
+This is the worst open outage. With a link of 110% of the site's need, 0 to 14% of queries were answered, and at 95%, 80% and 50% almost none. At 150%, one stall was enough to halve them.
+Three causes were seen, and none has been tried: vouches are never shed, requests for vouches are not paced, and `pushShare` never rises.
+
+## Leads
+
+Nobody has shown these on real processes, unless it says so.
+
+**Moves and the field**
+
+- A move of 20,000 stations outlasts the 3 s of `someWaiting`, and tells the operator to stop a sound process.
+- Seen once: a second copy of a process was killed and its stations were moved. They waited for its name for good, although a process of that name was linked.
+- Not tried: moving some registers of a unit, a rollback around a move, a claim of only some devices, and `process stopped` with two machines on one certificate.
+- `link.local` is never cleared if a server leaves the station's machine.
+- A DNP3 marker that takes over a second may keep an outstation unread.
+- MQTT takes `"quality": null` for good. A Modbus `nodata=-999` replaces the usual patterns, so 0x8000 then counts as a reading.
+- With a small `MaxNodesPerRead`, an OPC UA standby that takes over between the values and its state is believed on a session's first read.
+- A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
+- Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read.
+
+**The registry and access**
+
+- A dry run and `GET /v1/level` check their token only before they wait.
+- `State.Covers` wants all of an earlier state's revocations, but sign-outs lapse. After 12 hours a log that was set aside may be called not covered.
+- `passEpoch` runs before a restore's checks, so a refused restore can cause an election.
+- `audit --since` may miss entries of a leader whose clock is slow. `audit --follow` with a filter may miss what a restore adds.
+- Seen: `GET /v1/questions/NAME` gives `edition`, and a PUT that keeps it gets 400.
+- A summary's `change` takes "near either end" from a reach that has the present period, which is the shape of bug 10.
+
+**Load and healing**
+
+- Cancelling does not pass through `bracket proxy`, or the Go client's shared stream. The token stays charged until the deadline.
+- A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart.
+- Healing seed 10000100777000216 refuses after the site has healed. Links of the field are counted, and not named, when a partition moves.
+- Seen twice: with 100,000 standing groups on 5 cores, alarms stayed unknown for 25 to 70 s after a blackout. A late post is dropped in `Scheduler.hear`, and has everything sent again.
+- Seen once: twenty standing questions with long labels left an unrelated alarm unknown. The limits count groups, and not their bytes.
+- Adding standing questions slows to about 25 a second near 5,000.
+- `bracket bench` without `--save` does not judge a refusal's reachable part.
+- `TestLostFieldShowsAlthoughNobodyAsks` can fail on a crowded machine, as it did at e5d2cb5c.
+
+**Not yet measured on quiet cores**
+
+These are 60,000 queries a second with credentials, a cold start, a blackout, `--each` at full size, and the return of a large server now that its copy comes in smaller parts.
