@@ -8,7 +8,7 @@ The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs
 | 2, 4 and 5, dates, ages and verdicts | Fixed. |
 | 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
 | 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed. Two askers can still give a new hold two numbers, for a moment. |
-| 12, misread files | Fixed. A file that is ambiguous is refused by name. |
+| 12, misread files | Fixed, and a file that is ambiguous is refused by name. Still open: a DNP3 float whose source has no `type`. Demanding one of new sources is left to try. |
 | 13, known losses | Fixed, except for disks that take no write. That is a trade, and has not been shown to be unfixable. |
 | 14, 27 and 33, the other admitted rows | Mostly not reached. W20, W24, W28, W36 and W37 were not looked at. |
 | 15 to 19, crashes, holes and blind partitions | Fixed. |
