@@ -38,6 +38,9 @@ Nobody has shown these on real processes, unless it says so.
 - With a small `MaxNodesPerRead`, an OPC UA standby that takes over between the values and its state is believed on a session's first read.
 - A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
 - Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read.
+- `bracket publish` makes a master with a connection for each read wait for a poll each time, which is a regression. A cheap request for a server's clock with each read might mend that, and the pause in the middle of a scan.
+- A shared station's first lease counts from when it learns that it is shared. The search of custody has no leases.
+- A restore of a backup from before a move gives the station back to its old process, beside a new one that is cut off.
 
 **The registry and access**
 
@@ -52,6 +55,7 @@ Nobody has shown these on real processes, unless it says so.
 
 - Cancelling does not pass through `bracket proxy`, or the Go client's shared stream. The token stays charged until the deadline.
 - A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart.
+- A link that lets one beat through in each 10 s is never timed as cut.
 - Healing seed 10000100777000216 refuses after the site has healed. Links of the field are counted, and not named, when a partition moves.
 - Seen twice: with 100,000 standing groups on 5 cores, alarms stayed unknown for 25 to 70 s after a blackout. A late post is dropped in `Scheduler.hear`, and has everything sent again.
 - Seen once: twenty standing questions with long labels left an unrelated alarm unknown. The limits count groups, and not their bytes.
