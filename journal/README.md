@@ -639,6 +639,7 @@ These were found at e5d2cb5c, or since. Start with [where the round stands](bugs
 
 - [A busy server stayed unready after one stall](bugs/a-busy-server-stayed-unready.md)
 - [A copied birth passed for news](bugs/a-copied-birth-passed-for-news.md)
+- [A copied device folder skipped the wait](bugs/a-copied-device-folder-skipped-the-wait.md)
 - [A copy filled a narrow line](bugs/a-copy-filled-a-narrow-line.md)
 - [A crossing row spent a probe](bugs/a-crossing-row-spent-a-probe.md)
 - [A dead device was called back](bugs/a-dead-device-was-called-back.md)
@@ -653,6 +654,7 @@ These were found at e5d2cb5c, or since. Start with [where the round stands](bugs
 - [A late first value kept its probe in flight](bugs/a-late-first-value-kept-its-probe-in-flight.md)
 - [One Modbus master that leaked connections shut out all others](bugs/a-leaky-master-shut-out-the-rest.md)
 - [A margin from an edit left new groups in doubt](bugs/a-margin-from-an-edit-left-new-groups-in-doubt.md)
+- [A one-way cut renewed the lease](bugs/a-one-way-cut-renewed-the-lease.md)
 - [A partition was answered from its limits, or called lost, before it could speak](bugs/a-partition-was-answered-from-its-limits.md)
 - [A point missed its accented group](bugs/a-point-missed-its-accented-group.md)
 - [A proxy that named itself used up its files](bugs/a-proxy-passed-queries-to-itself.md)
@@ -661,9 +663,11 @@ These were found at e5d2cb5c, or since. Start with [where the round stands](bugs
 - [A relayed reply was dated late](bugs/a-relayed-reply-was-dated-late.md)
 - [A release could not be made or installed as the manual says](bugs/a-release-did-not-install-as-the-manual-says.md)
 - [A restart paged for an alarm that was long over](bugs/a-restart-paged-for-an-old-alarm.md)
+- [A restore blinded a replacement machine](bugs/a-restore-blinded-a-replacement-machine.md)
 - [A scaled max had two limits](bugs/a-scaled-max-had-two-limits.md)
 - [A signed-out token worked at a server that the log did not reach](bugs/a-sign-out-stayed-in-the-log.md)
 - [A paused server called a sound pattern a mistake](bugs/a-stall-was-blamed-on-a-pattern.md)
+- [A standby never took its station back](bugs/a-standby-never-took-its-station-back.md)
 - [A station that moved back revived a reading outside the limits](bugs/a-station-that-moved-back-revived-a-reading.md)
 - [A still skipped the check of a lone server's clock](bugs/a-still-skipped-the-check-of-the-clock.md)
 - [A storm of alarms delayed the next save](bugs/a-storm-of-alarms-delayed-the-next-save.md)
@@ -712,3 +716,4 @@ These were found at e5d2cb5c, or since. Start with [where the round stands](bugs
 - [Values that nothing dated passed for new ones](bugs/undated-values-passed-for-new.md)
 - [`version` fell after a restore, if the lost site's clock had been fast](bugs/version-fell-after-a-restore.md)
 - [The tests that the bug round replaced](checking/replaced-tests-of-the-bug-round.md)
+- [What the fixes of the bug round cost](checking/what-the-fixes-of-the-bug-round-cost.md)

@@ -39,6 +39,7 @@ Nobody has shown these on real processes, unless it says so.
 - A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
 - Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read.
 - `bracket publish` makes a master with a connection for each read wait for a poll each time, which is a regression. A cheap request for a server's clock with each read might mend that, and the pause in the middle of a scan.
+- A holder with no lease that restarts just as its standby first returns may wait for its own dead start.
 - A shared station's first lease counts from when it learns that it is shared. The search of custody has no leases.
 - A restore of a backup from before a move gives the station back to its old process, beside a new one that is cut off.
 
@@ -53,6 +54,7 @@ Nobody has shown these on real processes, unless it says so.
 
 **Load and healing**
 
+- Seen: aged runs were sometimes twice as dear, and no aged run of `tail` was valid in either build. [The fixes are not cleared](../checking/what-the-fixes-of-the-bug-round-cost.md).
 - Cancelling does not pass through `bracket proxy`, or the Go client's shared stream. The token stays charged until the deadline.
 - A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart.
 - A link that lets one beat through in each 10 s is never timed as cut.

@@ -285,7 +285,8 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	if r.dealt != nil {
 		r.dealt.took += took
 	}
-	if r.took > 0 && r.lane.parts <= manyParts {
+	// A look that lists sensors can truly be far dearer than the last, so only a caller in a hurry has that forgiven.
+	if r.took > 0 && r.lane.parts <= manyParts && (!r.lane.detailed || r.hurried()) {
 		took = min(took, lookGrowth*r.took)
 	}
 	r.took = took
