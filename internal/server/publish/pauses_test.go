@@ -53,6 +53,17 @@ func TestAnEarlierAnswerDoesNotReplaceARefusalThatHasNoInstant(t *testing.T) {
 	}
 }
 
+func TestAScanSharesOnePoll(t *testing.T) {
+	f := NewFollower(nil, []Row{{Block: board.Block{Point: hot}, Unit: 1}})
+	polled := clock.Now()
+	f.board.Take(statusOf(api.StateNo, 1000, 0), polled, polled)
+	c := newRegisters(new(Outlet), f).begin("")
+	c.scan.since, c.scan.sharedUntil = polled, clock.Never
+	if _, err := c.read(1, 0, 8); err != nil || len(f.wanted) > 0 {
+		t.Errorf("it waited for another poll, or failed: %v", err)
+	}
+}
+
 func TestAScanInAnyOrderSharesItsPollsButNotWithTheNext(t *testing.T) {
 	const reads, pace = 600, time.Millisecond
 	s, now := newScan(), clock.Time(0)
