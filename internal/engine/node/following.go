@@ -25,11 +25,17 @@ type lead struct {
 	clock                  clock.Testimony
 	neighbour              clock.Reading
 	remoteWitness, leaving bool
+	// missed is the inventory in force, if this server has not built it.
+	missed uint64
 	fencing
 }
 
 func (n *Node) lead() lead {
-	return lead{n.keeper.Lead(), n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving, n.fencing()}
+	var missed uint64
+	if n.replica != nil && n.replica.LacksInventory() {
+		missed = n.replica.Agreed()
+	}
+	return lead{n.keeper.Lead(), n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving, missed, n.fencing()}
 }
 
 type following struct {
@@ -68,11 +74,11 @@ func (n *Node) Follow(now clock.Time, site *Status) {
 		return
 	}
 	if n.site.Era != n.era {
-		n.site.Version = 0
+		n.site.Version, n.site.missed = 0, 0
 	} else if n.isBelow(n.site.fenceOf(n.Partition)) {
 		n.replica.Outdate()
 	}
-	if n.replica.InForce(n.site.Version); n.site.leaving && n.site.Era == n.era && !n.leaving {
+	if n.replica.InForce(max(n.site.Version, n.site.missed)); n.site.leaving && n.site.Era == n.era && !n.leaving {
 		n.Leave(now)
 	}
 }

@@ -36,6 +36,8 @@ func linkOf(a, b int) link { return link{min(a, b), max(a, b)} }
 type spell struct {
 	at         clock.Time
 	away, well time.Duration
+	// isAway is the latest word, while away lasts until the next that says well.
+	isAway bool
 }
 
 func note[K comparable](spells map[K]spell, of K, now clock.Time, well, away bool) {
@@ -49,7 +51,7 @@ func note[K comparable](spells map[K]spell, of K, now clock.Time, well, away boo
 	case well:
 		s.away, s.well = 0, s.well+gap
 	}
-	s.at = now
+	s.at, s.isAway = now, away
 	spells[of] = s
 }
 
@@ -72,7 +74,7 @@ func (w *Watch) Note(now clock.Time, server int, well, away bool) {
 
 // NoteLink follows Note for both ends. The silence of a server that is away says nothing of its links.
 func (w *Watch) NoteLink(now clock.Time, a, b int, well, cut bool) {
-	note(w.links, linkOf(a, b), now, well, cut && w.servers[a].away == 0 && w.servers[b].away == 0)
+	note(w.links, linkOf(a, b), now, well, cut && !w.servers[a].isAway && !w.servers[b].isAway)
 }
 
 // NoteLog takes the revision of the table that a server says it has, and the newest.

@@ -66,6 +66,8 @@ type Beat struct {
 	SiteAge time.Duration
 	// Placed and FieldLinks are each one more than in the sender's Standing, or zero if that is not told.
 	Placed, FieldLinks uint64
+	// Lagging is the servers that the sender hears, but that have not caught up or lack the inventory in force. Only the site's replicas tell it.
+	Lagging []int
 }
 
 // Position is how far the sender has got in one stream. Entries are numbered from 1.

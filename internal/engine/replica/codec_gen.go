@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Generation)
 	// array header, size 2
@@ -83,6 +83,10 @@ func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.SiteAge)
 	o = msgp.AppendUint64(o, z.Placed)
 	o = msgp.AppendUint64(o, z.FieldLinks)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lagging)))
+	for za0009 := range z.Lagging {
+		o = msgp.AppendInt(o, z.Lagging[za0009])
+	}
 	return
 }
 
@@ -485,6 +489,27 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lagging")
+			return
+		}
+		if cap(z.Lagging) >= int(zb0015) {
+			z.Lagging = (z.Lagging)[:zb0015]
+		} else {
+			z.Lagging = make([]int, zb0015)
+		}
+		for za0009 := range z.Lagging {
+			z.Lagging[za0009], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lagging", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -515,7 +540,7 @@ func (z *Beat) Msgsize() (s int) {
 	for za0007 := range z.Runs {
 		s += z.Runs[za0007].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size)) + msgp.Float32Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size)) + msgp.Float32Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Lagging) * (msgp.IntSize))
 	return
 }
 

@@ -83,8 +83,21 @@ func (r *Replica) NodeLoad(server int) float64 {
 	return 0
 }
 
+func (p *peer) lags(agreed uint64) bool { return !p.live() || p.latest.Built < agreed }
+
+func (r *Replica) lagging(now clock.Time) (servers []int) {
+	agreed := r.Agreed()
+	for _, p := range r.peers {
+		if p.heardWithin(now, SuspectAfter) && p.lags(agreed) {
+			servers = append(servers, p.Server)
+		}
+	}
+	return servers
+}
+
 // Health reports whether a majority finds a server well, or finds it away. It may do neither, as when some beat is late.
 // One that is heard is away too while it has not caught up, lacks the inventory in force, or hears no majority itself.
+// If only others hear it, they tell of the first two.
 func (r *Replica) Health(now clock.Time, server int) (well, away bool) {
 	p := r.peer(server)
 	switch {
@@ -101,7 +114,13 @@ func (r *Replica) Health(now clock.Time, server int) (well, away bool) {
 	most := func(want bool) bool {
 		return r.majority(heard == want, func(q *peer) bool { return q.heardWithin(now, SuspectAfter) && hears(q.latest, server) == want })
 	}
-	if heard && !(p.live() && p.latest.Built >= r.Agreed() && r.majority(hears(p.latest, r.self.Server), func(q *peer) bool { return hears(p.latest, q.Server) })) {
+	if heard && (p.lags(r.Agreed()) || !r.majority(hears(p.latest, r.self.Server), func(q *peer) bool { return hears(p.latest, q.Server) })) {
+		return false, true
+	}
+	findsLagging := func(q *peer) bool {
+		return q.heardWithin(now, SuspectAfter) && slices.Contains(q.latest.Lagging, server)
+	}
+	if !heard && slices.ContainsFunc(r.peers, findsLagging) {
 		return false, true
 	}
 	return most(true), most(false)

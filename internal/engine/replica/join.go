@@ -41,8 +41,9 @@ func (r *Replica) startOver() {
 }
 
 func (r *Replica) catchUp(now clock.Time) {
+	// One that lacks the inventory in force passes no barrier, so its copy would never begin.
 	usableWithin := func(p *peer, silence time.Duration) bool {
-		return p.live() && p.heardWithin(now, silence) && p.answeredAt >= now.Add(-silence) && p.latest.EchoOf == r.self.Start && r.listed(p.Server)
+		return !p.lags(r.Agreed()) && p.heardWithin(now, silence) && p.answeredAt >= now.Add(-silence) && p.latest.EchoOf == r.self.Start && r.listed(p.Server)
 	}
 	usable := func(p *peer) bool { return usableWithin(p, giveUpAfter) }
 	trimmedAway := func(p *peer) bool {

@@ -205,7 +205,7 @@ func (r *Replica) describe(now clock.Time) *Beat {
 		Fences: r.fences, NodeLoad: r.nodeLoad,
 	}
 	if s := r.standing; s != nil {
-		b.Placed, b.FieldLinks = s.Placed+1, s.FieldLinks+1
+		b.Placed, b.FieldLinks, b.Lagging = s.Placed+1, s.FieldLinks+1, r.lagging(now)
 	}
 	if r.siteBegan != nil {
 		b.SiteAge = now.Sub(*r.siteBegan)

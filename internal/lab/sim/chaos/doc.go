@@ -69,7 +69,7 @@
 //
 // This runs about 2,000 of those trials on five to seven servers, which heal within seconds. Two servers of one partition are cut off with
 // part of the field, paused or killed. They may hear the others again long before their logs do, and in half the trials some never return.
-// With CutSeeds, single links are cut and disks fill up too. -run AroundFaultsThatLast demands answers while such faults go on.
+// With CutSeeds, single links are cut and disks fill up too. -run SiteHealsAround demands answers while such faults go on.
 //
 // # The sensor link
 //

@@ -18,6 +18,8 @@ func (s scene) cutLink(a, b int) { s.sever([]route{{a, b}, {b, a}}) }
 
 func servers(n int) func(*Site) { return func(site *Site) { site.Servers = n } }
 
+func loggedEdits(site *Site) { site.LoggedEdits = true }
+
 func (s scene) askAt(server int, query string) *api.Reply {
 	s.t.Helper()
 	ticket := s.Send(server, api.Request{Query: query, Accuracy: api.Within(0), DeadlineMs: 500})
@@ -89,6 +91,43 @@ func TestSiteHealsAroundFaultsThatLast(t *testing.T) {
 	}
 }
 
+// The log, and so an edit, reaches no server that has lost its link to the leader.
+func TestSiteHealsAroundTheLeadersCutLinks(t *testing.T) {
+	// In these two, a holder that lacks the edit still hears one other holder.
+	all := []uint64{6, 107}
+	for seed := range max(2, *seeds/50) {
+		all = append(all, 1000+*firstSeed+seed)
+	}
+	for _, seed := range all {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			d := dice{rand.New(rand.NewPCG(seed, 13))}
+			count := oneOf(d, 5, 5, 7)
+			s := healingScene(t, 5, servers(count), loggedEdits, func(site *Site) { site.Seed = seed })
+			leader := s.raftLeader().number
+			others := slices.DeleteFunc(s.Members(), func(server int) bool { return server == leader })
+			d.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			for _, server := range others[:count/2] {
+				if d.IntN(3) == 0 {
+					s.lose(server)
+				} else if s.cutLink(leader, server); d.IntN(2) == 0 {
+					s.strike(0.3, workload.Fault{Kind: workload.Pause, Server: server})
+				}
+			}
+			if s.wait(0.5); d.IntN(2) == 0 {
+				s.reload(nil, 0)
+			}
+			s.wait(13)
+			s.expectAnswerAt(others[count/2], "sum(load)")
+			for _, r := range s.servers[leader-1].life.table.Partitions {
+				if len(r.Seats) > 3 {
+					t.Errorf("a copy never ends: %+v", r)
+				}
+			}
+		})
+	}
+}
+
 func TestPartitionWithACutLinkAndALostServerIsRebuilt(t *testing.T) {
 	s := ledScene(t, 3)
 	before := s.table()
@@ -99,6 +138,34 @@ func TestPartitionWithACutLinkAndALostServerIsRebuilt(t *testing.T) {
 	s.lose(4)
 	s.wait(3)
 	s.expectAnswerAt(1, "sum(load)")
+}
+
+func TestLeadersCutLinkIsTimedAlthoughItsFarEndOnceStalled(t *testing.T) {
+	s := ledScene(t, 2)
+	s.lose(3)
+	s.cutLink(1, 2)
+	s.wait(0.2)
+	s.strike(0.3, workload.Fault{Kind: workload.Pause, Server: 2})
+	s.wait(4)
+	s.expectAnswerAt(4, inFirst)
+}
+
+func TestLeaderLearnsThatAServerWhichItCannotHearLacksTheInventory(t *testing.T) {
+	for name, strike := range map[string]func(scene){
+		"another is lost":    func(s scene) { s.lose(3) },
+		"another is cut too": func(s scene) { s.cutLink(1, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := ledScene(t, 3, loggedEdits)
+			s.cutLink(1, 2)
+			strike(s)
+			s.wait(0.5)
+			s.expectOn(3, 2, 3, 4)
+			s.reload(nil, 0)
+			s.wait(9)
+			s.expectAnswerAt(4, "sum(load)")
+		})
+	}
 }
 
 func TestPartitionWhoseServersLackTheInventoryIsRebuilt(t *testing.T) {
