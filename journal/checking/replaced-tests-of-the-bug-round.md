@@ -33,6 +33,7 @@ A verdict comes from reading, unless it names a run. Changes that only follow a 
 | The search of alerts ends alarms at some edits. | Sound. The real leader does so, and the judge is the same. |
 | The search of custody has its operator state a stop in odd seeds, and a third start waits longer. | Sound. Those seeds start a process elsewhere, and the even ones are as before. The longer wait follows a shared station's lease, and the short one is still tested. |
 | Level 3, the stamp of an export of groups, `seen_version`, `service` and the console's words | As strict. Each expects the new text exactly. |
+| `trip,feeder` and the "Rating" row expect a file of groups to be refused. Another reader checked these later, at 154975b6. | As strict. Both had a sensors' number before a plain label, so either column could name the groups, and e5d2cb5c took the first. Each refusal must name the column. The old checks now run on `number:trip,feeder`, `feeder,trip` and `number:Rating`. The tests were run, and pass. |
 
 ## New tests that nobody had seen fail
 
