@@ -164,6 +164,7 @@ func TestLeaderLearnsThatAServerWhichItCannotHearLacksTheInventory(t *testing.T)
 			s.reload(nil, 0)
 			s.wait(9)
 			s.expectAnswerAt(4, "sum(load)")
+			s.expectOn(3, 1, 4, 5)
 		})
 	}
 }
@@ -175,6 +176,7 @@ func TestPartitionWhoseServersLackTheInventoryIsRebuilt(t *testing.T) {
 	s.reload(nil, 0)
 	s.wait(9)
 	s.expectAnswerAt(1, inFirst)
+	s.expectOn(1, 1, 4, 5)
 }
 
 func TestPartitionIsNotLeftOnServersThatTheLogMisses(t *testing.T) {

@@ -230,7 +230,7 @@ var bugs = []bug{
 	},
 	{
 		"a server that holds nothing is copied from",
-		[]edit{{"engine/replica/join.go", "return p.live() && p.heardWithin", "return p.latest != nil && p.heardWithin"}},
+		[]edit{{"engine/replica/join.go", "return !p.lags(r.Agreed()) && p.heardWithin", "return p.latest != nil && p.heardWithin"}},
 		test("engine/replica", "TestServersThatRestartTogetherDoNotCopyFromEachOther"),
 	},
 	{
