@@ -13,7 +13,7 @@
 | A holder that lacked an edit, and heard just one other holder, saw no majority for that edit in its partition. So it never stood aside, and the partition's sensors were unreachable. | The site's node tells the partitions of a version in force that it has missed. | `TestSiteHealsAroundTheLeadersCutLinks`, seeds 6 and 107 |
 | A newcomer chose that holder as its source, and the copy never ended. | A server that lacks the inventory in force is no source. | The same, seed 6 |
 
-Each test failed without its fix. The search failed 11 of 20 seeds on the old rules. It now passes 150 new ones. So do 100 of the search of lasting faults, and 295 of healing under random faults.
+Each test failed without its fix. The search failed 11 of 20 seeds on the old rules. It now passes 150 new ones. So do 100 of the search of lasting faults, and 445 of healing under random faults.
 On real servers, the first row's case is answered again after 11 s, and both forms of the second's after 1 s.
 That is the third fix's doing, since such a holder now counts towards its partition's majority for the edit. With only the first two they took 8 and 10 s, by a rebuild. The second row's test still fails without its fix.
 
