@@ -1,6 +1,6 @@
 # The tests that the bug round replaced
 
-A test that is replaced must be as strict as before. A reader who wrote none of them checked each test, judge, planted bug, seed and case that changed after e5d2cb5c, up to fb0d6d2d.
+A test that is replaced must be as strict as before. A reader who wrote none of them checked each test, judge, planted bug, seed and case that changed after e5d2cb5c, up to 0b0ecba4.
 A verdict comes from reading, unless it names a run. Changes that only follow a new name or signature, or only add checks, are left out.
 
 | what changed | verdict |
@@ -34,6 +34,10 @@ A verdict comes from reading, unless it names a run. Changes that only follow a 
 | The search of custody has its operator state a stop in odd seeds, and a third start waits longer. | Sound. Those seeds start a process elsewhere, and the even ones are as before. The longer wait follows a shared station's lease, and the short one is still tested. |
 | Level 3, the stamp of an export of groups, `seen_version`, `service` and the console's words | As strict. Each expects the new text exactly. |
 | `trip,feeder` and the "Rating" row expect a file of groups to be refused. Another reader checked these later, at 154975b6. | As strict. Both had a sensors' number before a plain label, so either column could name the groups, and e5d2cb5c took the first. Each refusal must name the column. The old checks now run on `number:trip,feeder`, `feeder,trip` and `number:Rating`. The tests were run, and pass. |
+| `TestAScanSharesOnePoll` gave way to a test of scans in any order. | **Was narrower.** The new one drives no connection. The old one is back beside it, and fails if a connection ignores its scan. |
+| `TestOnlyASharedStationStopsPollingWhenNoServerHearsIt` | Stricter. It keeps both old rows and their 6 s, and adds a cut in one direction. |
+| In the test of a displaced process, the operator states a stop. | Sound. The test needs a holder with no lease, and a later start now inherits one. `TestStandbyTakesOverFromAHolderThatRestartedWhileItWasAway` covers a restart with no such word. |
+| The test of a jump across a restart shares a helper, whose meter's `max` is 900. | As strict. Its readings were within the old limit too. |
 
 ## New tests that nobody had seen fail
 
