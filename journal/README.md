@@ -692,6 +692,7 @@ These were found at e5d2cb5c, or since. Start with [where the round stands](bugs
 - [Whatever came first chose a new cluster's level](bugs/first-change-chose-the-level.md)
 - [A form or an export undid someone else's change](bugs/forms-and-exports-undo-other-changes.md)
 - [Healing judged servers, and not partitions](bugs/healing-judged-servers-and-not-partitions.md)
+- [Healing was misled by a cut link to the leader](bugs/healing-was-misled-by-a-link-to-the-leader.md)
 - [Frames that were applied on several cores raced on the store's recovery](bugs/helpers-raced-on-the-recovery.md)
 - [A long wait ended in a stall](bugs/looks-piled-up-behind-a-long-wait.md)
 - [Moved meters gave other registers' values](bugs/moved-meters-gave-other-registers-values.md)

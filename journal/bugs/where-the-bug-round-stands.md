@@ -1,6 +1,6 @@
 # Where the bug round stands
 
-The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs/known-issues.md) has each open symptom, with its test.
+The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs/known-issues.md) has each open symptom, with its test. Of the 126 cases that the round began with, 119 held near its end. Three no longer apply, and have successors. The other four are in the rows of bugs 13, 20 and 26.
 
 | bug | state |
 | --- | --- |
@@ -58,6 +58,7 @@ Nobody has shown these on real processes, unless it says so.
 - Cancelling does not pass through `bracket proxy`, or the Go client's shared stream. The token stays charged until the deadline.
 - A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart.
 - A link that lets one beat through in each 10 s is never timed as cut.
+- A partition that answers from one current holder is still rebuilt after 10 s if the other two lag or are lost, which may cause a brief refusal.
 - Healing seed 10000100777000216 refuses after the site has healed. Links of the field are counted, and not named, when a partition moves.
 - Seen twice: with 100,000 standing groups on 5 cores, alarms stayed unknown for 25 to 70 s after a blackout. A late post is dropped in `Scheduler.hear`, and has everything sent again.
 - Seen once: twenty standing questions with long labels left an unrelated alarm unknown. The limits count groups, and not their bytes.
