@@ -37,7 +37,7 @@ Nobody has shown these on real processes, unless it says so.
 - MQTT takes `"quality": null` for good. A Modbus `nodata=-999` replaces the usual patterns, so 0x8000 then counts as a reading.
 - With a small `MaxNodesPerRead`, an OPC UA standby that takes over between the values and its state is believed on a session's first read.
 - A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
-- Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read.
+- Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read, and so it seems does 73100137, which passed at e5d2cb5c.
 - `bracket publish` makes a master with a connection for each read wait for a poll each time, which is a regression. A cheap request for a server's clock with each read might mend that, and the pause in the middle of a scan.
 - A holder with no lease that restarts just as its standby first returns may wait for its own dead start.
 - A shared station's first lease counts from when it learns that it is shared. The search of custody has no leases.
