@@ -69,3 +69,18 @@ These runs were shorter, and none had `tail` beside it. One dear run of `day` in
 [An earlier build](the-round-on-pressure-measured.md#older-instants-on-real-processes) also had a dear aged run, but only under much stolen time.
 
 One guess, untested, is that the state feeds itself: questions that fall back to fresh rounds make their neighbours do the same (`stills.MuchOf`). The two fixes nearest to that choice are 0ce80740 and 0b9197b3.
+
+## The last fixes
+
+We later ran 40bde66b against e5d2cb5c in the same way, with fresh queries only. **All 18 runs were valid.** The cores waited 11.3, 1.0 and 2.4 s for their host in the old code's turns, and 1.3, 2.2 and 1.2 s in the new code's.
+
+| workload | build | bad refusals | field cost | p99, ms |
+| --- | --- | --- | --- | --- |
+| `day` (seed 28401, 55 s) | old | 0 | 7,244; 7,134; 7,080 | 120; 114; 120 |
+| | new | 0 | 7,106; 7,130; 7,121 | 116; 119; 117 |
+| `trip` (seed 28414, 50 s) | old | 3; 0; 1 | 49,380; 48,791; 48,845 | 228; 234; 222 |
+| | new | 6; 1; 2 | 49,600; 49,253; 49,464 | 239; 241; 253 |
+| `day` (seed 28402, 100 s), with `--servers 5 --partitions 4` | old | 0; 0; 1 | 7,129; 7,165; 7,169 | 107; 106; 106 |
+| | new | 0 | 7,143; 7,164; 7,164 | 107; 106; 106 |
+
+`trip` may be slightly worse: its medians rose by 1.3% in cost, and by 6% in both p99 and the servers' cores. That is one seed, and the earlier one showed no rise.
