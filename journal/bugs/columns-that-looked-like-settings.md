@@ -33,10 +33,8 @@ We first meant to refuse "float" beside any source of whole numbers. But a SCADA
 
 **Test.** `TestSensorsNumberNamesTheGroupsOnlyIfNoOtherColumnCould`.
 
-## Floats under other words (open)
+## Floats under other words
 
-**Found by** the check of the later fixes. A DNP3 list that says `REAL` under `Type`, `FP32` or `30/5` still applies, and 0.97 is answered as 0. No list of words will end that.
+**Found by** the check of the later fixes. A DNP3 list that says `REAL` under `Type`, `FP32` or `30/5` still applied, and 0.97 was answered as 0. No list of words will end that.
 
-We weighed asking an analog with no `type` for variation 0, the outstation's own choice, and did not build it. An outstation may scale its integer variations and not its floats, so a sound source with `scale=0.1` would turn wrong at the upgrade. One whose default has 16 bits would lose its large values. The fix that is left is to demand `type` of new sources.
-
-**Test.** `TestKnownBugAnalogWithNoTypeLosesItsFraction`.
+That is [fixed in the driver](a-dnp3-float-lost-its-fraction.md). The refusal of the usual words stays, since an outstation that scales its integers would be read as those.

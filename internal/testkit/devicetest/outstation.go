@@ -45,6 +45,9 @@ type Outstation struct {
 	// With StopsShort, it gives those before the first that it lacks.
 	Variation                func(group, asked byte) byte
 	AllOrNothing, StopsShort bool
+	// With NoFloats, it refuses the whole of a request that asks for one. Integer, unless it is nil, makes an analog's integer from its value.
+	NoFloats bool
+	Integer  func(index int, value float64) float64
 	// Noise comes before each fragment.
 	Noise []byte
 	// IdleLimit, unless it is zero, is how long it keeps a connection on which no frame comes.
@@ -181,7 +184,7 @@ func (o *Outstation) take(master uint16, request []byte) {
 }
 
 func (o *Outstation) answer(request []byte) (fragments [][]byte) {
-	const restarted, badParameter = 0x80, 0x04
+	const restarted, noObject, badParameter = 0x80, 0x02, 0x04
 	bodies, errs := [][]byte{nil}, o.Errors
 	for rest := request[2:]; len(rest) > 0; {
 		header, first, last := rest[:3], int(rest[3]), int(rest[4])
@@ -192,12 +195,20 @@ func (o *Outstation) answer(request []byte) (fragments [][]byte) {
 		if rest = rest[3+2*width:]; o.Variation != nil {
 			header = []byte{header[0], o.Variation(header[0], header[1]), header[2]}
 		}
+		isFloat := header[0] == 30 && header[1] == 5
+		if isFloat && o.NoFloats {
+			bodies, errs = [][]byte{nil}, errs|noObject
+			break
+		}
 		// stopAt is where the open header has its last index, or 0.
 		for stopAt := 0; first <= last; first++ {
 			p, exists := o.Point(header[0], first)
 			if !exists || o.StopsShort && errs&badParameter != 0 {
 				errs, stopAt = errs|badParameter, 0
 				continue
+			}
+			if header[0] == 30 && !isFloat && o.Integer != nil {
+				p.Value = o.Integer(first, p.Value)
 			}
 			if len(bodies[len(bodies)-1]) > o.FragmentSize-12 {
 				bodies, stopAt = append(bodies, nil), 0

@@ -104,8 +104,13 @@ func (c *channel) Prepare(prepared *source.Request) line.Asker {
 			return err
 		}
 		defer c.guard.Used()
+		if q.learntOn != c.connection {
+			q.analogs, q.learntOn = make([]analog, len(q.points)), c.connection
+		}
+		wait := c.parts.WaitFor(part)
 		t := turn{request: q, readings: readings, exchange: func(points []source.Static) (reply, error) {
-			return c.readPoints(ctx, points, began, c.parts.WaitFor(part))
+			defer func() { wait = c.network.Options.Wait }() // There is another request only if this one is answered.
+			return c.readPoints(ctx, points, began, wait)
 		}}
 		err := t.readAll()
 		if err == nil {

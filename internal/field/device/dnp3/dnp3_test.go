@@ -59,8 +59,8 @@ func TestEachKindOfPointIsReadInOneRequest(t *testing.T) {
 		devicetest.Expect(t, site.Read(), 1.0, 0.0, 4e9, -70000.0, -300.0, 49.8, 50.8)
 	}
 	o.Do(func() {
-		if o.Reads != 21 {
-			t.Errorf("20 reads and a marker took %d requests", o.Reads)
+		if o.Reads != 22 {
+			t.Errorf("20 reads, a marker and one look at integers took %d requests", o.Reads)
 		}
 	})
 }

@@ -141,15 +141,22 @@ func parseObjects(objects []byte, all found) error {
 	return nil
 }
 
-func readingOf(form source.Form, raw []byte, scaling source.Scaling) line.Reading {
-	flags, value := raw[0], raw[1:]
+func checkFlags(flags byte) error {
 	for i, fault := range faults {
 		if flags&(2<<i) != 0 {
-			return line.Unknown(fmt.Errorf("its flags say that it is %s", fault))
+			return fmt.Errorf("its flags say that it is %s", fault)
 		}
 	}
 	if flags&online == 0 {
-		return line.Unknown(errors.New("its flags say that it is offline"))
+		return errors.New("its flags say that it is offline")
+	}
+	return nil
+}
+
+func readingOf(form source.Form, raw []byte, scaling source.Scaling) line.Reading {
+	flags, value := raw[0], raw[1:]
+	if err := checkFlags(flags); err != nil {
+		return line.Unknown(err)
 	}
 	switch form {
 	case source.Binary:

@@ -31,6 +31,9 @@ type request struct {
 	// leftOut has their places in points, with the next to be tried alone first.
 	leftOut   []int
 	retriedAt time.Time
+	// analogs has a place for each point, and holds only for the connection learntOn. The next may lead to other settings.
+	analogs  []analog
+	learntOn *connection
 }
 
 // turn is one reading of a request.
@@ -101,29 +104,44 @@ func (t *turn) retry() error {
 	return nil
 }
 
-// read makes one request.
+// read takes one request, unless an analog with no type needs more.
 func (t *turn) read(places []int) (refused []int, err error) {
-	points := make([]source.Static, len(places))
-	for k, i := range places {
-		points[k] = t.points[i]
-	}
 	t.reads++
-	r, err := t.exchange(points)
+	if slices.ContainsFunc(places, func(i int) bool { return t.points[i].Untyped && !t.analogs[i].onlyInteger }) {
+		return t.readUntyped(places)
+	}
+	r, err := t.ask(places, source.Int32)
 	if err != nil {
 		return nil, err
 	}
+	return slices.DeleteFunc(slices.Clone(places), func(i int) bool { return !t.take(r, i, t.points[i].Form) }), nil
+}
+
+// ask makes one request, in which the analogs with no type have this form.
+func (t *turn) ask(places []int, untyped source.Form) (reply, error) {
+	points := make([]source.Static, len(places))
 	for k, i := range places {
-		switch form, raw := r.points.find(points[k]); {
-		case r.errors&corruptSettings != 0:
-			t.readings[i] = line.Unknown(errSettings)
-		case raw != nil:
-			t.readings[i] = readingOf(form, raw, points[k].Scaling)
-		case r.errors&(noFunction|noObject|badParameter) != 0:
-			t.readings[i], refused = line.Unknown(errNoPoint), append(refused, i)
-		case r.points.hasAnother(points[k]):
-			t.readings[i] = line.Unknown(errNoPoint)
+		if points[k] = t.points[i]; points[k].Untyped {
+			points[k].Form = untyped
 		}
-		t.readings[i].HeldUp, t.readings[i].Takes = r.heldUp, r.takes
 	}
-	return refused, nil
+	return t.exchange(points)
+}
+
+// take gives a point its reading from a reply, in which it was asked for in this form.
+func (t *turn) take(r reply, i int, asked source.Form) (refused bool) {
+	p := t.points[i]
+	p.Form = asked
+	switch form, raw := r.points.find(p); {
+	case r.errors&corruptSettings != 0:
+		t.readings[i] = line.Unknown(errSettings)
+	case raw != nil:
+		t.readings[i] = readingOf(form, raw, p.Scaling)
+	case r.errors&(noFunction|noObject|badParameter) != 0:
+		t.readings[i], refused = line.Unknown(errNoPoint), true
+	case r.points.hasAnother(p):
+		t.readings[i] = line.Unknown(errNoPoint)
+	}
+	t.readings[i].HeldUp, t.readings[i].Takes = r.heldUp, r.takes
+	return refused
 }

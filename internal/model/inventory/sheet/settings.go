@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/agnivade/levenshtein"
 
@@ -80,7 +79,7 @@ const (
 	floatFillers = `(\W|\d|bits?|short|single|double|precision|ieee|analog|input|point|with(out)?|flags?|time|var(iation)?)*`
 	// DNP3's analog inputs and their events are floats from variation 5 on.
 	floatVariation = `(g|group)? ?3[02]\W*(v|var|variation)?\W*[5-8]`
-	askFloat       = "add type=float32 to the source, which now drops any fraction"
+	askFloat       = "add type=float32 to the source, which may otherwise be read as a scaled integer"
 )
 
 var defaulteds = []defaulted{
@@ -99,7 +98,7 @@ func isPolled(s *inventory.Sensor) bool { return s.Read == "" }
 func lacksType(s *inventory.Sensor) bool {
 	parsed, _ := source.Parse(s.Source) // One that is mistaken is refused for that.
 	point, isDNP3 := parsed.(source.Static)
-	return isDNP3 && point.Form == source.Int32 && !strings.Contains(strings.ToLower(s.Source), "type=")
+	return isDNP3 && point.Untyped
 }
 
 // meaning is all that an inventory's label may stand for.

@@ -47,7 +47,9 @@ type Static struct {
 	Channel Channel
 	Association
 	Form
-	Index uint16
+	// Untyped says that it is an analog whose source has no type. Its Form is then Int32, but any fraction must be kept.
+	Untyped bool
+	Index   uint16
 	Scaling
 	// Deadband is how far the truth may be from the value, in the inventory's unit.
 	Deadband float64
@@ -55,7 +57,7 @@ type Static struct {
 
 // Adjoins reports whether one range can read p just after another point.
 func (p Static) Adjoins(before Static) bool {
-	return p.Form == before.Form && p.Index-before.Index <= 1
+	return p.Form == before.Form && p.Untyped == before.Untyped && p.Index-before.Index <= 1
 }
 
 func (p Static) batch() batch      { return batch{p.Channel, p.Association} }
@@ -97,7 +99,7 @@ func parseStatic(u *url.URL, o options) (Source, error) {
 	case master == outstation:
 		return nil, fmt.Errorf("master and the outstation both have the address %d; master is Bracket's own", master)
 	case path[1] == "analog":
-		p.Form = [...]Form{Int32, Int16, Float32}[analog]
+		p.Form, p.Untyped = [...]Form{Int32, Int16, Float32}[analog], o["type"] == ""
 	case o["type"] != "":
 		return nil, fmt.Errorf("type is for an analog, and not for a %s", path[1])
 	case path[1] == "binary":

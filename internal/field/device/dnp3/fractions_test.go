@@ -1,0 +1,127 @@
+package dnp3
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"halden.example/bracket/internal/testkit/devicetest"
+)
+
+func TestAnalogWithNoTypeKeepsItsFraction(t *testing.T) {
+	o := devicetest.StartOutstation(t, func(byte, int) (point, bool) { return point{Flags: devicetest.Online, Value: 0.97}, true })
+	site := open(t, o, devicetest.Patience, "analog/0", "analog/1?type=float32&", "analog/2?type=int32&", "analog/3?scale=100&")
+	devicetest.Expect(t, site.Read(), 0.97, 0.97, 0.0, 97.0)
+}
+
+// maker is one way in which an outstation gives an analog.
+type maker struct {
+	setUp func(o *devicetest.Outstation)
+	// count is what the outstation holds, or its integer stands for, unless that is zero. options then scales the integer.
+	count   float64
+	options string
+}
+
+func scaledBy(factor, offset float64) func(*devicetest.Outstation) {
+	return func(o *devicetest.Outstation) {
+		o.Integer = func(_ int, v float64) float64 { return math.Round(v*factor + offset) }
+	}
+}
+
+var makers = map[string]maker{
+	"floats, cut short":     {setUp: func(*devicetest.Outstation) {}},
+	"floats, rounded":       {setUp: scaledBy(1, 0)},
+	"whole numbers":         {func(*devicetest.Outstation) {}, 1, ""},
+	"no floats":             {func(o *devicetest.Outstation) { o.NoFloats = true }, 1, ""},
+	"always integers":       {func(o *devicetest.Outstation) { o.Variation = func(_, v byte) byte { return min(v, 1) } }, 1, ""},
+	"scaled integers":       {scaledBy(8, 0), 0.125, "scale=0.125&"},
+	"integers with a shift": {scaledBy(8, 6400), 0.125, "scale=0.125&offset=-800&"},
+	"coarse integers":       {scaledBy(0.25, 0), 4, "scale=4&"},
+}
+
+// Each course gives the value at one request of a turn. All begin at 0, where a scaled integer looks like any other.
+var courses = map[string]func(turn int, random *rand.Rand) float64{
+	"steps between turns": func(turn int, _ *rand.Rand) float64 { return float64(turn%9*(turn%4-1)) * 13.625 },
+	"a ramp":              func(turn int, _ *rand.Rand) float64 { return float64(turn) * 4.375 },
+	"noise in each reply": func(turn int, r *rand.Rand) float64 { return float64(min(turn, 1)) * (900 + float64(r.IntN(24))/8) },
+}
+
+func TestAnalogWithNoTypeIsReadRightlyFromEveryKindOfOutstation(t *testing.T) {
+	for name, m := range makers {
+		for shape, course := range courses {
+			t.Run(name+", "+shape, func(t *testing.T) {
+				t.Parallel()
+				const turns = 60
+				turn, unknown, held, random := 0, 0, []float64{}, rand.New(rand.NewPCG(1, 2))
+				o := devicetest.StartOutstation(t, func(_ byte, index int) (point, bool) {
+					v := course(turn, random)
+					if m.count != 0 {
+						v = m.count * math.Round(v/m.count)
+					}
+					held = append(held, v)
+					return point{Flags: devicetest.Online, Value: v}, index == 0
+				})
+				o.Do(func() { m.setUp(o) })
+				for site := open(t, o, devicetest.Patience, "analog/0?"+m.options); turn < turns; o.Do(func() { turn, held = turn+1, nil }) {
+					r := site.Read()[0]
+					o.Do(func() {
+						if errors.Is(r.Err, errUnsteady) {
+							unknown++
+						} else if r.Err != nil || !slices.Contains(held, r.Value) {
+							t.Errorf("turn %d read %v, %v, while it held %v", turn, r.Value, r.Err, held)
+						}
+					})
+				}
+				// Only a float that moves by counts from one request to the next may take some turns, and it used to be misread.
+				if mayWait := m.count == 0 && shape == "noise in each reply"; unknown > 0 && !mayWait || unknown > turns/10 {
+					t.Errorf("it was unknown in %d turns", unknown)
+				}
+			})
+		}
+	}
+}
+
+func TestAnalogWithNoTypeSoonTakesOneRequest(t *testing.T) {
+	for name, m := range makers {
+		value := 0.0
+		o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: value}, i < 25 })
+		o.Do(func() { m.setUp(o) })
+		points, _ := analogs(25, 1)
+		site := open(t, o, devicetest.Patience, points...)
+		for i, v := range []float64{100, 400, 100, 400, 200, 300} {
+			o.Do(func() { value, o.Reads = v, 0 })
+			site.Read()
+			o.Do(func() {
+				if i >= 2 && o.Reads != 1 {
+					t.Errorf("with %s, turn %d took %d requests", name, i, o.Reads)
+				}
+			})
+		}
+	}
+}
+
+func TestAnalogWithNoTypeKeepsEveryDigitOfALargeInteger(t *testing.T) {
+	value := 0.0
+	o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: value}, i == 0 })
+	site := open(t, o, devicetest.Patience, "analog/0")
+	for _, v := range []float64{5, 1 << 30, 1<<30 - 1, -(1<<24 + 1), 0.5} {
+		o.Do(func() { value = v })
+		devicetest.Expect(t, site.Read(), v)
+	}
+}
+
+func TestNewConnectionLearnsAnewWhetherAnAnalogIsAFloat(t *testing.T) {
+	for _, floatsFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(floatsFirst), func(t *testing.T) {
+			o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: 1.5}, i == 0 })
+			site := open(t, o, devicetest.Patience, "analog/0", "binary/0")
+			for _, floats := range []bool{floatsFirst, !floatsFirst} {
+				o.Do(func() { o.NoFloats = !floats; o.Restart() })
+				devicetest.Expect(t, site.Read(), map[bool]float64{true: 1.5, false: 1}[floats], 1.0)
+			}
+		})
+	}
+}
