@@ -34,7 +34,7 @@ func (t numberType) value(bits uint64) (*big.Rat, error) {
 	return Decimal(bits)
 }
 
-// usualNoData are the patterns with which makers mark a missing value.
+// usualNoData are the patterns with which makers mark a missing value. The first is all ones.
 // Taking a true number for one of them only widens an answer, and the reverse would falsify one.
 func (t numberType) usualNoData() []uint64 {
 	sign := uint64(1) << (t.bits - 1)
@@ -51,7 +51,7 @@ func (t numberType) usualNoData() []uint64 {
 	return []uint64{t.allOnes()}
 }
 
-func (t numberType) parseNoData(text string) ([]uint64, error) {
+func (t numberType) parseNoData(text string, hasFlags bool) ([]uint64, error) {
 	switch text {
 	case "none":
 		return nil, nil
@@ -62,7 +62,12 @@ func (t numberType) parseNoData(text string) ([]uint64, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nodata %q is not none, a value of this type, or its bits as in 0x8000", text)
 	}
-	return []uint64{pattern}, nil
+	// The extremes still count, since a gateway may have its own pattern beside its meter's. All ones is none of them if it is -1, or flags.
+	usual := t.usualNoData()
+	if t.signed || hasFlags {
+		usual = usual[1:]
+	}
+	return append(usual, pattern), nil
 }
 
 func (t numberType) parsePattern(text string) (uint64, error) {

@@ -254,7 +254,7 @@ func (r *Register) parseNumber(o options) error {
 		return err
 	}
 	r.swapWords, r.swapBytes = order&1 != 0, order&2 != 0
-	if r.noData, err = r.kind.parseNoData(o["nodata"]); err != nil {
+	if r.noData, err = r.kind.parseNoData(o["nodata"], o["bit"] != ""); err != nil {
 		return err
 	}
 	switch bit, scale := o["bit"], o["scale_register"]; {
