@@ -12,7 +12,7 @@ Sparkplug had neither hole, and now has a test of that.
 
 **Cost.** A bad message that is merely late costs a refusal until the next value. A device that sends each field apart, with a plain `quality`, blinds its other fields with a bad one, since nothing shows whose mark it is.
 
-**Left.** A message that leaves out a value of 0, with a good quality, looks like one about another field. The manual now lists that as taken on trust.
+**Left.** A message that leaves out a value of 0, with a good quality, looks like one about another field. That was [fixed later](an-mqtt-message-with-no-value-left-the-last-standing.md).
 
 **Tests.** `TestWordThatAMeterIsBadCountsWithAnyValueAndStamp` walks eight shapes of payload, with messages that must end the value and others that must not. `TestLastWillsAndBareMarksEndValues` is a new search. The searches had missed it because their bad messages always had a value and a new stamp, and no judge asked whether a value had ended.
 

@@ -48,7 +48,9 @@
 //     station's value, the sensor is unknown until the next one.
 //   - null, a bad quality, text such as offline, or an empty payload: The sensor is unknown until the next value. That holds with any
 //     timestamp, since a last will has an old one, and for a mark beside the place of a value that is left out.
-//   - Any other message that is stamped earlier than the last, or that lacks the value's field: It is ignored.
+//   - A message with the object that should hold the value, but not the value: The sensor is unknown until the next value, since a
+//     zero may have been left out. omission.go has the exceptions.
+//   - Any other message that lacks the value, or is stamped earlier than the last: It is ignored.
 //   - A timestamp that is missing, unreadable, or over a second in the future: The sensor is unknown until the next value.
 //   - The connection to the broker is lost: The sensor is unknown until the next value.
 //
@@ -66,10 +68,10 @@
 //   - Any of those below: It begins with bad, uncertain, invalid, questionable, stale, offline, disconnected, not connected,
 //     unavailable, timeout, error, fault or fail.
 //   - q: It is false or no. A number is taken for reactive power, so state a q that is a code.
-//   - valid, isValid, good, isGood, online, connected: It is false, no or 0.
-//   - validity: It is false, no, or any number but 0.
+//   - valid, isValid, good, isGood, online, connected: It is false, no, 0, null or empty.
+//   - validity: It is false, no, null, empty, or any number but 0.
 //   - status, statusCode: It is an OPC UA code for bad or uncertain.
-//   - quality, qual, qualityCode, opcQuality, dataQuality: It is false, no, or any number.
+//   - quality, qual, qualityCode, opcQuality, dataQuality: It is false, no, null, empty, or any number.
 //
 // # Sparkplug messages
 //

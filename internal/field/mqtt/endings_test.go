@@ -60,9 +60,10 @@ func (y *yard) hear(payload, stamp string) {
 // A last will is stamped when its device connects, and so before every value.
 func TestWordThatAMeterIsBadCountsWithAnyValueAndStamp(t *testing.T) {
 	for _, c := range shapes {
-		for _, text := range []string{"mqtt://b/t?json=" + c.options, "mqtt://b/t?json=" + c.options + "&time=" + c.time} {
+		undated, dated := "mqtt://b/t?json="+c.options, "mqtt://b/t?json="+c.options+"&time="+c.time
+		for text, payloads := range map[string]string{undated: c.bad, dated: c.bad, undated + partial: c.bad + "|" + c.others, dated + partial: c.bad + "|" + c.others} {
 			for _, stamp := range []string{"1799999000", "1799999997", "1799999998"} {
-				for payload := range strings.SplitSeq(c.bad+"|"+c.others, "|") {
+				for payload := range strings.SplitSeq(payloads, "|") {
 					y := newYard(text)
 					y.hear(c.good, "1799999997")
 					y.hear(payload, stamp)
@@ -79,7 +80,7 @@ func TestWordThatAMeterIsBadCountsWithAnyValueAndStamp(t *testing.T) {
 }
 
 func TestMarkBesideAnotherSensorsValueIsThatSensors(t *testing.T) {
-	const load, temp, errno = "mqtt://b/t?json=v", "mqtt://b/t?json=w", "mqtt://b/t?json=errno"
+	const load, temp, errno = "mqtt://b/t?json=v" + partial, "mqtt://b/t?json=w", "mqtt://b/t?json=errno"
 	y := newYard(load, temp, errno)
 	for _, payload := range []string{`{"v": 5}`, `{"w": 1}`, `{"w": 0, "quality": "bad"}`} {
 		y.hear(payload, "")

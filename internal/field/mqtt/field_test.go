@@ -46,6 +46,12 @@ func TestFieldGivesOnlyItsOwnGoodValue(t *testing.T) {
 		{"[n=a].v&time=[n=t].v\tin_order", `[{"n": "t", "v": 1799999999}, {"n": "a", "v": 1}, {"n": "a", "v": 2}]`, "2 of 1s"},
 		{"[d=m].l[n=a].v&time=[d=m].t\tin_order", `[{"d": "m", "t": 1799999990, "l": [{"n": "a", "v": 1}, {"n": "a", "v": 2}]}, {"d": "m", "t": 1799999999}]`, "2 of 10s"},
 		{"[d=m].v&time=[d=m].t", `[{"d": "m", "v": 1}, {"d": "m", "t": 1799999999}]`, "lacks"},
+		{"v", `{"v": 1, "quality": null}`, "is bad"},
+		{"v", `{"v": 1, "valid": null}`, "is bad"},
+		{"v", `{"v": 1, "v_quality": ""}`, "is bad"},
+		{"v&quality=c", `{"v": 1, "c": null}`, "not good"},
+		{"v&quality=c&good=1", `{"v": 1, "c": 1, "quality": null}`, "1 of"},
+		{"v", `{"v": 1, "q": null, "status": "", "StatusCode": null}`, "1 of"},
 		{"online", `{"online": false}`, "0 of"},
 		{"v&quality=none", `{"v": 1, "quality": "bad"}`, "1 of"},
 

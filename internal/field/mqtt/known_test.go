@@ -127,19 +127,9 @@ func TestKnownBugSteadyRetainedTopicThatIsSlowStaysUnknown(t *testing.T) {
 	expectBug(t, "its tenth message", b.shown("mqtt://b/t"), "nothing")
 }
 
-// A message that leaves out a zero has the same bytes as one about another field.
-func TestKnownBugValueThatIsLeftOutForBeingZeroLeavesTheLastStanding(t *testing.T) {
-	const text = "mqtt://b/t?json=v&time=t&heartbeat_ms=60000"
-	y := newYard(text)
-	y.hear(`{"v": 5, "t": $T}`, "1799999997")
-	if y.hear(`{"t": $T}`, "1799999999"); !strings.HasPrefix(y.shown(text), "5 of") {
-		t.Errorf("it has %s: update docs/known-issues.md", y.shown(text))
-	}
-}
-
 // A meter's own report of a fault can look the same.
 func TestKnownBugAnotherMessagesCodeBlindsASensor(t *testing.T) {
-	const text = "mqtt://b/t?json=v&quality=code&good=192"
+	const text = "mqtt://b/t?json=v&quality=code&good=192" + partial
 	for _, other := range []string{`{"event": "door", "code": 17}`, `{"unread": 0, "quality": "bad"}`} {
 		y := newYard(text)
 		y.hear(`{"v": 5, "code": 192}`, "")

@@ -135,6 +135,8 @@ func (f marks) checkMark(name string, q *document) error {
 func (f marks) checkWord(name, word string) error {
 	isBad, hasCodes := false, strings.Contains(name, "qual")
 	switch code, err := codeOf(word); {
+	case word == "null" || word == "": // OPC UA's JSON has those for a good status.
+		isBad = name != "q" && !strings.HasPrefix(name, "status") && !f.skipsCodes
 	case err != nil:
 		isBad = isBadWord(word) || name != "status" && (strings.EqualFold(word, "false") || strings.EqualFold(word, "no"))
 	case name == "q":

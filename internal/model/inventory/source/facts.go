@@ -23,6 +23,7 @@ const (
 	SharedKey
 	OwnBroker
 	StandardControls
+	PartialMessages
 )
 
 // Word is how the column assume names one fact.
@@ -44,6 +45,7 @@ var Words = []Word{
 	{SharedKey, "shared_key", []string{"feed"}, "This sensor is meant to read a key that another sensor of its process reads too."},
 	{OwnBroker, "own_broker", []string{"mqtt", "sparkplug"}, "No other name or port at this broker's IP address leads to the same topics."},
 	{StandardControls, "standard_controls", []string{"sparkplug"}, "The node gives no alias to bdSeq or Node Control/Rebirth."},
+	{PartialMessages, "partial_messages", []string{"mqtt"}, "A message that lacks this value is about something else. A zero is never left out, and a mark beside another field is that field's."},
 }
 
 // Has reports whether all of those facts are stated.
