@@ -15,7 +15,8 @@ name() { echo "127.0.0.$(($1 + 1))"; }
 
 mkdir "$out" "$out/workload"
 ln -s "$from"/{sensors.csv,values.csv,queries.jsonl} "$out/workload"
-awk -F, 'NR > 1 && rand() < 0.05 { ids = ids "," "\"" $1 "\"" }
+awk -F, 'BEGIN { srand(1) }
+	NR > 1 && rand() < 0.05 { ids = ids "," "\"" $1 "\"" }
 	END { print "{\"at_ms\":35000,\"for_ms\":20000,\"kind\":\"slow\",\"latency_ms\":800,\"sensors\":[" substr(ids, 2) "]}" }' \
 	"$from/sensors.csv" >"$out/workload/faults.jsonl"
 printf '65s kill %s\n80s blackout\n' "$(name 0)" >"$out/ordered"
