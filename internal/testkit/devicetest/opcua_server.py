@@ -6,6 +6,7 @@ It prints its address and its certificate's SHA-256, then takes one order a line
     set NAME VARIANT_TYPE JSON_VALUE STATUS_CODE [SECONDS_OLD]
     rename-namespace URI
     standing STATE|null SERVICE_LEVEL|null
+    take-over-after NAME (which then becomes 99)
     max-nodes COUNT published|hidden
     refuse-every-other-read
     spoil PREFIX undecodable|faulty|silent|slow|undecodable-then-slow
@@ -56,6 +57,7 @@ class Session(InternalSession):
     refusing = False
     reads = 0
     spoilt = ("none", "")
+    stands_by_until = ""
     standing: ClassVar[dict[ua.NodeId, ua.DataValue]] = {}
 
     async def create_session(self, *args: Any, **kwargs: Any) -> Any:
@@ -87,10 +89,17 @@ class Session(InternalSession):
             if how != "slow":
                 raise ServiceError(ua.StatusCodes.BadEncodingLimitsExceeded)
         values = await super().read(params)
-        return [
+        values = [
             Session.standing.get(n.NodeId, value)
             for n, value in zip(params.NodesToRead, values, strict=True)
         ]
+        if any(n.NodeId.Identifier == self.stands_by_until for n in params.NodesToRead):
+            Session.stands_by_until = ""
+            Session.standing.clear()
+            await self.iserver.write_attribute_value(
+                params.NodesToRead[-1].NodeId, ua.DataValue(ua.Variant(99.0))
+            )
+        return values
 
 
 def declare(number: int, value: str, kind: ua.VariantType) -> None:
@@ -165,6 +174,8 @@ async def main():
                     ids, types = ua.ObjectIds, ua.VariantType
                     declare(ids.Server_ServerStatus_State, state, types.Int32)
                     declare(ids.Server_ServiceLevel, level, types.Byte)
+                case ["take-over-after", name]:
+                    Session.stands_by_until = name
                 case ["max-nodes", count, how]:
                     Session.max_nodes = int(count)
                     published = int(count) if how == "published" else 0

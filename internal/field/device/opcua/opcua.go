@@ -52,7 +52,7 @@ type opcuaServer struct {
 	uris    []string
 	first   *namespaces
 	lessons func() *lessons
-	// wasDisowned says that the server disowned the data of the last read.
+	// wasDisowned says that the server disowned its data when it was last asked.
 	wasDisowned bool
 	// perRead is the most nodes that the server gives at once. It is below published while tooMany stands.
 	perRead, published int

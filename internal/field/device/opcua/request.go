@@ -226,9 +226,20 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []l
 			asked, ids = append(asked, point), append(ids, resolved)
 		}
 	}
-	values, clocks, err := q.readAll(ctx, slices.Concat(ids, ownNodes))
+	// A standby may take over between two requests, so a read that needs several also asks for its standing first.
+	var first []*ua.NodeID
+	if len(ids)+len(ownNodes) > q.perRead {
+		first = standingNodes
+	}
+	values, clocks, err := q.readAll(ctx, slices.Concat(first, ids, ownNodes))
 	if err != nil {
 		return err
+	}
+	if first != nil {
+		q.wasDisowned = ownValues{state: values[0], serviceLevel: values[1]}.disowned() != nil
+		values, clocks = values[len(first):], clocks[len(first):]
+	} else if clocks[0].asked != clocks[len(clocks)-1].asked {
+		return line.ErrMayBeOld // It has only just shown its limit.
 	}
 	own := ownValues{values[len(ids)], values[len(ids)+1], values[len(ids)+2]}
 	uris, _ := valueOf(own.namespaces).([]string)

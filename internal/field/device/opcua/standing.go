@@ -15,6 +15,8 @@ var errDisowned = errors.New("the server says that its data is not live")
 // ownNodes follow the values in each read, since they say what those are worth. ownValues has their order.
 var ownNodes = []*ua.NodeID{namespaceArray, ua.NewNumericNodeID(0, id.Server_ServerStatus_State), ua.NewNumericNodeID(0, id.Server_ServiceLevel)}
 
+var standingNodes = ownNodes[1:]
+
 type ownValues struct{ namespaces, state, serviceLevel *ua.DataValue }
 
 // disowningLevels are the standard's two lowest service levels. A degraded server marks the values that it lacks.

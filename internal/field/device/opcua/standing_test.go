@@ -37,3 +37,21 @@ func TestServerThatDisownsItsDataIsNotBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyThatTakesOverInTheMiddleOfAReadIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []string{"published", "hidden"} {
+		server := devicetest.OPCUA(t, false)
+		server.Do("max-nodes 1 %s", limit)
+		s := openPatient(t, "opc.tcp://"+server.Address+"?security=none&stamps=changes&node=ns=2;s=load")
+		for range 2 { // At a session's first read, and after one that it stood by.
+			server.Do("set load Double 12.5 0")
+			server.Do("standing 0 1")
+			server.Do("take-over-after load")
+			if r := s.Read()[0]; r.Err == nil && r.Value != 99 {
+				t.Errorf("with a %s limit, it read the standby's %v", limit, r.Value)
+			}
+			devicetest.Expect(t, s.Read(), 99.0)
+		}
+	}
+}
