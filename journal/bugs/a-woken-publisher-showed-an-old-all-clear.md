@@ -40,3 +40,33 @@
 **Left.** If a pause falls within a scan, its remaining reads can be shown old replies for 250 ms. So can a read that the connection has never made before. A cheap request for a server's clock with each read might close that, and was not tried. A pause can also still fall between a poll and its MQTT messages.
 
 **Tests.** `TestAMasterThatKeepsItsConnectionIsShownNothingFromBeforeAPause`, `TestAReadWithNoServerSoonSaysSo` and `TestKnownBugRestOfAScanIsShownRepliesFromBeforeAPause`. `TestAScanInAnyOrderSharesItsPollsButNotWithTheNext` replaces a test that set the old fields by hand. The pace of polls has no test.
+
+## Asking the servers' clocks instead
+
+Both of those were left by one choice: a poll was the only proof that the clock had run, and a poll is dear. So reads had to share polls, and each rule for sharing either showed old replies or slowed some master.
+
+**Fix.** Before each Modbus read and each batch of MQTT messages, witness.go asks the servers for their clocks, which `/healthz` now gives in a header. If a server's clock is further ahead than it can ever have been, the clock here has stood still, and the board must be polled anew. Otherwise the ages on the board are true.
+A poll that was sent after the read still does as well, so a site whose clocks cannot be had is slower and not blind. scan.go, the state of each connection, and the rule for repeating MQTT messages are gone.
+
+**Wrong guess.** One server's clock seemed enough. But the publisher often shares a machine with a server, and then both stand still. It therefore waits for two, if it has two.
+
+**Tried.** The header `Date` needs no change of the servers, but hides stops of up to a second. It stays as the fallback for a server of an earlier release, and for a proxy.
+
+**Floor.** Any read may be the first after a pause, so each needs one round trip.
+
+| seconds for a scan, three runs each, in turn, on a busy machine | as released | with a poll for each scan | now |
+| --- | --- | --- | --- |
+| 50 points in 50 reads, one connection | 0.01 | 0.02 to 0.05 | 0.02 to 0.03 |
+| the same, a connection for each | 0.01 to 0.03 | 1.3 to 1.5 | 0.03 to 0.05 |
+| 1,000 points in 67 reads, one connection | 0.01 to 0.02 | 0.04 to 0.06 | 0.04 to 0.05 |
+| the same, a connection for each | 0.02 | 1.6 to 2.2 | 0.04 to 0.07 |
+| 8,000 points in 534 reads, one connection | 0.06 to 0.08 | 0.23 to 0.40 | 0.30 to 0.45 |
+| the same, a connection for each | 0.22 to 0.25 | 98 to 120, from the first 6 s | 0.40 to 0.73 |
+
+The site had three servers on the same machine, and eight questions of 1,000 groups.
+
+**Cost.** A distant publisher pays its round trip at every read, so at 20 ms a scan of 8,000 points would take 11 s. One that lists two servers, of which one is down, waits for a poll at every read. One that lists only the server beside it sees no pause until its next poll.
+
+**Left.** A pause can fall between the last check and the write to the socket. That is the same as a message that is held up on its way, and `expires_ms` and the master's timeout cover it.
+
+**Tests.** `TestNothingLeavesFromBeforeAPause` tries Modbus and MQTT with seven mixes of servers, `TestReadNeedsNoPollWhileTheClockRuns` shows the cure of the slow scans, and `TestWitnessShowsEachStopThatOutlastsItsRoundTripsAndNoOther` is a seeded search. They replace the tests of scans above. On real processes, known/mended/woken-publisher-in-the-middle-of-a-scan.case showed an old no in both its forms, and now holds.

@@ -22,8 +22,9 @@ import (
 
 const (
 	pollEvery = 250 * time.Millisecond
-	// If a reader waits, the next poll comes after a rest as long as the last one took, up to longestRest. That spares the servers.
-	longestRest = 50 * time.Millisecond
+	// A reader wants a poll if the witnesses show a stop, or have not replied within usualWitness.
+	// That comes after a rest as long as the last one took, up to longestRest, which spares the servers.
+	usualWitness, longestRest = 50 * time.Millisecond, 50 * time.Millisecond
 	// A poll that has taken hedgeAfter may have met a paused server, so another begins beside it, up to maxPolls.
 	hedgeAfter, maxPolls = time.Second, 3
 	// Up to fewQuestions are fetched by name, since the site's whole list may be far longer.
@@ -39,23 +40,28 @@ type Follower struct {
 	get       Get
 	rows      []Row
 	questions []string
+	witnesses []*witness
 	// polled has a value once the board may have changed, and wanted once a reader waits for a poll.
 	polled, wanted chan struct{}
 	complaints     rate.Sometimes
 
 	mu    sync.RWMutex
 	board board.Board
-	// taken is closed, and replaced, whenever the board takes a response.
-	taken chan struct{}
+	// news is closed, and replaced, whenever the board or a witness takes a response.
+	news chan struct{}
 }
 
 // NewFollower contacts no server, and all its points are unknown.
-func NewFollower(get Get, rows []Row) *Follower {
-	return &Follower{
+func NewFollower(get Get, rows []Row, servers ...Clock) *Follower {
+	f := &Follower{
 		get: get, rows: rows, questions: distinct(rows, func(r Row) string { return r.Question }),
-		polled: make(chan struct{}, 1), wanted: make(chan struct{}, 1), taken: make(chan struct{}),
+		polled: make(chan struct{}, 1), wanted: make(chan struct{}, 1), news: make(chan struct{}),
 		complaints: rate.Sometimes{Interval: complainEvery}, board: board.Board{},
 	}
+	for _, read := range servers {
+		f.witnesses = append(f.witnesses, newWitness(read))
+	}
+	return f
 }
 
 // Read judges a point now, and returns that time.
@@ -66,12 +72,14 @@ func (f *Follower) Read(p board.Point) (board.Reading, clock.Time) {
 	return f.board.Read(now, p), now
 }
 
-// readSince calls read, under the lock, with a board that has nothing good from before since.
-// It waits for a poll to bring that about, but at until it leaves out the questions that are still unheard.
-func (f *Follower) readSince(since, until clock.Time, read func(b board.Board, now clock.Time)) {
-	for {
+// readAwake calls read, under the lock, with a board that has nothing good from before a stop of this machine's clock.
+// It waits for the witnesses or a poll to bring that about, but at until it leaves out the questions that are still in doubt.
+func (f *Follower) readAwake(until clock.Time, read func(b board.Board, now clock.Time)) {
+	came := clock.Now()
+	for f.askWitnesses(); ; {
 		f.mu.RLock()
-		now, taken := clock.Now(), f.taken
+		now, news := clock.Now(), f.news
+		since, witnessed := f.runningSince(came)
 		if heard := f.board.HeardSince(now, since); heard || now >= until {
 			defer f.mu.RUnlock()
 			if heard {
@@ -82,12 +90,25 @@ func (f *Follower) readSince(since, until clock.Time, read func(b board.Board, n
 			return
 		}
 		f.mu.RUnlock()
-		signal(f.wanted)
+		wait := came.Add(usualWitness).Sub(now)
+		if witnessed || wait <= 0 {
+			signal(f.wanted)
+			wait = pollEvery
+		}
 		select {
-		case <-taken:
-		case <-time.After(min(pollEvery, until.Sub(now))):
+		case <-news:
+		case <-time.After(min(wait, until.Sub(now))):
 		}
 	}
+}
+
+// awaitAwake returns once the board has nothing good from before a stop, which is when its leases end at the latest.
+func (f *Follower) awaitAwake() { f.readAwake(clock.Never, func(board.Board, clock.Time) {}) }
+
+// announce needs the lock.
+func (f *Follower) announce() {
+	close(f.news)
+	f.news = make(chan struct{})
 }
 
 func signal(c chan struct{}) {
@@ -102,12 +123,16 @@ func (f *Follower) Follow(ctx context.Context) {
 	var polls sync.WaitGroup
 	gaps := missing{}
 	defer polls.Wait()
+	for _, w := range f.witnesses {
+		polls.Go(func() { f.consult(ctx, w) })
+	}
 	for running := make(chan struct{}, maxPolls); ctx.Err() == nil; gaps.report(f) {
 		running <- struct{}{}
 		select {
 		case <-f.wanted: // This poll serves those who have waited so far.
 		default:
 		}
+		f.askWitnesses() // So that a drift of their clocks can hide no stop.
 		began := clock.Now()
 		patience, done := context.WithTimeout(ctx, hedgeAfter)
 		polls.Go(func() {
@@ -172,8 +197,7 @@ func (f *Follower) fetch(ctx context.Context, path string, wanted []string) erro
 			f.board.Lack(name, sent, lack)
 		}
 	}
-	close(f.taken)
-	f.taken = make(chan struct{})
+	f.announce()
 	signal(f.polled)
 	return err
 }

@@ -17,13 +17,12 @@ const (
 	masterIdle = 5 * time.Minute
 )
 
-// responder serves one connection.
-type responder func(unit byte, request []byte) []byte
+type responder func(master string, unit byte, request []byte) []byte
 
 // masters is the open Modbus connections. A library's server can only turn a newcomer away, so one master that leaks would shut out the rest.
 type masters struct {
-	most  int
-	begin func(master string) responder
+	most    int
+	respond responder
 
 	mutex sync.Mutex
 	// byHost has when each connection was last used.
@@ -32,8 +31,8 @@ type masters struct {
 	complaints rate.Sometimes
 }
 
-func newMasters(most int, begin func(master string) responder) *masters {
-	return &masters{most: most, begin: begin, byHost: map[string]map[net.Conn]time.Time{}, complaints: rate.Sometimes{Interval: complainEvery}}
+func newMasters(most int, respond responder) *masters {
+	return &masters{most: most, respond: respond, byHost: map[string]map[net.Conn]time.Time{}, complaints: rate.Sometimes{Interval: complainEvery}}
 }
 
 // serve closes every connection once the listener is closed.
@@ -116,7 +115,7 @@ func (m *masters) converse(host string, conn net.Conn) {
 		m.close(host, conn)
 	}()
 	const longestRequest = 253
-	respond := m.begin(conn.RemoteAddr().String())
+	master := conn.RemoteAddr().String()
 	var header struct {
 		Transaction, Protocol, Length uint16
 		Unit                          byte
@@ -130,7 +129,7 @@ func (m *masters) converse(host string, conn net.Conn) {
 			return
 		}
 		m.noteUse(host, conn)
-		response := respond(header.Unit, request)
+		response := m.respond(master, header.Unit, request)
 		header.Length = uint16(1 + len(response))
 		frame, _ := binary.Append(nil, binary.BigEndian, header) // Its fields have fixed sizes.
 		if _, err := conn.Write(append(frame, response...)); err != nil {

@@ -16,7 +16,7 @@ func serving(t *testing.T, most int) func() *modbus.ModbusClient {
 	t.Helper()
 	listener := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = listener.Close() })
-	go newMasters(most, newRegisters(new(Outlet), NewFollower(nil, []Row{{Unit: 1}})).converse).serve(listener)
+	go newMasters(most, newRegisters(new(Outlet), NewFollower(nil, []Row{{Unit: 1}})).respond).serve(listener)
 	return func() *modbus.ModbusClient {
 		master := testtool.MustGet(modbus.NewClient(&modbus.ClientConfiguration{URL: "tcp://" + listener.Addr().String(), Timeout: time.Minute}))
 		testtool.Must(t, master.Open())

@@ -61,7 +61,7 @@ func (o *Outlet) Serve(f *Follower) (stop func() error, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	go newMasters(maxMasters, newRegisters(o, f).converse).serve(listener)
+	go newMasters(maxMasters, newRegisters(o, f).respond).serve(listener)
 	slog.Info("serving Modbus", "listen", o.address, "allow", o.allowed, "points", len(f.rows))
 	return listener.Close, nil
 }
@@ -93,54 +93,35 @@ const (
 // longestWait outlasts hedgeAfter, and is within the 2 s that a master is told to allow.
 const longestWait = 1600 * time.Millisecond
 
-// conversation is the reads of one connection.
-type conversation struct {
-	*registers
-	master string
-	scan   scan
-}
-
-func (r *registers) converse(master string) responder { return r.begin(master).respond }
-
-func (r *registers) begin(master string) *conversation {
-	return &conversation{registers: r, master: master, scan: newScan()}
-}
-
-// read waits for the servers' word, since the board cannot tell that this machine has been paused with its clock.
-func (c *conversation) read(unit, first, count int) (values []uint16, err error) {
-	at, came := place{unit, first}, clock.Now()
-	since := c.scan.sinceFor(at, came)
-	c.follower.readSince(since, since.Add(longestWait), func(b board.Board, now clock.Time) {
-		values, err = b.Registers(now, c.units[unit], first, count)
+func (r *registers) read(unit, first, count int) (values []uint16, err error) {
+	r.follower.readAwake(clock.Now().Add(longestWait), func(b board.Board, now clock.Time) {
+		values, err = b.Registers(now, r.units[unit], first, count)
 	})
-	if err == nil {
-		c.scan.answered(at, came, clock.Now())
-	}
 	return values, err
 }
 
 // respond takes a request from its function code on.
-func (c *conversation) respond(unit byte, request []byte) []byte {
+func (r *registers) respond(master string, unit byte, request []byte) []byte {
 	function := request[0]
 	if function != readHolding && function != readInput {
 		return []byte{function | exceptionFlag, illegalFunction}
 	}
 	var read struct{ First, Count uint16 }
 	refuse := func(exception byte, cause any) []byte {
-		c.complaints.Do(func() {
-			slog.Warn("refused a Modbus read", "master", c.master, "unit_id", unit, "address", read.First, "count", read.Count, "cause", cause)
+		r.complaints.Do(func() {
+			slog.Warn("refused a Modbus read", "master", master, "unit_id", unit, "address", read.First, "count", read.Count, "cause", cause)
 		})
 		return []byte{function | exceptionFlag, exception}
 	}
 	switch n, _ := binary.Decode(request[1:], binary.BigEndian, &read); { // It takes no bytes if there are too few.
-	case !c.outlet.allows(c.master):
+	case !r.outlet.allows(master):
 		return refuse(illegalFunction, "--allow does not name that master")
 	case n != len(request)-1 || read.Count == 0 || read.Count > mostRegisters:
 		return refuse(illegalValue, "a read must be of 1 to 125 registers")
 	case int(read.First)+int(read.Count) > allAddresses:
 		return refuse(illegalAddress, "it goes past the last address")
 	}
-	values, err := c.read(int(unit), int(read.First), int(read.Count))
+	values, err := r.read(int(unit), int(read.First), int(read.Count))
 	if err != nil {
 		return refuse(illegalAddress, err)
 	}

@@ -92,9 +92,8 @@ func (b *Broker) session(ctx context.Context, name string, f *Follower) error {
 		return err
 	}
 	slog.Info("publishing to the broker", "broker", b.to.Address, "topic", b.prefix, "points", len(s.points))
-	f.readSince(clock.Now(), clock.Never, func(board.Board, clock.Time) {}) // A pause of this machine may have ended the last session.
 	for s.sent = map[board.Point]sending{}; ctx.Err() == nil; {
-		if err := s.send(f.Read); err != nil {
+		if err := s.send(f.Read, f.awaitAwake); err != nil {
 			return err
 		}
 		select {
@@ -103,7 +102,7 @@ func (b *Broker) session(ctx context.Context, name string, f *Follower) error {
 		case <-ctx.Done():
 		}
 	}
-	return cmp.Or(s.send(func(board.Point) (board.Reading, clock.Time) { return board.Unknown(board.Stopped), clock.Now() }), s.roundTrip())
+	return cmp.Or(s.send(func(board.Point) (board.Reading, clock.Time) { return board.Unknown(board.Stopped), clock.Now() }, func() {}), s.roundTrip())
 }
 
 // session is one connection.
@@ -119,16 +118,15 @@ type sending struct {
 	at clock.Time
 }
 
-// covers has a good reading repeated only on the servers' later word, since this machine may have been paused with its clock.
 func (s sending) covers(r board.Reading, now clock.Time) bool {
-	if r.Cause != "" {
-		return now.Sub(s.at) < repeatEvery && s.Cause == r.Cause
+	if now.Sub(s.at) >= repeatEvery || s.Cause != r.Cause {
+		return false
 	}
-	return r.Polled.Sub(s.Polled) < repeatEvery && s.State == r.State && s.Low == r.Low && s.High == r.High && s.Verdict == r.Verdict && s.Query == r.Query
+	return r.Cause != "" || s.State == r.State && s.Low == r.Low && s.High == r.High && s.Verdict == r.Verdict && s.Query == r.Query
 }
 
 // send reads each point just before it leaves. A batch waits for a round trip, or a stalled broker's socket would fill with old messages.
-func (s *session) send(read func(board.Point) (board.Reading, clock.Time)) error {
+func (s *session) send(read func(board.Point) (board.Reading, clock.Time), awaitAwake func()) error {
 	for batch := range slices.Chunk(s.points, batchSize) {
 		if !slices.ContainsFunc(batch, func(p board.Point) bool { return !s.sent[p].covers(read(p)) }) {
 			continue
@@ -136,6 +134,7 @@ func (s *session) send(read func(board.Point) (board.Reading, clock.Time)) error
 		if err := s.roundTrip(); err != nil {
 			return err
 		}
+		awaitAwake()
 		for _, p := range batch {
 			wall := time.Now()
 			if reading, now := read(p); !s.sent[p].covers(reading, now) {

@@ -76,7 +76,7 @@ func TestOnlyNamedMastersMayRead(t *testing.T) {
 	}
 	r := newRegisters(testtool.MustGet(NewOutlet(":502", []string{"192.0.2.7", "198.51.100.0/24"})), NewFollower(nil, []Row{{Unit: 1}}))
 	for master, allowed := range map[string]bool{"192.0.2.7:1": true, "[::ffff:198.51.100.9]:1": true, "[::1]:1": true, "192.0.2.8:1": false, "": false} {
-		if response := r.converse(master)(255, []byte{readHolding, 0, 0, 0, 8}); (response[0] == readHolding) != allowed {
+		if response := r.respond(master, 255, []byte{readHolding, 0, 0, 0, 8}); (response[0] == readHolding) != allowed {
 			t.Errorf("%s got %v", master, response)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
@@ -79,7 +80,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	if _, err := reader.client(); err != nil {
 		return err
 	}
-	follower := publish.NewFollower(reader.get, rows)
+	follower := publish.NewFollower(reader.get, rows, clocksOf(cluster)...)
 	// A site that is still starting must not keep this from it, but a mistake in the token or the file does.
 	if err := follower.Poll(ctx); err != nil && (c.Check || cli.IsUnauthorized(err)) {
 		return err
@@ -90,6 +91,13 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return c.inFile(err)
 	}
 	return c.serve(ctx, follower)
+}
+
+func clocksOf(cluster *client.Client) (clocks []publish.Clock) {
+	for i := range cluster.Servers() {
+		clocks = append(clocks, func(ctx context.Context) (time.Time, time.Time, error) { return cluster.Clock(ctx, i) })
+	}
+	return clocks
 }
 
 func (c *publishCommand) serve(ctx context.Context, follower *publish.Follower) error {

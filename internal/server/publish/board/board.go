@@ -43,8 +43,6 @@ type Reading struct {
 	Unit, Query string
 	// Instant is the earliest that it can speak of, and Until the last at which it may be used.
 	Instant, Until clock.Time
-	// Polled is when the request was sent that last gave it.
-	Polled clock.Time
 }
 
 // Unknown is the reading that claims nothing.
@@ -119,8 +117,8 @@ func (b Board) Take(s *api.StandingStatus, sent, received clock.Time) {
 		return
 	}
 	w.groups = readings(s, Reading{
-		Instant: clock.After(r.earliest, -time.Duration(s.Reply.InstantAgeMs)*time.Millisecond), Polled: sent,
-		Until: min(clock.After(r.earliest, s.OverdueAfter()), clock.After(sent, Lease)),
+		Instant: clock.After(r.earliest, -time.Duration(s.Reply.InstantAgeMs)*time.Millisecond),
+		Until:   min(clock.After(r.earliest, s.OverdueAfter()), clock.After(sent, Lease)),
 	})
 }
 
