@@ -92,3 +92,20 @@ func TestSlowSensorsLateSignalIsWaitedForUntilTheDeadline(t *testing.T) {
 		b.expect(sent, request("min(load)", 10, 1000), api.Answer)
 	}
 }
+
+// In a crowd, and among second tries, one round has queries with very different time left.
+func TestRoundThatGivesUpOnOneQueryGoesOnForThoseWithMoreTime(t *testing.T) {
+	for _, text := range []string{"min(load)", "sum(load)"} {
+		b := missesASignal(t, time.Second, 2)
+		for _, left := range []time.Duration{450 * ms, 4900 * ms} {
+			b.Ask(b.now, 0, Ask{Request: request(text, 10, 5000), Left: left}, clock.Never)
+		}
+		b.returnsAt(3900 * ms)
+		for b.Pending() > 0 {
+			b.step()
+		}
+		if first, second := b.replies[0].Status, b.replies[1].Status; first != api.Refusal || second != api.Answer {
+			t.Errorf("%s: the replies were %s and %s", text, first, second)
+		}
+	}
+}
