@@ -121,3 +121,15 @@ func TestLargeQueryGoesBeforeRoundsThatHaveJustBeenLookedAt(t *testing.T) {
 		}
 	}
 }
+
+// Its barrier passes in the last third of what is left. The evidence that its first try awaited has come by then.
+func TestSecondTryIsBegunHoweverLateIfNothingElseWaits(t *testing.T) {
+	b, again := newBench(t, within(1)), request("sum(load)", 5, 200)
+	again.SpentMs, again.AgeMs = 150, 150
+	b.runUntil(2500 * ms)
+	b.Ask(b.now, 1, Ask{Request: again, Left: 30 * ms}, clock.Never)
+	b.now = b.now.Add(25 * ms)
+	if reply := b.await(); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}
