@@ -52,6 +52,9 @@ type chooser struct {
 	slowBlockers []slowBlocker
 	late         []lateBlocker
 	offers       ondemand.Offers
+	// If it is laddered, the ladder has the candidates.
+	ladder   cover.Ladder
+	laddered bool
 }
 
 // choose picks the cheapest probes that bring the group to the target.
@@ -82,7 +85,7 @@ func (ch *chooser) offersOf(now clock.Time, r *round, g *group) (offers deal.Off
 }
 
 func (ch *chooser) reset() {
-	ch.candidates, ch.contenders = ch.candidates[:0], ch.contenders[:0]
+	ch.candidates, ch.contenders, ch.laddered = ch.candidates[:0], ch.contenders[:0], false
 	ch.offers.Reset()
 }
 

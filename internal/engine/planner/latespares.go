@@ -14,16 +14,19 @@ import (
 // Only a plan with up to mostWeighed candidates has time to weigh its spares.
 const mostWeighed = 8192
 
-// cover is the cheapest of the candidates that bring a count or a sum to the target, with spares for those that may be late.
-func (ch *chooser) cover(r *round, g *group, target float64, left time.Duration) (probes []cover.Candidate, spare, sparesCost float64) {
+// cover is about the cheapest of the candidates that bring a count or a sum to the target, with spares for those that may be late.
+func (ch *chooser) cover(r *round, g *group, target float64, left time.Duration) []cover.Candidate {
 	need := g.total.Expected.Width() - target
-	probes = ch.cheapest(need)
-	if spare = min(target, ch.mayBeLate(r, g, probes, left)); spare <= 0 {
-		return probes, 0, 0
+	return ch.roughly(need + max(0, min(target, ch.mayBeLate(r, g, ch.roughly(need), left))))
+}
+
+// roughly is for weighing a plan. Only one that is to be sent is worth the search for the very cheapest.
+func (ch *chooser) roughly(gain float64) []cover.Candidate {
+	if !ch.laddered {
+		cover.Pace(ch.spend).Build(&ch.ladder, ch.candidates)
+		ch.laddered = true
 	}
-	without := ch.prober.costOf(probes)
-	probes = ch.cheapest(need + spare)
-	return probes, spare, ch.prober.costOf(probes) - without
+	return ch.ladder.Reach(gain)
 }
 
 func (ch *chooser) cheapest(gain float64) []cover.Candidate {
@@ -31,19 +34,27 @@ func (ch *chooser) cheapest(gain float64) []cover.Candidate {
 	return probes
 }
 
-// thriftyCover is cover with only as many of the spares as are worth their cost.
+// thriftyCover is the cheapest cover, with only as many spares as are worth their cost.
 func (ch *chooser) thriftyCover(r *round, g *group, target float64, left time.Duration) []cover.Candidate {
-	probes, most, cost := ch.cover(r, g, target, left)
-	if cost <= failureChance*leastWorth || len(ch.candidates) > mostWeighed || g.onDemand {
-		return probes
+	need := g.total.Expected.Width() - target
+	bare := ch.cheapest(need)
+	most := min(target, ch.mayBeLate(r, g, bare, left))
+	if most <= 0 {
+		return bare
 	}
-	need, short := g.total.Expected.Width()-target, prospect.NewForecast(0, most*(1+sameWidth))
-	ch.eachRisky(r, g, ch.cheapest(need), left, func(gain, late float64) { short.Add(gain, 1-late) })
+	if len(ch.candidates) > mostWeighed || g.onDemand || ch.prober.costOf(ch.roughly(need+most))-ch.prober.costOf(bare) <= failureChance*leastWorth {
+		return ch.cheapest(need + most)
+	}
+	short := prospect.NewForecast(0, most*(1+sameWidth))
+	ch.eachRisky(r, g, bare, left, func(gain, late float64) { short.Add(gain, 1-late) })
 	best, bestWorth := 0.0, math.Inf(-1)
 	for _, spare := range [...]float64{most, most / 2, most / 4, 0} {
-		if worth := ch.worthOfAnswer(g)*short.ChanceWithin(spare*(1+sameWidth)) - ch.prober.costOf(ch.cheapest(need+spare)); worth > bestWorth {
+		if worth := ch.worthOfAnswer(g)*short.ChanceWithin(spare*(1+sameWidth)) - ch.prober.costOf(ch.roughly(need+spare)); worth > bestWorth {
 			best, bestWorth = spare, worth
 		}
+	}
+	if best == 0 {
+		return bare
 	}
 	return ch.cheapest(need + best)
 }

@@ -116,3 +116,22 @@ func TestOthersMakeUpForSensorsNearABoundaryOnlyIfThoseFit(t *testing.T) {
 		}
 	}
 }
+
+// Sixteen late blockers make as many outcomes, and each needs another number of the others' probes.
+func TestWeighingManyOutcomesPassesOverTheCandidatesOnlyAFewTimes(t *testing.T) {
+	var meters []meter
+	for i := range 16 {
+		late := within(1).away(time.Duration(700+20*i) * ms)
+		late.rate = 8
+		meters = append(meters, late)
+	}
+	for i := range 200 {
+		meters = append(meters, within(0.3+float64(i*37%100)/200).costing(float64(1+i%3)))
+	}
+	b := newBench(t, meters...)
+	b.send(2160*ms, request("sum(load)", 250, 300))
+	before := b.Spent()
+	if b.await(); b.Spent()-before > 280*len(meters) {
+		t.Errorf("it took %d units of work for each sensor", (b.Spent()-before)/len(meters))
+	}
+}
