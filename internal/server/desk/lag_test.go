@@ -76,3 +76,50 @@ func TestQueryThatSurelyWaitedMaySpeakOfThatTimeUnlessItsServerIsAlone(t *testin
 		}
 	}
 }
+
+// stalledHost has a core whenever it runs.
+type stalledHost struct{ *stubHost }
+
+func (stalledHost) Lag() time.Duration { return 0 }
+
+// It may stop again before the usual time, and its caller would then have no bounds at all.
+func TestServerThatHasStoodStillAlsoSendsItsEvidenceEarly(t *testing.T) {
+	for name, c := range map[string]struct {
+		stall, ago time.Duration
+		fallbacks  int
+		want       []int
+	}{
+		"steady":               {0, 0, 9, []int{135}},
+		"stalled":              {40 * ms, 0, 9, []int{85, 135, 175}},
+		"stalled lately":       {40 * ms, 3000 * ms, 9, []int{85, 135}},
+		"stalled long ago":     {40 * ms, 6000 * ms, 9, []int{135}},
+		"stalled, no news":     {40 * ms, 0, 1, []int{85}},
+		"stalled, no evidence": {40 * ms, 0, 0, []int{135}},
+	} {
+		host, question := soundHost()
+		host.lag = c.stall
+		d, now := New(stalledHost{host}, share.NewLimiter(1, 64)), clock.Time(1)
+		interims := func(sent clock.Time, fallbacks int) (times []int) {
+			q := &Query{Request: api.Request{DeadlineMs: 200}, Sent: sent, Received: sent, Settled: func() {}, Interim: func(*api.Reply) {
+				times = append(times, int(now.Sub(sent).Round(ms)/ms))
+			}}
+			now = sent
+			d.Admit(now, q, 1)
+			for d.Begin(now, q, question); d.Unsettled() > 0; d.Look(now) {
+				if fallbacks--; fallbacks >= 0 {
+					d.Fallback(now.Add(ms), q.Ticket(), &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Version: 1})
+				}
+				now = host.wakeAt
+			}
+			return times
+		}
+		times := interims(1, c.fallbacks)
+		if c.ago > 0 {
+			host.lag = 0
+			times = interims(clock.Time(c.ago), c.fallbacks)
+		}
+		if !slices.Equal(times, c.want) {
+			t.Errorf("%s: refusals came after %v ms, want %v", name, times, c.want)
+		}
+	}
+}
