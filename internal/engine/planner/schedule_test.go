@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -249,5 +250,16 @@ func TestLateSecondTryOfALongQueryUsesWhatSlowSensorsToldOfItsFirst(t *testing.T
 	b.Ask(b.now, 1, Ask{Request: again, Left: 160 * ms}, clock.Never)
 	if reply := b.await(); reply.Status != api.Answer {
 		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestFallbackIsNoWiderThanTheRefusalOfAnInstantThatTheRoundHasLeft(t *testing.T) {
+	b := newBench(t, within(1).away(400*ms), within(2).away(700*ms))
+	b.send(2500*ms, request("sum(load)", 0, 1000))
+	b.step()
+	kept := &api.Reply{Status: api.Refusal, Reason: api.TooSlow, Low: 99.9, High: 100.1}
+	b.rounds[0].waiters[0].earlier = waiting.Keep(b.now, kept, b.now)
+	if b.runUntil(3100 * ms); len(b.fallbacks) != 2 || b.fallbacks[1].Low != kept.Low || b.fallbacks[1] == kept {
+		t.Errorf("the last of %d fallbacks is %+v", len(b.fallbacks), b.fallbacks[len(b.fallbacks)-1])
 	}
 }

@@ -62,16 +62,6 @@ func TestPromisesHoldWhileClocksStopInDistantCentres(t *testing.T) {
 	runTrials(t, PartitionSeeds+CentreSeeds+*firstSeed, *seeds/30)
 }
 
-// No instant is clear of the boundaries between samples, but the refusals are wider than that forces.
-func TestKnownBugRefusalBetweenDistantCentresIsTooWide(t *testing.T) {
-	const seed = 30042000007
-	if _, err := Trial(seed, Seams{}, nil); err == nil {
-		t.Errorf("seed %d no longer shows the bug: find another, or update docs/known-issues.md", seed)
-	} else if !strings.Contains(err.Error(), "the healed site did not answer") {
-		t.Errorf("seed %d: %v", seed, err)
-	}
-}
-
 func TestPromisesHoldOnTerseLinks(t *testing.T) {
 	for _, kind := range []uint64{0, LateReadSeeds + EditSeeds, AnyStopSeeds, PartitionSeeds} {
 		runTrials(t, TerseSeeds+kind+*firstSeed, *seeds/20)
