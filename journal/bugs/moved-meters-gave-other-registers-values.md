@@ -29,7 +29,7 @@ A deeper search then let the lingering link of a dead start replace or end its s
 
 **What it costs.** The ledger needs level 3. Below that, a claim waits only for processes that are linked, or were 2 s ago: a server closes the link that speaks for a moved station, which my first try missed. Each start of a process, and each new device, waits for one entry of the log, or for 2 s if the log takes none. A process that is told to stop waits up to a second to let go. Devices that are moved from a process which is away are unknown until it returns, or `bracket process stopped` is run. A start on another machine waits 1 s, or up to 5 s while its rival is linked. With 5 s for both, a standby took ten seconds to return.
 
-**What is left.** A process that is displaced by a second start while it is cut off goes on polling. Making that start wait for an operator would end the takeover from a dead machine. A move that also respells the device's address is not recognised.
+**What is left.** A process that is displaced by a second start while it is cut off goes on polling. Making that start wait for an operator would end the takeover from a dead machine. A move that also respells the device's address is not recognised. Both were fixed later: [the first](a-second-start-read-beside-one-that-was-cut-off.md), and [the second](the-ledger-did-not-know-every-reader.md).
 
 **The tests.** `TestUnitThatIsTakenUpAgainMayOweAnotherMachineAReply`, `TestNoUnitEverHasTwoReadersAndAllAreReadInTheEnd`, `TestMovedMeterIsReadOnlyOnceItsLastProcessHasLetGo`, `TestDisplacedStationStopsPollingButKeepsItsFeed`, `TestServerThatIsPartedFromTheLeaderGoesByTheLatestAssignments` and `TestHelloAtAServerThatIsBehindNeedsTheLatestAssignments`.
 The search first missed a move from a cut-off process, since its processes were dead too often.

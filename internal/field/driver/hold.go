@@ -41,6 +41,13 @@ func (h hold) await(ctx context.Context) bool {
 	return true
 }
 
+// followLeases is also for a new host, since the holder outlasts a change of the process's stations.
+func (d *driver) followLeases() {
+	if d.Custody != nil {
+		d.host.Lease(clock.Now(), custody.Lease, d.Custody.Shared()...)
+	}
+}
+
 // keepLeases gives up the stations that another process will take, if no server hears this one. It returns when to look again.
 func (d *driver) keepLeases(now clock.Time) clock.Time {
 	ended, next := d.host.KeepLeases(now)

@@ -27,11 +27,25 @@ type departure struct {
 	at  clock.Time
 }
 
-// Lease has a station poll, from now on, only within so long of sending a frame that the servers have acknowledged.
-func (h *Host) Lease(now clock.Time, station string, lasts time.Duration) {
-	if i, known := h.byName[station]; known && h.stations[i].lease == nil {
-		l := &lease{station: i, lasts: lasts, ends: now.Add(lasts), renewAt: now}
-		h.stations[i].lease, h.leases = l, append(h.leases, l)
+// Lease has the named stations poll, from now on, only within so long of sending a frame that the servers have acknowledged. It frees the others.
+func (h *Host) Lease(now clock.Time, lasts time.Duration, stations ...string) {
+	former, kept := h.leases, map[*lease]bool{}
+	h.leases = nil
+	for _, name := range stations {
+		if i, known := h.byName[name]; known {
+			s := &h.stations[i]
+			if s.lease == nil {
+				s.lease = &lease{station: i, lasts: lasts, ends: now.Add(lasts), renewAt: now}
+			}
+			h.leases, kept[s.lease] = append(h.leases, s.lease), true
+		}
+	}
+	for _, l := range former {
+		if s := &h.stations[l.station]; !kept[l] {
+			if s.lease = nil; s.idle { // It may be waiting for a timely answer.
+				h.Knock(now, s.name)
+			}
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ const testLease = 5 * time.Second
 func leaseEnds(trip, cutAfter time.Duration) time.Duration {
 	y := newYard()
 	y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{{ID: "a", Period: time.Hour, Source: "modbus://meter/holding/0?type=uint16"}}}})
-	y.Lease(y.now, "s", testLease)
+	y.Lease(y.now, testLease, "s")
 	acks := map[clock.Time]uint64{}
 	for began := y.now; y.now.Sub(began) < time.Minute; y.now = y.now.Add(10 * time.Millisecond) {
 		y.order(wire.Order{Ack: acks[y.now]})
@@ -51,7 +51,7 @@ func TestLeaseCountsFromTheLastFrameThatAServerHeard(t *testing.T) {
 
 func TestOnlyATimelyAcknowledgementLetsALeasedStationBeginToRead(t *testing.T) {
 	y := newYard()
-	y.Lease(y.now, "s", testLease)
+	y.Lease(y.now, testLease, "s")
 	y.order(wire.Order{Displaced: true})
 	y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{{ID: "a", Period: time.Hour, Source: "modbus://meter/holding/0?type=uint16"}}}})
 	y.Tick(y.now)
@@ -65,5 +65,15 @@ func TestOnlyATimelyAcknowledgementLetsALeasedStationBeginToRead(t *testing.T) {
 	y.Tick(y.now)
 	if y.order(wire.Order{Ack: s.sent}); s.idle {
 		t.Error("it does not read on a fresh answer")
+	}
+}
+
+func TestStationThatIsFreedOfItsLeaseGoesOnPolling(t *testing.T) {
+	y := newYard()
+	y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{{ID: "a", Period: time.Hour, Source: "modbus://meter/holding/0?type=uint16"}}}})
+	y.Lease(y.now, testLease, "s")
+	y.Lease(y.now, testLease)
+	if ended, next := y.KeepLeases(y.now.Add(time.Minute)); len(ended) > 0 || next != clock.Never {
+		t.Errorf("it ended %v, and looks again at %v", ended, next)
 	}
 }

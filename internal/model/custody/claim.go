@@ -50,11 +50,15 @@ type Claimant struct {
 	Process string
 	// Place is the same for each start with one device folder. Start is random.
 	Place, Start uint64
+	// Machine is the same for starts that can see each other run, until their machine restarts. Zero is none.
+	Machine uint64
 }
 
 func (c Claimant) follows(other Claimant) bool {
 	return c.Process == other.Process && c.Place == other.Place
 }
+
+func (c Claimant) isBeside(other Claimant) bool { return c.Machine != 0 && c.Machine == other.Machine }
 
 // Claim is all the devices of a station that a process reads or wants to read. Serial orders those of one start.
 type Claim struct {
@@ -63,6 +67,8 @@ type Claim struct {
 	Devices []Device
 	// Shared says that the process knows of another that hosts the station.
 	Shared bool
+	// Borrows says that it keeps to a lease until the log has a claim of the station.
+	Borrows bool
 }
 
 // Claims is a process's message. It leaves out the stations that have no news.
@@ -71,6 +77,8 @@ type Claims struct {
 	List     []Claim
 	// Outlives repeats the Earlier of a server's message.
 	Outlives []uint64
+	// Ended has those of them that do not run on the process's machine. One that does is told of when it ends.
+	Ended []uint64
 }
 
 // Grant answers a claim.
@@ -80,7 +88,7 @@ type Grant struct {
 	Withheld []Device
 	// WaitsFor names a process that has yet to let go of some of those.
 	WaitsFor string
-	// Unrecorded says that the log has not taken the claim in time.
+	// Unrecorded says that the log has not taken the claim in time, so that the process must borrow.
 	Unrecorded bool
 	// Shared says that another process hosts the station too.
 	Shared bool
@@ -91,6 +99,6 @@ type Grants struct {
 	List []Grant
 	// Rivalled has the process's stations that another has just claimed.
 	Rivalled []string
-	// Earlier has other starts in its place. It must show that it still runs, since the link of one that has ended may linger.
+	// Earlier has other starts, or a zero. The process must show that it still runs, since the link of one that has ended may linger.
 	Earlier []uint64
 }

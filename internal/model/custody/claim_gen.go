@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
@@ -18,6 +18,7 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Devices[za0001]))
 	}
 	o = msgp.AppendBool(o, z.Shared)
+	o = msgp.AppendBool(o, z.Borrows)
 	return
 }
 
@@ -79,6 +80,14 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Borrows, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Borrows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -93,18 +102,19 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Claim) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Claimant) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Claimant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Process)
 	o = msgp.AppendUint64(o, z.Place)
 	o = msgp.AppendUint64(o, z.Start)
+	o = msgp.AppendUint64(o, z.Machine)
 	return
 }
 
@@ -141,6 +151,14 @@ func (z *Claimant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Machine, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Machine")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -154,21 +172,21 @@ func (z *Claimant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Claimant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Process) + msgp.Uint64Size + msgp.Uint64Size
+func (z *Claimant) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Process) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Claims) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Claimant.Process)
-	o = msgp.AppendUint64(o, z.Claimant.Place)
-	o = msgp.AppendUint64(o, z.Claimant.Start)
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Claimant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claimant")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
 	for za0001 := range z.List {
 		o, err = z.List[za0001].MarshalMsg(o)
@@ -180,6 +198,10 @@ func (z *Claims) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Outlives)))
 	for za0002 := range z.Outlives {
 		o = msgp.AppendUint64(o, z.Outlives[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ended)))
+	for za0003 := range z.Ended {
+		o = msgp.AppendUint64(o, z.Ended[za0003])
 	}
 	return
 }
@@ -193,58 +215,24 @@ func (z *Claims) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Claimant.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Claimant")
 			return
 		}
-		for zb0002 > 0 {
-			z.Claimant.Process, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Claimant", "Process")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Claimant.Place, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Claimant", "Place")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Claimant.Start, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Claimant", "Start")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "List")
 			return
 		}
-		if cap(z.List) >= int(zb0003) {
-			z.List = (z.List)[:zb0003]
+		if cap(z.List) >= int(zb0002) {
+			z.List = (z.List)[:zb0002]
 		} else {
-			z.List = make([]Claim, zb0003)
+			z.List = make([]Claim, zb0002)
 		}
 		for za0001 := range z.List {
 			bts, err = z.List[za0001].UnmarshalMsg(bts)
@@ -256,21 +244,42 @@ func (z *Claims) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Outlives")
 			return
 		}
-		if cap(z.Outlives) >= int(zb0004) {
-			z.Outlives = (z.Outlives)[:zb0004]
+		if cap(z.Outlives) >= int(zb0003) {
+			z.Outlives = (z.Outlives)[:zb0003]
 		} else {
-			z.Outlives = make([]uint64, zb0004)
+			z.Outlives = make([]uint64, zb0003)
 		}
 		for za0002 := range z.Outlives {
 			z.Outlives[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outlives", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
+		if cap(z.Ended) >= int(zb0004) {
+			z.Ended = (z.Ended)[:zb0004]
+		} else {
+			z.Ended = make([]uint64, zb0004)
+		}
+		for za0003 := range z.Ended {
+			z.Ended[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ended", za0003)
 				return
 			}
 		}
@@ -291,11 +300,11 @@ func (z *Claims) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Claims) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Claimant.Process) + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Claimant.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.List {
 		s += z.List[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Outlives) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Outlives) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Ended) * (msgp.Uint64Size))
 	return
 }
 

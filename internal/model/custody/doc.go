@@ -1,24 +1,27 @@
-// Package custody keeps two field processes from polling one device while it moves between them. Each would take the other's replies.
+// Package custody keeps two field processes from polling one device. Each would take the other's replies.
 //
 // A process's Holder claims a station's devices from every server, and reads one only once it has been granted. A server's Keeper
-// grants it when the registry's Ledger records the claim. The holder withdraws a claim after its last request has ended, and so lets go.
+// grants it when the registry's Ledger records the claim. The invariant: while the ledger has a tenure as reading, its station goes to
+// no other start, and the devices that the station has lost go to no station that lacked them. Silence ends no tenure. These do:
 //
-// A tenure is stale once the registry no longer gives its process the station, or the station one of its devices. The invariant:
-// while a stale tenure is reading, a station that has moved goes to no other process, and its stale devices to no station that lacked them.
-// It ends only by a word from its holder, from a later start in the same place, or from an operator.
+//   - The holder withdraws its claim, after its last request has ended.
+//   - A later start sees that the holder no longer runs on their machine, or has its place once that machine has restarted.
+//   - The holder keeps to a lease, and that has lapsed. This is not enough for a station or a device that has been moved.
+//   - An operator says that the process is stopped.
 //
-// A device is known by its address. Many stations may use one private address, so a station that has had a device never waits for another.
+// A device is known by its address and, once an edit has taken it from its reader, by the ids of its sensors too.
+// Many stations may use one private address, so a station that has had a device never waits for another.
 //
 // A station is shared once two live processes are known to host it. Either may then take it when the other falls silent,
 // so its holder polls only within a Lease of sending a frame that was acknowledged, and a rival waits for longer than that.
 // The ledger tells the holder of a standby, and counts the station as shared only once the holder knows.
 // The process's later starts inherit that, until an operator says that it is stopped.
 //
-// A cloned machine has its twin's place. So a later start there waits like any rival once both are known to have run together.
+// A cloned machine may have its twin's place. So a later start there waits like any rival once both are known to have run together.
 //
-// Two cases are granted without that proof, since nothing has been moved and waiting could blind sound devices for good:
+// Two kinds of reader have no claim in the ledger:
 //
-//   - A process that starts with another's unshared station takes over when that one lets go, or after RivalWait at the most.
-//   - If the log takes nothing for RecordWait, a server grants what is free in the latest copy that it can get. No move can be made meanwhile either.
-//     A server that is only parted from the leader goes by another's copy, and reaches the log through that one.
+//   - A site that is raised to the level of the ledger presumes a tenure for each station, until its process is heard.
+//   - If the log takes nothing for RecordWait, a server lends what is free in the latest copy that it can get. The borrower keeps to a lease
+//     until its claim is recorded. A server that is only parted from the leader goes by another's copy, and reaches the log through that one.
 package custody

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file ledger.go -o ledger_gen.go -io=false -tests=false
-//msgp:vartuple Tenure Amendment
+//msgp:vartuple Tenure Amendment Departure
 //msgp:ignore Ledger
 
 // Tenure says who reads a station's devices, or read them last.
@@ -33,22 +33,26 @@ type Tenure struct {
 	Restored bool
 	// Cloned says that the standby has the holder's place, so that a later start there may be either's.
 	Cloned bool
+	// Wanted says that another start waits for the holder to let go of the station.
+	Wanted bool
+	// Departed has those of its devices that edits have taken from the station. Amendments leave it out.
+	Departed []Departure
 }
+
+// Departure has the ids of a device's last sensors, by which it is known under another address.
+type Departure struct {
+	Device  Device
+	Sensors []string
+}
+
+// isPresumed reports whether the tenure stands for whoever read the station before the site had a ledger.
+func (t *Tenure) isPresumed() bool { return t.Reading && t.Holder.Start == 0 }
 
 func (t *Tenure) isPaired() bool { return t.Shared || t.Standby }
 
-// remnantMark follows the station's name in that of a remnant: the stale devices of a tenure whose station another start has taken over.
-// No station has such a name, so a remnant stays stale until it ends.
-const remnantMark = "\x00"
-
-func (t *Tenure) station() string {
-	name, _, _ := strings.Cut(t.Station, remnantMark)
-	return name
-}
-
 func (t *Tenure) isLike(other *Tenure) bool {
 	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && t.Shared == other.Shared &&
-		t.Standby == other.Standby && t.Restored == other.Restored && t.Cloned == other.Cloned && slices.Equal(t.Devices, other.Devices)
+		t.Standby == other.Standby && t.Restored == other.Restored && t.Cloned == other.Cloned && t.Wanted == other.Wanted && slices.Equal(t.Devices, other.Devices)
 }
 
 // Amendment replaces tenures. It counts only at the revision of the registry that it was made from.
@@ -82,6 +86,11 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	fresh := map[string]Tenure{}
 	for _, t := range a.Tenures {
 		if _, twice := fresh[t.Station]; !twice && a.Revision == revision && t.Version == l.of(t.Station).Version+1 {
+			for _, gone := range l.of(t.Station).Departed {
+				if t.Reading && has(t.Devices, gone.Device) {
+					t.Departed = append(t.Departed, gone)
+				}
+			}
 			fresh[t.Station] = t
 		}
 	}
@@ -118,6 +127,7 @@ func Load(saved []byte) (Ledger, error) {
 	_, err := a.UnmarshalMsg(saved)
 	for i := range a.Tenures {
 		a.Tenures[i].Version, a.Tenures[i].Reading, a.Tenures[i].Restored = 1, true, true
+		a.Tenures[i].Wanted = false
 	}
 	return Ledger{}.Amended(&a, a.Revision), err
 }
@@ -129,7 +139,7 @@ func (l Ledger) Digest() uint64 { return xxhash.Sum64(l.Save()) }
 func (l Ledger) ReadBy(process string) (stations []string) {
 	for _, t := range l {
 		if t.Reading && t.Holder.Process == process {
-			stations = append(stations, t.station())
+			stations = append(stations, t.Station)
 		}
 	}
 	return stations
@@ -143,7 +153,8 @@ func (l Ledger) Stopped(process string) Ledger {
 	next := slices.Clone(l)
 	for i := range next {
 		if t := &next[i]; (t.Reading || t.isPaired()) && t.Holder.Process == process {
-			t.Reading, t.Shared, t.Standby, t.Cloned, t.Version = false, false, false, false, t.Version+1
+			t.Reading, t.Shared, t.Standby, t.Cloned, t.Wanted = false, false, false, false, false
+			t.Version, t.Departed = t.Version+1, nil
 		}
 	}
 	return next

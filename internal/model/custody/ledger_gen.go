@@ -83,10 +83,86 @@ func (z *Amendment) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Departure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Device.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Device")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sensors)))
+	for za0001 := range z.Sensors {
+		o = msgp.AppendString(o, z.Sensors[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Departure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Device.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Device")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sensors")
+			return
+		}
+		if cap(z.Sensors) >= int(zb0002) {
+			z.Sensors = (z.Sensors)[:zb0002]
+		} else {
+			z.Sensors = make([]string, zb0002)
+		}
+		for za0001 := range z.Sensors {
+			z.Sensors[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sensors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Departure) Msgsize() (s int) {
+	s = 1 + z.Device.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Sensors {
+		s += msgp.StringPrefixSize + len(z.Sensors[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -109,6 +185,21 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Standby)
 	o = msgp.AppendBool(o, z.Restored)
 	o = msgp.AppendBool(o, z.Cloned)
+	o = msgp.AppendBool(o, z.Wanted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Departed)))
+	for za0002 := range z.Departed {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Departed[za0002].Device.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Departed", za0002, "Device")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Departed[za0002].Sensors)))
+		for za0003 := range z.Departed[za0002].Sensors {
+			o = msgp.AppendString(o, z.Departed[za0002].Sensors[za0003])
+		}
+	}
 	return
 }
 
@@ -222,6 +313,74 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Wanted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wanted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Departed")
+			return
+		}
+		if cap(z.Departed) >= int(zb0003) {
+			z.Departed = (z.Departed)[:zb0003]
+		} else {
+			z.Departed = make([]Departure, zb0003)
+		}
+		for za0002 := range z.Departed {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Departed", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Departed[za0002].Device.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Departed", za0002, "Device")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Departed", za0002, "Sensors")
+					return
+				}
+				if cap(z.Departed[za0002].Sensors) >= int(zb0005) {
+					z.Departed[za0002].Sensors = (z.Departed[za0002].Sensors)[:zb0005]
+				} else {
+					z.Departed[za0002].Sensors = make([]string, zb0005)
+				}
+				for za0003 := range z.Departed[za0002].Sensors {
+					z.Departed[za0002].Sensors[za0003], bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Departed", za0002, "Sensors", za0003)
+						return
+					}
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -240,6 +399,12 @@ func (z *Tenure) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Departed {
+		s += 1 + z.Departed[za0002].Device.Msgsize() + msgp.ArrayHeaderSize
+		for za0003 := range z.Departed[za0002].Sensors {
+			s += msgp.StringPrefixSize + len(z.Departed[za0002].Sensors[za0003])
+		}
+	}
 	return
 }

@@ -15,7 +15,7 @@ func (p *process) standBy() {
 }
 
 // takeBack does what it does on being welcomed again.
-func (p *process) takeBack() { p.enrol(map[place]bool{{1, "a"}: true}) }
+func (p *process) takeBack() { p.enrol(map[place]bool{{unit: 1, station: "a"}: true}) }
 
 func TestCloneOfARunningMachineWaitsLikeAnyRival(t *testing.T) {
 	withSite(t, func(w *world, first, _ *process) {
@@ -82,6 +82,7 @@ func TestHolderLearnsOfAStandbyThatItDidNotMeetAtItsStart(t *testing.T) {
 		first.cut(true)
 		first.standBy()
 		w.run(5 * time.Second)
+		w.stopped("p")
 		second := w.start("p", 2)
 		w.expect(4*time.Second, 1, "p")
 		first.cut(false)

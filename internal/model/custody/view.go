@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"halden.example/bracket/internal/model/inventory"
-	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // Registry is what custody depends on, at one revision.
@@ -20,6 +18,8 @@ type Registry struct {
 	// Owner gives the process that a station is assigned to, or "".
 	Owner  func(station string) string
 	Ledger Ledger
+	// Trial says that the site has no credentials, so that assignments do not count.
+	Trial bool
 }
 
 // Index finds the devices of stations. It parses a station's sources again only when they have changed. It is safe for concurrent use.
@@ -54,32 +54,6 @@ func (x *Index) devicesOf(site *inventory.Site, station string) []Device {
 	}
 	x.known[station] = entry
 	return entry.devices
-}
-
-func sourcesOf(site *inventory.Site, station string) (sources []string) {
-	partition, listed := site.PartitionOf(station)
-	slice := site.Slices()[partition]
-	at, found := slice.Station(station)
-	if !listed || !found {
-		return nil
-	}
-	for i := slice.Stations[at].First; i < slice.Stations[at].End; i++ {
-		if text := slice.At(i).Source; text != "" {
-			sources = append(sources, text)
-		}
-	}
-	return sources
-}
-
-func devicesIn(sources []string) (devices []Device) {
-	for _, text := range sources {
-		parsed, _ := source.Parse(text) // One that cannot be parsed is not read.
-		if d, single := DeviceOf(parsed); single {
-			devices = append(devices, d)
-		}
-	}
-	slices.Sort(devices)
-	return slices.Clone(slices.Compact(devices))
 }
 
 // View is a registry with its stale tenures worked out. It is never changed.
@@ -118,7 +92,8 @@ func (x *Index) View(r Registry) *View {
 		if len(lost) > 0 {
 			v.stale = append(v.stale, t)
 		}
-		if moved && len(given) > 0 {
+		v.followDeparted(t, lost)
+		if (moved || t.Wanted) && len(given) > 0 {
 			waits[Wait{t.Station, t.Holder.Process, t.Station}] = true
 		}
 	}
@@ -126,7 +101,7 @@ func (x *Index) View(r Registry) *View {
 		for _, station := range r.Site.Slices()[i].Stations {
 			for _, d := range v.devicesOf(station.Name) {
 				if t := v.blocker(station.Name, d); t != nil {
-					waits[Wait{station.Name, t.Holder.Process, t.station()}] = true
+					waits[Wait{station.Name, t.Holder.Process, t.Station}] = true
 				}
 			}
 		}
@@ -135,12 +110,25 @@ func (x *Index) View(r Registry) *View {
 	return v
 }
 
+// followDeparted counts a lost device under the addresses that its sensors now have.
+func (v *View) followDeparted(t *Tenure, lost []Device) {
+	for _, gone := range t.Departed {
+		for i := 0; i < len(gone.Sensors) && has(lost, gone.Device); i++ {
+			if sensor := v.Site.Sensor(gone.Sensors[i]); sensor != nil {
+				if d, single := deviceAt(sensor.Source); single && !slices.Contains(v.left[d], t) {
+					v.left[d] = append(v.left[d], t)
+				}
+			}
+		}
+	}
+}
+
 func (v *View) devicesOf(station string) []Device { return v.index.devicesOf(v.Site, station) }
 
 // hasMoved reports whether the station has been taken from its holder.
 func (v *View) hasMoved(t *Tenure) bool {
 	owner := v.Owner(t.Station)
-	return owner != t.Holder.Process && (owner != "" || t.Assigned)
+	return !v.Trial && owner != t.Holder.Process && (owner != "" || t.Assigned)
 }
 
 // blocker returns the tenure of another station that keeps a device from this one, or nil.
@@ -159,12 +147,4 @@ func (v *View) WaitsFor(station string) string {
 		return v.Awaited[i].Process
 	}
 	return ""
-}
-
-// remnantOf has no devices unless the station has lost some that the tenure reads.
-func (v *View) remnantOf(t *Tenure) Tenure {
-	remnant, given := v.Ledger.of(fmt.Sprintf("%s%s%x", t.Station, remnantMark, t.Holder.Start)), v.devicesOf(t.Station)
-	remnant.Holder, remnant.Serial, remnant.Reading = t.Holder, t.Serial, true
-	remnant.Devices = those(t.Devices, func(d Device) bool { return !has(given, d) })
-	return remnant
 }

@@ -13,7 +13,7 @@ import (
 // ProcessStopped is an operator's word that a field process reads no device any more.
 const ProcessStopped = "POST /v1/processes/{name}/stopped"
 
-// Waiting lists the stations whose moved devices are not read yet.
+// Waiting lists the stations whose devices are not read yet.
 func (p *Peers) Waiting() []custody.Wait {
 	return p.Registry.CustodyIn(p.Registry.State(), p.host.Secured()).Awaited
 }

@@ -11,7 +11,7 @@ import (
 // ProcessList is the result of GET /v1/processes.
 type ProcessList struct {
 	Processes []registry.Process `json:"processes"`
-	// Waiting has the stations whose moved devices are not read yet.
+	// Waiting has the stations whose devices are not read yet.
 	Waiting []custody.Wait `json:"waiting,omitempty"`
 }
 

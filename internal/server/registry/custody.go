@@ -35,7 +35,7 @@ func (r *Registry) CustodyIn(s *State, secured bool) *custody.View {
 	if !secured {
 		processes = nil
 	}
-	return r.devices.View(custody.Registry{Revision: s.Revision, Site: s.Site, Owner: processes.Owner, Ledger: s.Custody})
+	return r.devices.View(custody.Registry{Revision: s.Revision, Site: s.Site, Owner: processes.Owner, Ledger: s.Custody, Trial: !secured})
 }
 
 func (s *State) describeStopped(d *trail.Draft, process string) {

@@ -1,0 +1,103 @@
+package custody
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/source"
+)
+
+// sensorsOf gives the id and the source of each of a station's sensors that has one.
+func sensorsOf(site *inventory.Site, station string) iter.Seq2[string, string] {
+	return func(yield func(id, source string) bool) {
+		partition, listed := site.PartitionOf(station)
+		slice := site.Slices()[partition]
+		at, found := slice.Station(station)
+		if !listed || !found {
+			return
+		}
+		for i := slice.Stations[at].First; i < slice.Stations[at].End; i++ {
+			if sensor := slice.At(i); sensor.Source != "" && !yield(sensor.ID, sensor.Source) {
+				return
+			}
+		}
+	}
+}
+
+func sourcesOf(site *inventory.Site, station string) (sources []string) {
+	for _, text := range sensorsOf(site, station) {
+		sources = append(sources, text)
+	}
+	return sources
+}
+
+func deviceAt(text string) (Device, bool) {
+	parsed, _ := source.Parse(text) // One that cannot be parsed is not read.
+	return DeviceOf(parsed)
+}
+
+func devicesIn(sources []string) (devices []Device) {
+	for _, text := range sources {
+		if d, single := deviceAt(text); single {
+			devices = append(devices, d)
+		}
+	}
+	slices.Sort(devices)
+	return slices.Clone(slices.Compact(devices))
+}
+
+// Presumed is the first ledger of a site that has been read without one. A holder has the name of its station, unless that is assigned.
+// Its tenures have no version, like the blank ones that they stand in for.
+func Presumed(site *inventory.Site, owner func(station string) string) (l Ledger) {
+	for _, slice := range site.Slices() {
+		for _, station := range slice.Stations {
+			t := Tenure{Station: station.Name, Holder: Claimant{Process: station.Name}, Devices: devicesIn(sourcesOf(site, station.Name)), Reading: true}
+			if process := owner(t.Station); process != "" {
+				t.Holder.Process, t.Assigned = process, true
+			}
+			if len(t.Devices) > 0 {
+				l = append(l, t)
+			}
+		}
+	}
+	slices.SortFunc(l, func(a, b Tenure) int { return strings.Compare(a.Station, b.Station) })
+	return l
+}
+
+// Edited notes the sensors of each device that an edit takes from a station while it is read there.
+func (l Ledger) Edited(before, after *inventory.Site) Ledger {
+	next := l
+	for i := range l {
+		if gone := l[i].departures(before, after); len(gone) > 0 {
+			if next.Is(l) {
+				next = slices.Clone(l)
+			}
+			next[i].Departed = slices.Concat(gone, slices.DeleteFunc(slices.Clone(l[i].Departed), func(earlier Departure) bool {
+				return slices.ContainsFunc(gone, func(g Departure) bool { return g.Device == earlier.Device })
+			}))
+		}
+	}
+	return next
+}
+
+func (t *Tenure) departures(before, after *inventory.Site) (gone []Departure) {
+	if partition, listed := before.PartitionOf(t.Station); !t.Reading || !listed || before.Shares(after, partition) {
+		return nil
+	}
+	sources := sourcesOf(after, t.Station)
+	if slices.Equal(sources, sourcesOf(before, t.Station)) {
+		return nil
+	}
+	given, at := devicesIn(sources), map[Device]int{}
+	for id, text := range sensorsOf(before, t.Station) {
+		if d, single := deviceAt(text); single && has(t.Devices, d) && !has(given, d) {
+			if _, found := at[d]; !found {
+				at[d], gone = len(gone), append(gone, Departure{Device: d})
+			}
+			gone[at[d]].Sensors = append(gone[at[d]].Sensors, strings.Clone(id))
+		}
+	}
+	return gone
+}

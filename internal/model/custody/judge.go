@@ -1,0 +1,145 @@
+package custody
+
+import (
+	"slices"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
+// judge returns nil while there is nothing to say.
+func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Standing, w *Work) *Grant {
+	held := v.Ledger.of(c.Station)
+	recorded := held
+	if len(c.Devices) > 0 && l.isPresumedHolder(&held, v) {
+		held.Holder = l.Claimant
+	}
+	switch {
+	case held.Holder == l.Claimant && held.Serial > c.Serial:
+		return nil // Another link has brought a later claim.
+	case held.Holder != l.Claimant && len(c.Devices) == 0:
+		return &Grant{}
+	case held.Holder != l.Claimant && held.Reading:
+		if answer, passes := k.passRival(now, l, c, &held, v, w); !passes {
+			return answer
+		}
+	}
+	next, grant := l.tenureFor(c, &held, v)
+	if held.Holder != l.Claimant {
+		inherits := held.isPaired() && l.Process == held.Holder.Process // The standby may only be away.
+		next.Shared = inherits || (held.isPaired() || held.Version > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
+		next.Standby, next.Cloned = false, inherits && held.Cloned || l.follows(held.Holder) && k.isTwin(held.Holder, l)
+	}
+	next.Shared, next.Restored = next.Shared || c.Shared, false
+	next.Wanted = held.Wanted && next.Reading && held.Holder == l.Claimant && held.Serial == c.Serial
+	if grant.Shared = next.isPaired(); next.Shared && !c.Shared {
+		grant.Withheld = c.Devices // A lease that began with the grant would last for however long that was on its way.
+	}
+	if next.isLike(&recorded) || !next.Reading && held.Holder != l.Claimant {
+		c.recorded = c.recorded || next.isLike(&recorded)
+		return grant
+	}
+	if isHolder := held.Reading && held.Holder == l.Claimant; next.Reading && (!isHolder || !next.isWithin(&held)) {
+		if k.loans.holdUp(now, l, c, &held, &next) {
+			w.Pending = true
+			return nil
+		} else if !isHolder && !l.isHeard(now) {
+			return nil
+		}
+	}
+	if w.put(next); standing == Behind {
+		return nil
+	}
+	return k.lend(now, l, c, &held, &next, grant)
+}
+
+// rivalClaim is a claim that the ledger has.
+type rivalClaim struct {
+	start, serial uint64
+}
+
+// passRival reports whether another start that the ledger has as reading is known to have stopped. If not, it may give an answer.
+func (k *Keeper) passRival(now clock.Time, l *link, c *heard, held *Tenure, v *View, w *Work) (_ *Grant, passes bool) {
+	if rival := (rivalClaim{held.Holder.Start, held.Serial}); rival != c.rival {
+		c.rival, c.rivalSince = rival, now // If it has a lease, the first began before that claim.
+	}
+	moved, follows := v.hasMoved(held) && l.Process != held.Holder.Process, l.follows(held.Holder)
+	switch beside := l.isBeside(held.Holder) && !moved; {
+	case !l.speaksFor(c.Station) || follows && k.linked[held.Holder] > k.linked[l.Claimant]:
+		return nil, false
+	case (beside || follows) && !l.outlives(held.Holder):
+		return nil, false
+	case beside && l.ended[held.Holder.Start]:
+		return nil, true
+	case follows && !beside && !held.Cloned && !c.Shared && !k.isTwin(held.Holder, l):
+		mayAnswer := k.linked[held.Holder] > 0 && now.Sub(l.openedAt) < twinWait
+		w.Pending = w.Pending || mayAnswer
+		return nil, !mayAnswer
+	case c.recorded:
+		return nil, false
+	// A backup may be older than the meeting of a pair, and so than their leases.
+	case !moved && (held.Shared || c.Shared && held.Restored):
+		lapsed := now.Sub(c.rivalSince) >= sharedWait
+		w.Pending = w.Pending || !lapsed
+		return nil, lapsed
+	}
+	if !moved && !held.Wanted {
+		if w.Pending = true; now.Sub(c.at) >= twinWait { // One that is linked has let go by then.
+			wanted := *held
+			wanted.Wanted = true
+			w.put(wanted)
+		}
+	}
+	return &Grant{Withheld: c.Devices, WaitsFor: held.Holder.Process}, false
+}
+
+// isPresumedHolder takes a process for the one that had a station before the ledger began, since nothing could show it to be another.
+func (l *link) isPresumedHolder(t *Tenure, v *View) bool {
+	isNamed := t.Assigned && !v.Trial || v.hasMoved(t)
+	return t.isPresumed() && (l.Process == t.Holder.Process || !isNamed && l.claims[t.Station] != nil && l.speaksFor(t.Station))
+}
+
+// tenureFor returns what a claim comes to, if no rival stands in its way.
+func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
+	next, grant, given := *held, new(Grant), v.devicesOf(c.Station)
+	reads, rightful := held.Reading && held.Holder == l.Claimant, l.isRightful(c.Station, v)
+	granted := those(c.Devices, func(d Device) bool {
+		blocker := v.blocker(c.Station, d)
+		if reads && has(held.Devices, d) || rightful && has(given, d) && blocker == nil {
+			return true
+		}
+		if grant.Withheld = append(grant.Withheld, d); blocker != nil {
+			grant.WaitsFor = blocker.Holder.Process
+		}
+		return false
+	})
+	// One that reads nothing keeps its list, to show which devices the station has had.
+	if next.Holder, next.Serial, next.Reading = l.Claimant, c.Serial, len(granted) > 0; next.Reading {
+		next.Devices = granted
+	}
+	if rightful {
+		next.Assigned = v.Owner(c.Station) != ""
+	}
+	return next, grant
+}
+
+// endEarlierStarts is for a process that was stopped when its devices were moved, and has started again.
+func (k *Keeper) endEarlierStarts(l *link, v *View, w *Work) {
+	for _, t := range v.stale {
+		if k.hasEnded(t, l, v) {
+			w.end(*t)
+		}
+	}
+}
+
+func (k *Keeper) hasEnded(t *Tenure, l *link, v *View) bool {
+	switch {
+	case l.isPresumedHolder(t, v):
+		c := l.claims[t.Station]
+		return c == nil || !slices.ContainsFunc(c.Devices, func(d Device) bool { return has(t.Devices, d) })
+	case l.Process != t.Holder.Process || l.Claimant == t.Holder:
+		return false
+	case l.isBeside(t.Holder):
+		return l.outlives(t.Holder) && l.ended[t.Holder.Start]
+	}
+	return l.follows(t.Holder) && k.linked[t.Holder] == 0 && l.outlives(t.Holder)
+}
