@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/stutter"
 	"halden.example/bracket/internal/testkit/testtool"
 	"halden.example/bracket/internal/transport/tagged"
 )
@@ -156,7 +157,7 @@ func cluster(tb testing.TB, n int) (*Client, []*fake) {
 	}
 	// The usual question goes to the first that is well.
 	slices.SortFunc(fakes, func(a, b *fake) int {
-		return cmp.Compare(rankFor(aQuestion.Query, b.URL), rankFor(aQuestion.Query, a.URL))
+		return cmp.Compare(stutter.Affinity(aQuestion.Query, b.URL), stutter.Affinity(aQuestion.Query, a.URL))
 	})
 	for i, f := range fakes {
 		answer := anAnswer

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/stutter"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -79,7 +80,7 @@ func TestHandshakesAreNotTakenForTheRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newPool([]string{"https://a"}, func(*server) carrier { return openingCarrier{} }).servers[0]
 		for range 3 {
-			if s.check(t.Context()); s.trips.roundTrip() != 40*time.Millisecond {
+			if s.check(t.Context(), 0); s.trips.roundTrip() != 40*time.Millisecond {
 				t.Errorf("the round trip is %v", s.trips.roundTrip())
 			}
 			time.Sleep(time.Minute)
@@ -212,7 +213,7 @@ func TestCloseEndsConnectionsThatAreInUse(t *testing.T) {
 
 // The Python client ranks servers in the same way.
 func TestRankIsTheStartOfASHA256(t *testing.T) {
-	if got := rankFor("c", "ab"); got != 0xba7816bf8f01cfea {
+	if got := stutter.Affinity("c", "ab"); got != 0xba7816bf8f01cfea {
 		t.Errorf("got %x", got)
 	}
 }

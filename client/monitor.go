@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"halden.example/bracket/internal/model/stutter"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 	// On a stream, the check also makes TCP notice a lost packet at once.
 	quietSpell = 10 * time.Millisecond
 	// checkEvery keeps a busy client aware of a server that has lost its majority.
-	checkEvery = 100 * time.Millisecond
+	checkEvery = stutter.CheckEvery
 	// A server is silent once that check has taken this much longer than three usual ones.
 	checkGrace = 20 * time.Millisecond
 	// After as much silence as checkTimeout and two such waits, the connection is given up.
@@ -27,7 +29,7 @@ var (
 )
 
 func (s *server) monitor(ctx context.Context) {
-	var checked time.Time
+	var checked, heardAt time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -37,15 +39,20 @@ func (s *server) monitor(ctx context.Context) {
 		for busy := true; busy && ctx.Err() == nil; busy = s.owed.Load() > 0 || s.pool.races.present() {
 			heard := s.heard.Load()
 			time.Sleep(quietSpell)
-			if s.health() != ready || (s.owed.Load() > 0 && s.heard.Load() == heard) || time.Since(checked) > checkEvery {
-				s.check(ctx)
+			quiet := s.heard.Load() == heard
+			if !quiet {
+				heardAt = time.Now()
+			}
+			if s.health() != ready || (s.owed.Load() > 0 && quiet) || time.Since(checked) > checkEvery {
+				s.check(ctx, time.Since(heardAt))
 				checked = time.Now()
 			}
 		}
 	}
 }
 
-func (s *server) check(ctx context.Context) {
+// check is told how long nothing has come from the server.
+func (s *server) check(ctx context.Context, quiet time.Duration) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	start, patience, timeout := time.Now(), checkGrace+3*s.checkTime, max(s.timeout, checkTimeout)
@@ -71,7 +78,7 @@ func (s *server) check(ctx context.Context) {
 				// The cap keeps one long pause from teaching the client to put up with the next.
 				s.checkTime += (min(took, patience) - s.checkTime) / 4
 				s.timeout = min(2*took, longestCheck)
-				s.noteTrip(roundTrip())
+				s.noteTrip(roundTrip(), quiet)
 			}
 			return
 		}

@@ -11,11 +11,15 @@ import (
 	"halden.example/bracket/api"
 )
 
+func (p *pool) homeOf(query string) int {
+	return newRace(p, api.Request{Query: query}, time.Now().Add(time.Second)).first
+}
+
 // inUse gives five servers three seconds of health checks, and returns those that are then a question's home, and those that are a spare.
 func inUse(p *pool, lag func(server, check int) time.Duration) (homes, spares []int) {
 	for check := range 30 {
 		for i, s := range p.servers {
-			s.noteTrip(time.Duration(1+10*i)*time.Millisecond + lag(i, check))
+			s.noteTrip(time.Duration(1+10*i)*time.Millisecond+lag(i, check), quietSpell)
 		}
 		time.Sleep(checkEvery)
 	}
@@ -67,7 +71,7 @@ func TestServerThatStuttersIsAvoidedUntilItIsSteady(t *testing.T) {
 		"one pause":      {onePause, all, all},
 		"one stutters":   {uneven(3), []int{0, 1, 2, 4}, []int{0, 1, 2, 4}},
 		"two stutter":    {uneven(0, 3), []int{1, 2, 4}, []int{1, 2, 4}},
-		"three stutter":  {graded, []int{0, 1, 2}, []int{1, 2}},
+		"three stutter":  {graded, []int{1, 2}, []int{1, 2}},
 		"none is steady": {amongUneven, []int{0, 2, 3, 4}, []int{0, 2, 3, 4}},
 		"all seem to":    {func(_, check int) time.Duration { return time.Duration(check%3) * 9 * time.Millisecond }, all, all},
 	} {
@@ -76,8 +80,9 @@ func TestServerThatStuttersIsAvoidedUntilItIsSteady(t *testing.T) {
 			if homes, spares := inUse(p, c.lag); !slices.Equal(homes, c.want) || !slices.Equal(spares, c.spares) {
 				t.Errorf("%s: the homes are %v and the spares %v, want %v and %v", name, homes, spares, c.want, c.spares)
 			}
-			if homes, _ := inUse(p, uneven(1, 2)); len(homes) < 3 {
-				t.Errorf("%s: when two more stutter, only %v are in use", name, homes)
+			inUse(p, uneven(1, 2))
+			if usable := slices.DeleteFunc(slices.Clone(p.servers), func(s *server) bool { return s.ranked.Avoided }); len(usable) < 3 {
+				t.Errorf("%s: when two more stutter, only %d may be homes", name, len(usable))
 			}
 			for range 3 {
 				inUse(p, uneven())

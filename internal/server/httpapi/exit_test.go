@@ -123,6 +123,7 @@ func TestEveryRouteChecksTheTokenAsItsResponseLeaves(t *testing.T) {
 // quietEngine has nothing to say of its steps or its field.
 type quietEngine struct{ Engine }
 
+func (quietEngine) Load() int                                 { return 0 }
 func (quietEngine) Strain() time.Duration                     { return 0 }
 func (quietEngine) LongestStep() (elapsed, cpu time.Duration) { return 0, 0 }
 func (quietEngine) Field(context.Context) (*Field, error)     { return nil, nil }

@@ -50,3 +50,10 @@ func TestHealthCheckWaitsForAnEngineThatStandsStill(t *testing.T) {
 		}
 	}
 }
+
+func TestHealthCheckOnAStreamTellsTheLoad(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	if said := serve(t.Context(), h, http.MethodPost, "/v1/stream", "1 0\n"); said != `1 200 {"load":35}`+"\n" {
+		t.Errorf("it said %q", said)
+	}
+}

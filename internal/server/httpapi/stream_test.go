@@ -55,7 +55,7 @@ func TestStreamRespondsToEachLineAsItCan(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		h, engine := newHandler(t, nil)
 		c := converse(t, h, http2, "1 0", "")
-		c.expect(t, "1 200 ", "{}")
+		c.expect(t, "1 200 ", `{"load":35}`)
 		fmt.Fprintln(c, `2 0 {"query":"sum(load)","accuracy":1,"deadline_ms":60000}`)
 		waiting := <-engine.tickets
 		fmt.Fprintln(c, `3 0 {"query":"sum(lod)","accuracy":1,"deadline_ms":200}`)

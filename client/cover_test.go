@@ -1,0 +1,122 @@
+package client
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+)
+
+const answered, untold = `{"status":"answer","low":1,"high":2}`, -1
+
+// twoServers gives both ten seconds of health checks, of which every third is late if they stall.
+func twoServers(stall bool, load int) (p *pool, home, other *server) {
+	p = newPool([]string{"a", "b"}, func(*server) carrier { return nil })
+	for check := range 100 {
+		for _, s := range p.servers {
+			if load != untold {
+				s.noteLoad(load)
+			}
+			if stall && check%3 == 1 {
+				s.noteTrip(40*time.Millisecond, quietSpell)
+			} else {
+				s.noteTrip(time.Millisecond, 0)
+			}
+		}
+		time.Sleep(checkEvery)
+	}
+	first := p.homeOf(aQuestion.Query)
+	return p, p.servers[first], p.servers[1-first]
+}
+
+// runTimed returns the reply, and when each server was asked.
+func runTimed(t *testing.T, p *pool, deadline time.Duration) (reply *api.Reply, tries []time.Duration) {
+	began := time.Now()
+	ctx := WithTries(t.Context(), func(int) { tries = append(tries, time.Since(began)) })
+	reply, err := newRace(p, aQuestion, began.Add(deadline)).run(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return reply, tries
+}
+
+func TestShortQueryIsCoveredOnlyIfItsHomeStallsAndAnotherHasTime(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		stall    bool
+		load     int
+		deadline time.Duration
+		covered  bool
+	}{
+		"stalls":        {true, 50, 200 * ms, true},
+		"steady":        {false, 50, 200 * ms, false},
+		"a crowd":       {true, 100, 200 * ms, false},
+		"older servers": {true, untold, 200 * ms, false},
+		"long deadline": {true, 50, 500 * ms, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, home, other := twoServers(c.stall, c.load)
+			home.carrier, other.carrier = lateCarrier{answered, c.deadline / 2}, muteCarrier{}
+			if _, tries := runTimed(t, p, c.deadline); len(tries) > 1 != c.covered || c.covered && tries[1] != 70*ms {
+				t.Errorf("%s: it asked after %v", name, tries)
+			}
+		})
+	}
+}
+
+func TestCoverThatHasTooLittleTimeDoesNotSpoilTheReply(t *testing.T) {
+	for fromHome, want := range map[cannedCarrier]float64{answered: 2, `{"status":"refusal","reason":"too_slow","low":0,"high":99}`: 9} {
+		synctest.Test(t, func(t *testing.T) {
+			p, home, other := twoServers(true, 50)
+			home.carrier = lateCarrier{fromHome, 12 * time.Millisecond}
+			other.carrier = cannedCarrier(`{"status":"refusal","reason":"too_slow","low":0,"high":9}`)
+			if reply, _ := runTimed(t, p, 200*time.Millisecond); reply == nil || reply.High != want {
+				t.Errorf("got %+v, want it to end at %g", reply, want)
+			}
+		})
+	}
+}
+
+func TestLongQuerySitsOutAUsualStop(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		stall                         bool
+		deadline, silentAt, wantMoved time.Duration
+	}{
+		"stalls":          {true, 2000 * ms, 10 * ms, 110 * ms},
+		"already silent":  {true, 2000 * ms, 0, 100 * ms},
+		"has little left": {true, 500 * ms, 400 * ms, 420 * ms},
+		"short deadline":  {true, 200 * ms, 10 * ms, 10 * ms},
+		"never stopped":   {false, 2000 * ms, 10 * ms, 10 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, home, other := twoServers(c.stall, 10)
+			home.carrier, other.carrier = muteCarrier{}, cannedCarrier(answered)
+			if c.silentAt == 0 {
+				home.fail(errSilent)
+			}
+			time.AfterFunc(c.silentAt, func() { home.fail(errSilent) })
+			if reply, tries := runTimed(t, p, c.deadline); reply == nil || len(tries) != 2 || tries[1] != c.wantMoved {
+				t.Errorf("%s: it asked after %v, and got %+v", name, tries, reply)
+			}
+		})
+	}
+}
+
+func TestHealthCheckOnAStreamTellsTheLoad(t *testing.T) {
+	for body, want := range map[string]bool{`{"load":0}`: true, `{"load":100}`: false, `{}`: false} {
+		s := newPool([]string{"a"}, func(*server) carrier { return nil }).servers[0]
+		c := &streamer{server: s}
+		c.current = &stream{streamer: c, waiting: map[uint64]func([]byte, error){}, more: newSignal()}
+		go func() {
+			<-c.current.more
+			_ = c.current.receive(strings.NewReader("1 200 " + body + "\n"))
+		}()
+		if err := c.check(t.Context()); err != nil || s.ranked.CanCover(clock.Now(), aQuestion.Query) != want {
+			t.Errorf("after %s: %v, and %+v", body, err, s.ranked.Load)
+		}
+	}
+}
