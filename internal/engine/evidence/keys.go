@@ -1,6 +1,9 @@
 package evidence
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // Key is an interval in one word, rounded outward. Each end has 31 bits that are in the order of its value, and a spare
 // bit above them. One addition then compares both ends with a cut, by whether they carry into the spare bits.
@@ -26,27 +29,14 @@ func CutAt(cut float64) Cut {
 	return carry<<32 | carry
 }
 
-// Above counts the keys that are surely above the cut, and those that may be.
-func (c Cut) Above(keys []Key) (surely, maybe int) {
-	var counts uint64
-	for ; len(keys) >= 4; keys = keys[4:] {
-		counts += uint64((Cut(keys[0])+c)>>31&carries + (Cut(keys[1])+c)>>31&carries + (Cut(keys[2])+c)>>31&carries + (Cut(keys[3])+c)>>31&carries)
-	}
+// Clear reports whether none of the keys may be on either side of the cut only for its rounding.
+func (c Cut) Clear(keys []Key) bool {
 	for _, k := range keys {
-		counts += uint64((Cut(k) + c) >> 31 & carries)
-	}
-	return int(counts >> 32), int(uint32(counts))
-}
-
-// Straddled has a bit for each of up to 32 keys that may be on either side. It reports false if one may be only for its rounding.
-func (c Cut) Straddled(keys []Key) (straddling uint32, truly bool) {
-	truly = true
-	for i, k := range keys {
-		if sum := Cut(k) + c; (sum>>63^sum>>31)&1 == 1 {
-			straddling, truly = straddling|1<<(i&31), truly && uint32(sum>>32) != keyEnd && uint32(sum) != keyEnd+1
+		if sum := Cut(k) + c; (sum>>63^sum>>31)&1 == 1 && (uint32(sum>>32) == keyEnd || uint32(sum) == keyEnd+1) {
+			return false
 		}
 	}
-	return straddling, truly
+	return true
 }
 
 // Cuts has one for each sensor, by a code that those with the same cut share. ByCode begins with the code First.
@@ -56,57 +46,78 @@ type Cuts struct {
 	ByCode []Cut
 }
 
-// Above is as for one cut. The keys are those of the first sensors.
-func (c *Cuts) Above(sensors []int32, keys []Key) (surely, maybe int) {
-	var counts uint64
+// add gives keys that stand to a cut of zero as these do to their own. The keys are those of the first sensors.
+func (c *Cuts) add(sums []Key, sensors []int32, keys []Key) []Key {
 	codes, first, byCode := c.Codes, c.First, c.ByCode
+	sums = sums[:len(keys)]
 	for i, sensor := range sensors[:len(keys)] {
-		counts += uint64((Cut(keys[i]) + byCode[codes[sensor]-first]) >> 31 & carries)
+		sums[i] = keys[i] + Key(byCode[codes[sensor]-first])
 	}
-	return int(counts >> 32), int(uint32(counts))
+	return sums
 }
 
-// Straddled is as for one cut.
-func (c *Cuts) Straddled(sensors []int32, keys []Key) (straddling uint32, truly bool) {
+// Clear is as for one cut, for up to 32 keys.
+func (c *Cuts) Clear(sensors []int32, keys []Key) bool {
 	var sums [32]Key
-	for i, k := range keys {
-		sums[i] = k + Key(c.ByCode[c.Codes[sensors[i]]-c.First])
-	}
-	return Cut(0).Straddled(sums[:len(keys)])
+	return Cut(0).Clear(c.add(sums[:], sensors, keys))
 }
 
-// Keys draws those of some sensors for a row's sample. For a cut that no key straddles, Sides gives a Margin of over so many steps.
-// vouched says that it would give any. oldest is the oldest sample behind the keys, or NoSample if some sensor has no key.
-func (s *Store) Keys(keys []Key, row Row, sensors []int32, steps float64) (oldest int64, vouched bool) {
-	clearance := 0.0
+// Keyed is what goes with the keys of up to 32 sensors.
+type Keyed struct {
+	// Oldest is the oldest sample behind them, or NoSample.
+	Oldest int64
+	// Rough has those that the sketches cannot give exactly. Unplaced has the ones among them whose keys say nothing yet.
+	Rough, Unplaced uint32
+	// Vouched says that Sides would give a margin.
+	Vouched bool
+}
+
+// Keys draws those of some sensors from their sketches. For a cut that no key straddles, Sides gives a Margin of over so many steps.
+func (s *Store) Keys(keys []Key, at Samples, sensors []int32, steps float64) Keyed {
+	clearance, keyed := 0.0, Keyed{Oldest: NoSample}
 	for i := 0; i < len(sensors) && steps > 0; i++ {
 		clearance = max(clearance, steps*float64(s.sketches[sensors[i]].step))
 	}
-	oldest = row.Sample
 	for i, sensor := range sensors {
 		k := &s.sketches[sensor]
 		reach, needsVouch := 0.0, !k.read
-		if k.sample < row.Sample {
-			reach, needsVouch = float64(k.step)*float64(row.Sample-k.sample), k.promised
+		if k.sample < at.last {
+			reach, needsVouch = float64(k.step)*float64(at.last-k.sample), k.promised
 		}
-		if oldest, vouched = min(oldest, k.sample), vouched || needsVouch; clearance > reach && needsVouch {
+		if k.sample > at.first || k.sample < at.last-at.trusted {
+			reach, keyed.Unplaced = 0, keyed.Unplaced|1<<(i&31)
+		} else if !math.IsInf(reach, 1) {
+			keyed.Oldest = min(keyed.Oldest, k.sample)
+		}
+		if keyed.Vouched = keyed.Vouched || needsVouch; clearance > reach && needsVouch {
 			reach = clearance
 		}
 		lo, hi := k.lo, k.hi
 		if reach > 0 {
 			lo, hi = -above(reach-float64(lo)), above(float64(hi)+reach)
 		}
-		switch c := &s.cells[row.offset+sensor]; {
-		case k.sample < row.Sample-int64(row.trusted), k.sample > row.Sample && !c.holds(row.Sample):
-			return NoSample, false
-		case k.sample <= row.Sample:
-		// A planner that is behind speaks of instants that later samples have overtaken.
-		case reach > 0:
-			lo, hi = min(lo, -above(-c.Lo)), max(hi, above(c.Hi))
-		default:
-			lo, hi = -above(-c.Lo), above(c.Hi)
-		}
-		keys[i] = keyOf(lo, hi)
+		keys[i], keyed.Rough = keyOf(lo, hi), keyed.Rough|bit(k.sample != at.last)<<(i&31)
 	}
-	return oldest, vouched
+	keyed.Rough |= keyed.Unplaced
+	return keyed
+}
+
+// Refine makes some keys exact but for their rounding, or else widens them to hold those. It reports false if that would hold only for this instant.
+func (v *View) Refine(keys []Key, sensors []int32, which uint32, widen bool, keyed *Keyed) bool {
+	for ; which != 0; which &= which - 1 {
+		i := bits.TrailingZeros32(which)
+		have, _, held := v.Held(sensors[i])
+		sample := v.Last
+		if !held {
+			if have, _, sample = v.Dated(sensors[i]); v.store.sensors[sensors[i]].narrowed {
+				return false
+			}
+		}
+		key := keyOf(-above(-have.Lo), above(have.Hi))
+		if widen {
+			key = min(key>>32, keys[i]>>32)<<32 | max(key&keyEnd, keys[i]&keyEnd)
+		}
+		keys[i], keyed.Oldest = key, min(keyed.Oldest, sample)
+	}
+	return true
 }

@@ -11,6 +11,15 @@ func (s *Store) PrefetchView(sampleGroup, station int32) {
 	prefetch.Of(&s.stations[station])
 }
 
+// PrefetchLastLead does so for dating a recent sample. The station's Cursor must have been fetched.
+func (s *Store) PrefetchLastLead(station int32) { s.stations[station].leads.prefetchLast() }
+
+func (l *leads) prefetchLast() {
+	if len(l.all) > 0 {
+		prefetch.Of(&l.all[len(l.all)-1])
+	}
+}
+
 // PrefetchNeed does so for NoteFresh.
 func (s *Store) PrefetchNeed(sampleGroup int32) { prefetch.Of(&s.sampleGroups[sampleGroup]) }
 
@@ -59,9 +68,7 @@ func (s *Store) prefetchStations(b *Batch) {
 			prefetch.Of(&s.stations[station])
 			prefetch.Of(&s.Inventory.Stations[station])
 			prefetch.Each(&s.revisions[station], &s.revisedWhole[station], &s.shared.Stations[station], c)
-			if all := c.leads.all; len(all) > 0 {
-				prefetch.Of(&all[len(all)-1])
-			}
+			c.leads.prefetchLast()
 		}
 	}
 	for _, c := range cursors {

@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -12,32 +12,48 @@ import (
 )
 
 // index serves every count over one set, whatever its threshold. It has the members' intervals side by side, in a word
-// each, so a count passes over it at the speed of the cache, and visits the store only for the few parts that it leaves open.
+// each, so a count passes over it at the speed of the cache, and visits the store only for the parts that have changed.
 //
-// The invariant: while a part's sample and its station's revision last, the index gives what readQuickly would, and only
+// The invariant: while a part's samples last and nothing happens to its members, the index proves what a read would, and only
 // if that would tell the gateways nothing new. A part that has changed is drawn again when a count next reads it, so
 // frames pay nothing for the index.
 type index struct {
 	keys  []evidence.Key
 	parts []indexedPart
+	drawn []drawnPart
 }
 
+// indexedPart is what every count reads of every part. Its span is empty if either of two samples may be current.
 type indexedPart struct {
 	sampleSpan
-	// These are as in the summary, and sampledAt is when the oldest sample behind the keys was taken.
-	silentAt, takenAt, sampledAt clock.Time
-	station                      int32
-	revision                     uint32
-	// idle is the members that are vouched for and have no probe. A probe of any would fit leastDeadlineMs.
-	idle            memberMask
-	leastDeadlineMs uint16
+	// sampledAt is when the oldest sample behind the keys was taken.
+	sampledAt clock.Time
+	station   int32
+	revision  uint32
 	// The gateways know of a need for vouches with this deadline and stride. Both are zero if no member has any.
 	deadlineMs   uint16
 	stride, size uint8
+	isDrawn      bool
 }
 
+// drawnPart is the rest.
+type drawnPart struct {
+	// The keys are of the samples first to last, and rest on none before oldest.
+	first, last, oldest int64
+	// The station counts as silent from silentAt on. The last sample began at began.
+	silentAt, began clock.Time
+	// rough is the members whose keys may be wider than their intervals, by a clearance or by what a sketch leaves out.
+	rough memberMask
+	// idle is the members that await nothing and have no probe. A probe of any would fit leastDeadlineMs.
+	idle            memberMask
+	leastDeadlineMs uint16
+}
+
+// Passing over partsPerUnit parts of an index takes as long as reading one sensor.
+const partsPerUnit = 4
+
 func newIndex(l *layout) *index {
-	x := &index{make([]evidence.Key, len(l.members)), make([]indexedPart, len(l.parts))}
+	x := &index{make([]evidence.Key, len(l.members)), make([]indexedPart, len(l.parts)), make([]drawnPart, len(l.parts))}
 	for i, part := range l.parts {
 		x.parts[i] = indexedPart{station: part.station, size: uint8(part.end - part.first)}
 	}
@@ -46,101 +62,93 @@ func newIndex(l *layout) *index {
 
 // count adds all the parts that the index can tell of, and appends the others to unread.
 func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []int32 {
-	q, outlook, keys, parts, ownCuts := r.lane.Question, r.outlook(), g.memory.index.keys, g.memory.index.parts, g.memory.cuts
-	cut, lowerCut, countsBelow := evidence.CutAt(r.lane.Cut), evidence.Cut(0), q.Test.Operator >= query.Below
-	straddled := func(first int, own []evidence.Key) (memberMask, bool) {
-		if ownCuts != nil {
-			return ownCuts.straddled(g.members[first:], own)
-		}
-		return cut.Straddled(own)
-	}
-	if q.Under != nil {
-		lowerCut = evidence.CutAt(q.Under.Cut())
-	}
-	total, sampledAt, soonestMs := 0, clock.Never, outlook.VouchDeadline(r.instant.At).Milliseconds()
-	// The keys from markedFrom up to markedTo have been compared with the cut. A pause could change them, so it comes only before the next such run.
+	x, test, store, witnessed := g.memory.index, testOf(r.lane.Arithmetic, g.memory.cuts), rd.store, r.witness != nil
+	// Most parts plainly stand: they hold at the instant, and their samples began too early for the round to hurry their vouches.
+	at, latest := min(r.instant.At, r.outlook().UnhurriedUntil()), r.instant.At.Add(r.instant.Hidden)
+	deadlineMs, total, sampledAt := r.outlook().VouchDeadline(at).Milliseconds(), 0, clock.Never
 	var marks evidence.Marks
-	markedFrom, markedTo, spent, end := 0, 0, 0, 0
-	for i := range parts {
-		p, first := &parts[i], end
-		if end += int(p.size); end > markedTo {
-			rd.spend(i - spent)
-			if markedFrom, markedTo, spent = first, min(first+max(min(rd.pieceSize, evidence.MostMarks), int(p.size)), len(keys)), i; ownCuts == nil {
-				marks.Mark(cut, keys[markedFrom:markedTo])
+	// A pause could change the keys, so it comes only between two runs of them.
+	for i, from := 0, 0; i < len(x.parts); {
+		run := x.keys[from:min(from+max(min(rd.pieceSize, evidence.MostMarks), int(x.parts[i].size)), len(x.keys))]
+		test.mark(&marks, g.members[from:], run)
+		total += marks.Passing()
+		began, end, visited, inDoubt := i, 0, 0, marks.NextInDoubt(0)
+		for ; i < len(x.parts) && end+int(x.parts[i].size) <= len(run); i++ {
+			p, first := &x.parts[i], end
+			end += int(p.size)
+			plain := p.from <= at && latest < p.until && p.revision == store.Revision(p.station) && int64(p.deadlineMs) <= deadlineMs
+			if plain && end <= inDoubt && !witnessed {
+				sampledAt = min(sampledAt, p.sampledAt)
+				continue
+			}
+			surely, straddling := marks.PassingAmong(first, end-first), memberMask(0)
+			for ; inDoubt < end; inDoubt = marks.NextInDoubt(inDoubt + 1) {
+				straddling |= 1 << (inDoubt - first)
+			}
+			if total -= surely; !plain || straddling != 0 {
+				visited++
+			}
+			exact := straddling == 0 || straddling&x.drawn[i].rough == 0 && test.clear(g.members[from+first:], run[first:end])
+			if !exact || !plain && !rd.stands(r, g, i) || !rd.addIndexed(now, r, g, int32(i), surely, straddling) {
+				unread = append(unread, int32(i))
 			}
 		}
-		own := keys[first:end]
-		if deadlineMs := int64(p.deadlineMs); !p.holds(r) || p.revision != rd.store.Revision(p.station) ||
-			deadlineMs > soonestMs && deadlineMs > outlook.VouchDeadline(p.takenAt).Milliseconds() {
-			unread = append(unread, int32(i))
-			continue
+		if from += end; end < len(run) {
+			total -= marks.PassingAmong(end, len(run)-end)
 		}
-		var surely, maybe int
-		if ownCuts == nil {
-			surely, maybe = marks.Above(uint(first-markedFrom), uint(p.size))
-		} else {
-			surely, maybe = ownCuts.count(g.members[first:], own)
-		}
-		if q.Under != nil {
-			inside, maybeInside := lowerCut.Above(own)
-			surely, maybe = surely+len(own)-maybeInside, maybe+len(own)-inside
-		}
-		if countsBelow {
-			surely, maybe = len(own)-maybe, len(own)-surely
-		}
-		if surely == maybe {
-			total, sampledAt = total+surely, min(sampledAt, p.sampledAt)
-		} else if straddling, truly := straddled(first, own); truly && q.Under == nil && p.allIdle(now, r, straddling) {
-			read := partRead{part: int32(i), station: p.station, revision: p.revision, unsettled: straddling, changes: p.silentAt}
-			g.addIdle(r.lane.Arithmetic, &idlePart{partRead: read, proven: counted(surely, maybe), sampledAt: p.sampledAt})
-		} else {
-			unread = append(unread, int32(i))
-			continue
-		}
-		if r.witness != nil {
-			rd.showShortCut(r, g, int32(i), counted(surely, maybe))
-		}
+		rd.spend((i-began)/partsPerUnit + visited)
 	}
-	g.exact.AddSettled(r.lane.Arithmetic, counted(total, total), 0, sampledAt)
-	rd.spend(len(parts) - spent)
+	g.exact.AddSettled(r.lane.Arithmetic, interval.Point(float64(total)), 0, sampledAt)
 	return unread
 }
 
-func counted(surely, maybe int) interval.Interval {
-	return interval.Interval{Lo: float64(surely), Hi: float64(maybe)}
+// stands reports whether a part of the index serves a round, where that is not plain.
+func (rd *reader) stands(r *round, g *group, index int) bool {
+	p, drawn, part := &g.memory.index.parts[index], &g.memory.index.drawn[index], &g.parts[index]
+	members := g.members[part.first:part.end]
+	switch revision := rd.store.Revision(p.station); {
+	case !p.isDrawn:
+		return false
+	case drawn.first != drawn.last:
+		view := rd.store.View(part.sampleGroup, r.instant)
+		if p.revision != revision || view.First != drawn.first || view.Last != drawn.last {
+			return false
+		}
+		p.sampledAt, drawn.began = rd.store.MeasuredBefore(view.TakenAt(drawn.oldest), part.sampleGroup, members), view.Began
+	case !p.holds(r) || p.revision != revision && !rd.store.Unchanged(p.station, members, p.revision, true):
+		return false
+	default:
+		p.revision = revision
+	}
+	return int64(p.deadlineMs) <= r.outlook().VouchDeadline(drawn.began).Milliseconds()
 }
 
-func (p *indexedPart) allIdle(now clock.Time, r *round, members memberMask) bool {
-	return members&^p.idle == 0 && now < p.silentAt && r.lane.deadline >= time.Duration(p.leastDeadlineMs)*time.Millisecond
+// addIndexed adds a part whose keys are exact, or leave nothing in doubt. Only a read can tell what to expect of a member that
+// is in doubt and not idle. It then reports false, unless the round may glance at the part: take its bounds, and read it if those are too wide.
+func (rd *reader) addIndexed(now clock.Time, r *round, g *group, index int32, surely int, straddling memberMask) bool {
+	p, drawn := &g.memory.index.parts[index], &g.memory.index.drawn[index]
+	t := idlePart{
+		partRead: partRead{part: index, station: p.station, revision: p.revision, unsettled: straddling, changes: drawn.silentAt},
+		proven:   interval.Interval{Lo: float64(surely), Hi: float64(surely + bits.OnesCount32(straddling))}, sampledAt: p.sampledAt,
+	}
+	if straddling != 0 && (straddling&^drawn.idle != 0 || now >= drawn.silentAt || r.lane.deadline < time.Duration(drawn.leastDeadlineMs)*time.Millisecond) {
+		if !r.mayGlance() {
+			return false
+		}
+		t.changes, g.glanced = -clock.Never, true
+	}
+	if g.addIdle(r.lane.Arithmetic, &t); r.witness != nil {
+		rd.showShortCut(r, g, index, t.proven)
+	}
+	return true
 }
 
-// draw brings a part that has just been read up to date in the index.
-func (rd *reader) draw(r *round, g *group, index int32) {
-	part, p := &g.parts[index], &g.memory.index.parts[index]
-	summary := &rd.sampleGroups[part.sampleGroup]
-	// A round that is read again must not take the index back from a later sample, which the next count needs.
-	if !rd.isCurrent(summary, r, part) || r.needsNoted && p.revision == summary.revision && summary.until <= p.from && p.from < p.until {
-		return
-	}
-	members, need := g.members[part.first:part.end], rd.needs[part.sampleGroup]
-	deadlineMs := uint16(min((need.Deadline + time.Millisecond - 1).Milliseconds(), math.MaxUint16))
-	if p.sampleSpan == summary.sampleSpan && p.revision == summary.revision && int32(p.stride) <= need.Stride && p.deadlineMs <= deadlineMs {
-		return
-	}
-	oldest, vouched := rd.store.Keys(g.memory.index.keys[part.first:part.end], summary.row, members, clearance(need.Stride))
-	*p = indexedPart{station: p.station, size: p.size}
-	if oldest == evidence.NoSample || vouched && (need.Stride == 0 || need.Sample != summary.row.Sample) {
-		return
-	}
-	p.sampleSpan, p.revision, p.silentAt, p.takenAt = summary.sampleSpan, summary.revision, summary.silentAt, summary.takenAt
-	if p.sampledAt = rd.measured(summary, part, members, oldest); vouched {
-		p.stride, p.deadlineMs = uint8(need.Stride), deadlineMs
-	}
-	// Only then do the keys have no clearance, and is a sensor that straddles a cut no news.
-	if p.stride == 1 && summary.calm(r) {
-		p.idle = rd.store.Vouched(summary.row, members) &^ rd.probed(summary, members, summary.from)
-		p.leastDeadlineMs = summary.leastDeadlineMs(time.Duration(summary.lagMs) * time.Millisecond)
-	}
+// mayGlance reports whether a round's bounds may be all that it needs. A coordinator also needs to know what to expect.
+func (r *round) mayGlance() bool { return r.dealt == nil && len(r.waiters) > 0 }
+
+// suffices reports whether a group's bounds meet every waiter as they are.
+func (r *round) suffices(g *group) bool {
+	return !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.result(r, g).Meets(w.goal(), r.lane.Arithmetic, g.index) })
 }
 
 // inStep keeps a count of a planner that is behind from going back before the last one's instant. Counts then take their turns

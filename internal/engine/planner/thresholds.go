@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"cmp"
-
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
@@ -63,22 +61,59 @@ func drawCuts(t *query.Thresholds, side func(query.Cuts) float64) *evidence.Cuts
 	return cuts
 }
 
-// count is how many of a part's keys surely pass, and how many may.
-func (c *ownCuts) count(members []int32, keys []evidence.Key) (surely, maybe int) {
-	if c.upper != nil {
-		surely, maybe = c.upper.Above(members, keys)
-	}
-	if c.lower != nil {
-		inside, maybeInside := c.lower.Above(members, keys)
-		surely, maybe = surely+len(keys)-maybeInside, maybe+len(keys)-inside
-	}
-	return surely, maybe
+// test is a count's, as it is put to keys. Those above upper pass, and in a range those not above lower too. below turns that round.
+type test struct {
+	upper, lower   cuts
+	below, isRange bool
 }
 
-// straddled is as for one cut. It cannot tell for a range.
-func (c *ownCuts) straddled(members []int32, keys []evidence.Key) (straddling memberMask, truly bool) {
-	if c.lower != nil && c.upper != nil {
-		return 0, false
+// cuts is one for all sensors, unless each has its own.
+type cuts struct {
+	one evidence.Cut
+	own *evidence.Cuts
+}
+
+func testOf(a tally.Arithmetic, own *ownCuts) test {
+	t := test{upper: cuts{one: evidence.CutAt(a.Cut)}, below: a.Question.Test.Operator >= query.Below}
+	switch under := a.Question.Under; {
+	case own != nil && own.upper == nil:
+		t.upper.own, t.below = own.lower, !t.below
+	case own != nil:
+		t.upper.own, t.lower.own, t.isRange = own.upper, own.lower, own.lower != nil
+	case under != nil:
+		t.lower.one, t.isRange = evidence.CutAt(under.Cut()), true
 	}
-	return cmp.Or(c.lower, c.upper).Straddled(members, keys)
+	return t
+}
+
+func (c cuts) mark(marks *evidence.Marks, members []int32, keys []evidence.Key) {
+	if c.own != nil {
+		marks.MarkEach(c.own, members, keys)
+	} else {
+		marks.Mark(c.one, keys)
+	}
+}
+
+func (c cuts) clear(members []int32, keys []evidence.Key) bool {
+	if c.own != nil {
+		return c.own.Clear(members, keys)
+	}
+	return c.one.Clear(keys)
+}
+
+func (t *test) mark(marks *evidence.Marks, members []int32, keys []evidence.Key) {
+	if t.upper.mark(marks, members, keys); t.isRange {
+		var under evidence.Marks
+		t.lower.mark(&under, members, keys)
+		under.Invert()
+		marks.Or(&under)
+	}
+	if t.below {
+		marks.Invert()
+	}
+}
+
+// clear reports whether no key is in doubt only for its rounding.
+func (t *test) clear(members []int32, keys []evidence.Key) bool {
+	return t.upper.clear(members, keys) && (!t.isRange || t.lower.clear(members, keys))
 }

@@ -253,6 +253,10 @@ func (c *shortCuts) read(p *plant, r *round, g *group) {
 func compareWithTwin(p *plant, told toldNeeds, taken *shortCuts, text string) error {
 	r, g := p.unreadRound(text)
 	taken.read(p, r, g)
+	return agreesWithTwin(p, told, r, g, text)
+}
+
+func agreesWithTwin(p *plant, told toldNeeds, r *round, g *group, text string) error {
 	want, wantUnsettled := slowRead(p.store, p.now, r, g.members)
 	var unsettled []int32
 	for _, some := range unsettledParts(nil, g) {

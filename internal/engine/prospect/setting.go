@@ -17,6 +17,9 @@ import (
 // for deadlines under leastVouchDeadline, most would vouch twice for each sample.
 const leastVouchDeadline = 200 * time.Millisecond
 
+// Each new deadline costs a station's link a new lease, so a few milliseconds of doubt about a clock must not change it.
+const vouchGrain = 20 * time.Millisecond
+
 // Round is some queries about one instant, as far as their prospects depend on them.
 type Round struct {
 	Instant evidence.Instant
@@ -53,16 +56,26 @@ func LastMoment(deadline time.Duration) time.Duration { return min(deadline/20, 
 // A query that another server has failed to answer has less than its deadline.
 func (r Round) VouchDeadline(began clock.Time) time.Duration {
 	deadline := max(r.Deadline, leastVouchDeadline)
-	// Among servers that stand apart, most rounds are short of time. They make last calls, and do not hurry every vouch.
-	if r.Apart || r.Deadline < leastVouchDeadline && !r.Resent {
+	if !r.hurriesVouches() {
 		return deadline
 	}
-	// Each new figure costs a station's link a new lease, so a few milliseconds of doubt about a clock must not change it.
-	const grain = 20 * time.Millisecond
-	if left := r.ReplyBy.Sub(began) + 2*evidence.Slack; left < deadline+grain {
-		return min(deadline, left.Round(grain))
+	if left := r.ReplyBy.Sub(began) + 2*evidence.Slack; left < deadline+vouchGrain {
+		return min(deadline, left.Round(vouchGrain))
 	}
 	return deadline // This spares most parts of a large round a division.
+}
+
+// hurriesVouches is false among servers that stand apart, where most rounds are short of time. They make last calls instead.
+func (r Round) hurriesVouches() bool {
+	return !r.Apart && (r.Deadline >= leastVouchDeadline || r.Resent)
+}
+
+// UnhurriedUntil is about the latest that a sample can begin and still have the round's longest VouchDeadline.
+func (r Round) UnhurriedUntil() clock.Time {
+	if !r.hurriesVouches() {
+		return clock.Never
+	}
+	return r.ReplyBy.Add(2*evidence.Slack - max(r.Deadline, leastVouchDeadline) + vouchGrain/2)
 }
 
 // Setting is one sample group at a round's instant, as seen now. Like its view, it is good until the store takes a batch.

@@ -274,12 +274,12 @@ var bugs = []bug{
 	},
 	{
 		"a count is recalled after a bad reading",
-		[]edit{{"engine/planner/index.go", " || p.revision != rd.store.Revision(p.station)", ""}},
+		[]edit{{"engine/planner/index.go", "p.revision == store.Revision(p.station)", "store != nil"}},
 		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
 		"the index takes a band that ends on a threshold to straddle it",
-		[]edit{{"engine/planner/index.go", "truly && q.Under == nil", "(truly || true) && q.Under == nil"}},
+		[]edit{{"engine/planner/index.go", " && test.clear(g.members[from+first:], run[first:end])", ""}},
 		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
@@ -289,12 +289,12 @@ var bugs = []bug{
 	},
 	{
 		"the index hides a need for more frequent vouches",
-		[]edit{{"engine/planner/index.go", "clearance(need.Stride)", "0"}},
+		[]edit{{"engine/planner/draw.go", "clearance(need.Stride)", "0"}},
 		test("engine/planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
 		"the index does not widen an old sample",
-		[]edit{{"engine/evidence/keys.go", "float64(k.step)*float64(row.Sample-k.sample)", "0"}},
+		[]edit{{"engine/evidence/keys.go", "float64(k.step)*float64(at.last-k.sample)", "0"}},
 		simulation("short cut:|wrong:"),
 	},
 	{
