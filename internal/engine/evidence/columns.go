@@ -54,5 +54,8 @@ func (s *Store) MayBeProbed(row Row, sensors []int32) (probed uint32) {
 	return probed
 }
 
+// Promised reports whether a sensor holds a promise.
+func (s *Store) Promised(sensor int32) bool { return s.sketches[sensor].promised }
+
 // LeastCost is no more than the sensor's.
 func (s *Store) LeastCost(sensor int32) float32 { return s.probeTags[sensor].cost }

@@ -48,7 +48,7 @@ func (rd *reader) eachBargain(now clock.Time, r *round, g *group, visit visitor,
 		rd.eachUnsettled(now, r, g, visit)
 		return
 	}
-	rd.rankUnsettled(r, g)
+	rd.rankUnsettled(r, g, r.lapsedShare(now, g))
 	for from, end := rank(0), rank(0); from < ranks; from = end {
 		wanted := lacking(from.leastPrice())
 		if wanted <= 0 {
@@ -64,7 +64,7 @@ func (rd *reader) eachBargain(now clock.Time, r *round, g *group, visit visitor,
 }
 
 // rankUnsettled gives the lowest rank, and no gain, to a sensor of which the columns cannot tell.
-func (rd *reader) rankUnsettled(r *round, g *group) {
+func (rd *reader) rankUnsettled(r *round, g *group, lapsedShare float64) {
 	all, q := &rd.ranking, r.lane.Question
 	all.ranks, all.gains = all.ranks[:0], append(all.gains[:0], make([]float64, ranks)...)
 	for i, some := range all.parts {
@@ -83,8 +83,10 @@ func (rd *reader) rankUnsettled(r *round, g *group) {
 			} else if have, _, held := rd.store.Held(summary.row, sensor); held && current {
 				gain = have.Width() * math.Abs(q.Weights.Of(sensor))
 			}
-			if gain > 0 {
-				k = rankOf(rd.store.LeastCost(sensor) / float32(gain))
+			if cost := rd.store.LeastCost(sensor); lapsedShare < 1 && !rd.store.Promised(sensor) {
+				k = rankOf(cost * float32(lapsedShare))
+			} else if gain > 0 {
+				k = rankOf(cost / float32(gain))
 			}
 			all.ranks, all.gains[k] = append(all.ranks, k), all.gains[k]+gain
 		}

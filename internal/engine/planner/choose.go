@@ -64,6 +64,7 @@ func (ch *chooser) choose(now clock.Time, r *round, g *group, target float64) (c
 	} else {
 		chosen = ch.chooseCover(now, r, g, target)
 	}
+	r.noteSharer(now, g)
 	chosen.probes = ch.keepInStep(now, r, g, chosen.probes)
 	return chosen
 }
@@ -91,7 +92,7 @@ func (ch *chooser) reset() {
 
 // findCandidates lists the probes that would narrow a count or a sum. It reports whether it stopped short of the need, for their number.
 func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float64) (partial bool) {
-	left, a, gain := r.replyBy.Sub(now), r.lane.Arithmetic, 0.0
+	left, a, gain, lapsedShare := r.replyBy.Sub(now), r.lane.Arithmetic, 0.0, r.lapsedShare(now, g)
 	lacking := func(price float64) float64 { return cover.Lacking(ch.candidates, (1+2*lateShare)*need, price) }
 	ch.reader.eachBargain(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
 		switch state, width := ch.store.Sensor(sensor), gainOfProbe(s, a, sensor, expectedTerm(a, sensor, term, o)); {
@@ -103,6 +104,9 @@ func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float
 			risk := prospect.LateFactor(s.RoundTrip(state), left)
 			if s.View.First != s.View.Last {
 				risk += prospect.LatePrice // Its reply will be two samples, and may be no narrower than its band.
+			}
+			if !state.Promise.Live() {
+				risk -= 1 - lapsedShare
 			}
 			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: sensor, Gain: width, Cost: state.Cost * risk})
 			gain += width
