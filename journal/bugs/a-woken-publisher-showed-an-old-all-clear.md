@@ -63,7 +63,7 @@ A poll that was sent after the read still does as well, so a site whose clocks c
 | 8,000 points in 534 reads, one connection | 0.06 to 0.08 | 0.23 to 0.40 | 0.30 to 0.45 |
 | the same, a connection for each | 0.22 to 0.25 | 98 to 120, from the first 6 s | 0.40 to 0.73 |
 
-The site had three servers on the same machine, and eight questions of 1,000 groups.
+The site had three servers on the same machine, and eight questions of 1,000 groups. With servers of the release before, the largest scans took 0.25 to 0.30 s and 0.42 to 0.46 s.
 
 **Cost.** A distant publisher pays its round trip at every read, so at 20 ms a scan of 8,000 points would take 11 s. One that lists two servers, of which one is down, waits for a poll at every read. One that lists only the server beside it sees no pause until its next poll.
 

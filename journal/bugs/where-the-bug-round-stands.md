@@ -8,9 +8,9 @@ The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs
 | 2, 4 and 5, dates, ages and verdicts | Fixed. |
 | 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
 | 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed. Two askers can still give a new hold two numbers, for a moment. |
-| 12, misread files | Fixed, and a file that is ambiguous is refused by name. Still open: a DNP3 float whose source has no `type`. Demanding one of new sources is left to try. |
+| 12, misread files | Fixed, and a file that is ambiguous is refused by name. A DNP3 float with no `type` now keeps its fraction. |
 | 13, known losses | Fixed, except for disks that take no write. That is a trade, and has not been shown to be unfixable. |
-| 14, 27 and 33, the other admitted rows | Mostly not reached. W20, W24, W28, W36 and W37 were not looked at. |
+| 14, 27 and 33, the other admitted rows | Mostly not reached. W24 is fixed, and [W20, W28, W36 and W37 were tried](../checking/five-admitted-rows-on-real-processes.md). |
 | 15 to 19, crashes, holes and blind partitions | Fixed. |
 | 20, collapse under load | A data race, a restarted station and a long wait are fixed. The gate that stays shut and the narrow field link are open. |
 | 21 to 25, and 28 to 30 | Fixed. |
@@ -34,11 +34,8 @@ Nobody has shown these on real processes, unless it says so.
 - Not tried: moving some registers of a unit, a rollback around a move, a claim of only some devices, and `process stopped` with two machines on one certificate.
 - `link.local` is never cleared if a server leaves the station's machine.
 - A DNP3 marker that takes over a second may keep an outstation unread.
-- MQTT takes `"quality": null` for good. A Modbus `nodata=-999` replaces the usual patterns, so 0x8000 then counts as a reading.
-- With a small `MaxNodesPerRead`, an OPC UA standby that takes over between the values and its state is believed on a session's first read.
 - A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
 - Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read, and so it seems does 73100137, which passed at e5d2cb5c.
-- `bracket publish` makes a master with a connection for each read wait for a poll each time, which is a regression. A cheap request for a server's clock with each read might mend that, and the pause in the middle of a scan.
 - A holder with no lease that restarts just as its standby first returns may wait for its own dead start.
 - A shared station's first lease counts from when it learns that it is shared. The search of custody has no leases.
 - A restore of a backup from before a move gives the station back to its old process, beside a new one that is cut off.

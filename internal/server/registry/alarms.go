@@ -34,7 +34,7 @@ func (s *State) count(a *alarms.Amendment) {
 // Listing is for standing.Scheduler.Use.
 func (r *Registry) Listing() (clock.Time, standing.Listing) {
 	s := r.State()
-	return clock.Now(), standing.Listing{Revision: s.Revision, Questions: s.Questions, GroupsVersion: s.GroupsVersion, Alarms: s.Alarms}
+	return clock.Now(), standing.Listing{Revision: s.Revision, Questions: s.Questions, GroupsVersion: s.GroupsVersion, Alarms: s.Alarms, RestoredAt: s.restoredAt}
 }
 
 // OnQuestionRemoved has unlist called once State shows a removal, and before the next change. Call it before the registry is used.

@@ -23,9 +23,10 @@ type prior struct {
 var noPrior = prior{at: -clock.Never}
 
 // priorAfter takes a new entry, and the one that it replaces if there is one.
-func (b *Scheduler) priorAfter(e, old *entry) prior {
+// A restored question is not new, and its backup does not say which of its alarms were on.
+func (b *Scheduler) priorAfter(e, old *entry, restored bool) prior {
 	switch {
-	case !b.listWasSure || old != nil && !b.briefed:
+	case !b.listWasSure || old != nil && !b.briefed || old == nil && restored:
 		return noPrior
 	case old == nil || !SharesAlarms(&old.question, &e.question):
 		return prior{allBut(nil), -clock.Never}

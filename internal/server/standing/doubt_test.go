@@ -24,3 +24,16 @@ func TestAMarginThatAnEditAddsPutsNoGroupInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARestoredAlarmBeginsInDoubtInsideItsMargin(t *testing.T) {
+	r := newRoom(t, 0)
+	r.run(3 * time.Second)
+	r.questions, r.restoredAt, r.reply = newRoom(t, 1).questions, 2, no
+	r.questions[0].ClearMargin = 20
+	r.run(3*time.Second, func() { r.want(api.StateUnknown, 1, 2, 3) })
+
+	r.questions = newRoom(t, 2).questions[1:] // One that is added later is new.
+	r.questions[0].ClearMargin = 20
+	r.run(3 * time.Second)
+	r.want(api.StateNo, 1, 2, 3)
+}

@@ -13,6 +13,8 @@ type Listing struct {
 	// GroupsVersion is the version of the inventory that last changed a group's number.
 	GroupsVersion uint64
 	Alarms        alarms.Ledger
+	// RestoredAt is the revision of the latest restore, or zero.
+	RestoredAt uint64
 }
 
 // Use takes the registry's listing. A question that is as it was keeps its result, so Use must see each removal.
@@ -21,15 +23,16 @@ func (b *Scheduler) Use(latest func() (clock.Time, Listing)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now, listing := latest()
+	restored := listing.RestoredAt > b.revision
 	b.revision, b.groupsVersion = listing.Revision, listing.GroupsVersion
 	b.book.Use(now, listing.Alarms)
 	if questions := listing.Questions; len(questions) != len(b.questions) || len(questions) > 0 && &questions[0] != &b.questions[0] {
-		b.useQuestions(now, questions)
+		b.useQuestions(now, questions, restored)
 	}
 	b.listWasSure, b.lags = b.wasSure, b.lags && b.revision < b.awaited
 }
 
-func (b *Scheduler) useQuestions(now clock.Time, questions []api.Standing) {
+func (b *Scheduler) useQuestions(now clock.Time, questions []api.Standing, restored bool) {
 	before := b.byName
 	b.edition, b.list, b.groups = b.edition+1, 0, 0
 	b.questions, b.entries = questions, make([]*entry, len(questions))
@@ -39,7 +42,7 @@ func (b *Scheduler) useQuestions(now clock.Time, questions []api.Standing) {
 		if e == nil || !e.question.Equal(q) {
 			e = newEntry(q)
 			e.since = b.revision
-			e.own, e.prior = first(e.hash, b.asking) == b.self, b.priorAfter(e, before[q.Name])
+			e.own, e.prior = first(e.hash, b.asking) == b.self, b.priorAfter(e, before[q.Name], restored)
 			b.book.Relearn(now, q.Name) // Another server may have asked this edition before the last round of the old one.
 			delete(b.removed, q.Name)
 		}

@@ -23,6 +23,7 @@ type room struct {
 	unready       map[int]bool
 	starts        uint64
 	groupsVersion uint64
+	restoredAt    uint64
 	reply         *api.Reply
 	rounds        map[int]int
 	lost          [4]time.Duration
@@ -84,7 +85,7 @@ func (r *room) list(server int) {
 		if old, lags := r.old[server]; lags {
 			return r.clock(server), Listing{Questions: old}
 		}
-		return r.clock(server), Listing{Revision: 1, Questions: r.questions, GroupsVersion: r.groupsVersion}
+		return r.clock(server), Listing{Revision: max(1, r.restoredAt), Questions: r.questions, GroupsVersion: r.groupsVersion, RestoredAt: r.restoredAt}
 	})
 }
 
