@@ -64,6 +64,9 @@ func (h *Host) seat(now clock.Time, era uint64, table *placement.Table) {
 			all = append(all, &Runner{Partition: partition, host: h, loop: h.config.NewLoop(), edition: newest, judged: newest, seatedAt: now})
 		}
 	}
+	if table.Era == era && site.Site().IsSplit() && era != 0 {
+		h.keepAhead(site, func(partition uint64) bool { return table.Of(era, partition).Has(h.template.Self) })
+	}
 	made := slices.DeleteFunc(slices.Clone(all), func(r *Runner) bool { return h.runner(r.Partition) == r })
 	for _, r := range made {
 		r.publish(&node.Status{At: now, Catalog: site, BarrierAt: -clock.Never, MajorityAt: now})
