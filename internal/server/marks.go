@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 
@@ -153,7 +152,7 @@ func (m *marks) names() []string {
 func (m *marks) read(site *inventory.Site) *breach.Amendment {
 	marked, all := map[uint64][]breach.Breach{}, new(breach.Amendment)
 	stationNamed := stationsByHash(site)
-	for _, name := range slices.DeleteFunc(append(m.names(), m.spare.all()...), func(name string) bool { return name == "" }) {
+	for _, name := range append(m.names(), m.spare.all()...) {
 		sensor, stretch, rate := uint64(0), new(breach.Stretch), new(breach.Rate)
 		station, at := uint64(0), &stretch.At
 		const withNoPlace = 3

@@ -165,6 +165,7 @@ func TestServerKeepsRoomForTheBreachesOfItsSensors(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, false)
 	testtool.Eventually(t, "the file has a slot for each", func() bool {
-		return len((&spare{path: filepath.Join(s.configs[1].Data, spareFile)}).all()) >= strings.Count(sensorsCSV, "\n")
+		_, slots := (&spare{path: filepath.Join(s.configs[1].Data, spareFile)}).used()
+		return int(slots) >= strings.Count(sensorsCSV, "\n")
 	})
 }

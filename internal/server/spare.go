@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 
@@ -41,12 +43,32 @@ func growSpare(path string, slots int) error {
 	return errors.Join(file.Sync(), durable.SyncName(path))
 }
 
-// all returns the text of every slot. A file that is missing has none.
+// used returns the text of each slot that has one, and the number of slots. A file that is missing has none.
+// It is read in pieces, because a starting server would wait longer for 32 MiB of fresh memory than for the file.
+func (s *spare) used() (texts map[int64]string, slots int64) {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return nil, 0
+	}
+	defer func() { _ = file.Close() }()
+	texts = map[int64]string{}
+	for reader := bufio.NewReaderSize(file, 256*slotBytes); ; slots++ {
+		slot, err := reader.Peek(slotBytes)
+		if err != nil {
+			return texts, slots
+		}
+		if text, _, _ := bytes.Cut(slot, []byte{0}); len(text) > 0 {
+			texts[slots] = string(text)
+		}
+		_, _ = reader.Discard(slotBytes)
+	}
+}
+
+// all returns the texts in the order of their slots.
 func (s *spare) all() (texts []string) {
-	content, _ := os.ReadFile(s.path)
-	for slot := range slices.Chunk(content[:len(content)/slotBytes*slotBytes], slotBytes) {
-		text, _, _ := bytes.Cut(slot, []byte{0})
-		texts = append(texts, string(text))
+	used, _ := s.used()
+	for _, slot := range slices.Sorted(maps.Keys(used)) {
+		texts = append(texts, used[slot])
 	}
 	return texts
 }
@@ -54,13 +76,13 @@ func (s *spare) all() (texts []string) {
 // take returns a free slot.
 func (s *spare) take() (slot int64, _ error) {
 	if info, err := os.Stat(s.path); len(s.free) == 0 && err == nil && info.Size()/slotBytes > s.known {
-		texts := s.all()
-		for i := int64(len(texts)) - 1; i >= s.known; i-- {
+		texts, slots := s.used()
+		for i := slots - 1; i >= s.known; i-- {
 			if texts[i] == "" {
 				s.free = append(s.free, i)
 			}
 		}
-		s.known = int64(len(texts))
+		s.known = slots
 	}
 	if len(s.free) == 0 {
 		return 0, errNoSlot
@@ -99,12 +121,7 @@ func (s *spare) release(slots ...int64) {
 
 // clear frees them all.
 func (s *spare) clear() {
-	var used []int64
-	for slot, text := range s.all() {
-		if text != "" {
-			used = append(used, int64(slot))
-		}
-	}
-	s.release(used...)
+	used, _ := s.used()
+	s.release(slices.Collect(maps.Keys(used))...)
 	s.free, s.known = nil, 0
 }
