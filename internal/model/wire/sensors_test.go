@@ -82,3 +82,14 @@ func TestLinkCarriesMoreSensorsThanItRemembers(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotMakesRoomForItsSensorsOnce(t *testing.T) {
+	snapshot := Frame{Station: "s", Snapshot: true, Promises: make([]Standing, 500)}
+	for i := range snapshot.Promises {
+		snapshot.Promises[i] = Standing{Sensor: uint16(i), Seq: 1}
+	}
+	up := &Up{Frames: []Frame{snapshot}}
+	if allocations := testing.AllocsPerRun(5, func() { connect(t).up(up) }); allocations > 50 {
+		t.Errorf("the two ends made %v allocations", allocations)
+	}
+}
