@@ -12,11 +12,12 @@ import (
 // Queries is the shell around the desk. It adds the clock and a timer, the search for each query's sensors, and the record of its reply.
 type Queries struct {
 	*Config
-	desk    *desk.Desk
-	lag     lag
-	ids     replyIDs
-	metrics *metrics
-	busy    func() bool
+	desk     *desk.Desk
+	outcomes outcomes
+	lag      lag
+	ids      replyIDs
+	metrics  *metrics
+	busy     func() bool
 	// All queries share one timer. Thousands that fired together would each start a goroutine,
 	// and the one that writes the replies would queue behind them all.
 	timer *time.Timer
@@ -33,11 +34,13 @@ func newQueries(c *Config, m *metrics) *Queries {
 }
 
 // Reply takes the engine's, or nil if none will come. It never waits.
-func (qs *Queries) Reply(ticket uint64, reply *api.Reply) { qs.desk.Reply(clock.Now(), ticket, reply) }
+func (qs *Queries) Reply(ticket uint64, reply *api.Reply) {
+	qs.outcomes.add(qs.desk, outcome{ticket, reply, clock.Never})
+}
 
 // Fallback takes the refusal to send if the engine's reply does not come in time. It never waits.
 func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) {
-	qs.desk.Fallback(clock.Now(), ticket, refusal)
+	qs.outcomes.add(qs.desk, outcome{ticket, refusal, clock.Now()})
 }
 
 // Pending is the number of queries that wait for their replies.
@@ -82,6 +85,7 @@ func (qs *Queries) lookIfOverdue() {
 func (qs *Queries) look() {
 	qs.lookAt.Store(0)
 	for more := true; more; {
+		qs.outcomes.pass(qs.desk) // No query is given up on while the engine's word on it is on its way.
 		more = qs.desk.Look(clock.Now())
 	}
 }

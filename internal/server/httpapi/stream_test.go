@@ -189,7 +189,8 @@ func TestBurstThatFitsItsDeadlinesIsAnswered(t *testing.T) {
 func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
 	const capacity = 8 * maxUnwritten
 	h, engine := newHandler(t, nil)
-	engine.asked = func(ticket uint64) { h.Queries.Reply(ticket, &api.Reply{Status: api.Answer}) }
+	// Each reply is at the desk before the next line is read, so that only the reader can be what holds them.
+	engine.asked = func(ticket uint64) { h.Queries.desk.Reply(clock.Now(), ticket, &api.Reply{Status: api.Answer}) }
 	inVirtualTime(t, func(t *testing.T) {
 		w := stuckWriter{httptest.NewRecorder(), make(chan struct{})}
 		lines := strings.Repeat(`1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":60000}`+"\n\n", capacity)
