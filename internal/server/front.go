@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/engine/deal"
 	"halden.example/bracket/internal/engine/host"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/transport/peer"
 )
 
@@ -23,7 +24,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	for i := range woken {
 		woken[i] = make(chan struct{}, 1)
 		loops = append(loops, func() {
-			coordinate(ctx, woken[i], &e.steps.rests, func() (bool, bool) { return e.front.Turn(i), e.front.Holding(i) })
+			coordinate(ctx, woken[i], &e.steps.loops, func() (bool, bool) { return e.front.Turn(i), e.front.Holding(i) })
 		})
 	}
 	// A message can arrive before Typed has returned the means to answer it.
@@ -48,7 +49,7 @@ func (s *server) openFront(ctx context.Context) (loops []func()) {
 	return loops
 }
 
-func coordinate(ctx context.Context, woken <-chan struct{}, rests *rests, turn func() (busy, holding bool)) {
+func coordinate(ctx context.Context, woken <-chan struct{}, loops *desk.Loops, turn func() (busy, holding bool)) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -57,12 +58,12 @@ func coordinate(ctx context.Context, woken <-chan struct{}, rests *rests, turn f
 		}
 		for busy := true; busy && ctx.Err() == nil; {
 			began := clock.Now()
-			rests.work(woken, began)
+			loops.Work(woken, began)
 			var holding bool
 			busy, holding = turn()
 			spare := began.Add(coordinateEvery).Sub(clock.Now())
 			if spare > 0 && !holding || !busy {
-				rests.rest(woken)
+				loops.Rest(woken)
 			}
 			time.Sleep(spare)
 		}

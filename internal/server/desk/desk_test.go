@@ -139,7 +139,7 @@ func TestEveryQueryIsSettledOnceAndInTimeWhateverTheEngineDoes(t *testing.T) {
 					host.status.BarrierAt, host.wanted = now.Add(-2*ms), false
 				}
 				d.StatusChanged(now)
-				d.Rested(now, now.Add(-time.Duration(random.IntN(100))*ms))
+				d.Turned(now, Strain{Unrested: time.Duration(random.IntN(100)) * ms})
 			}
 			for more := now >= host.wakeAt; more; more = d.Look(now) {
 				host.wakeAt = clock.Never

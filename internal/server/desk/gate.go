@@ -12,6 +12,8 @@ import (
 const (
 	// That should take at most backlogTarget, however long its deadline, since another caller's short one may have to wait behind it.
 	backlogTarget = 50 * time.Millisecond
+	// But a known one may then wait for its round, which delays nobody, for roundShare of its deadline and at most longestForRound.
+	roundShare, longestForRound = 0.4, 800 * time.Millisecond
 	// On its way a query waits for a core up to about turnsToBegin times, which a loop that rests between short turns does not show.
 	turnsToBegin = 16
 	// A server is pressed once some loop of it has had no rest for pressedAfter.
@@ -26,7 +28,9 @@ func (q *Query) patience(now clock.Time) time.Duration {
 func (d *Desk) gateAccepts(now clock.Time, q *Query) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	q.place.Until = now.Add(q.patience(now))
+	if q.place.Until = now.Add(q.patience(now)); !q.New {
+		q.place.ForRound = min(time.Duration(roundShare*float64(milliseconds(q.Request.DeadlineMs))), longestForRound)
+	}
 	return d.gate.Accepts(now, &q.place, d.restedAt < now.Add(-pressedAfter))
 }
 
@@ -54,14 +58,15 @@ func (d *Desk) Enter(now clock.Time, q *Query, proceed func()) bool {
 	return false
 }
 
-// Rested says that each of this server's loops has had nothing to do at some time since restedAt. A query that the engine has had for
-// long enough before then is waiting for something other than a core, such as the field or another server, and so gives up its place.
-func (d *Desk) Rested(now, restedAt clock.Time) {
+// Turned is to follow each turn of the engine. A query that the engine has had for long enough before each loop last rested
+// is waiting for something other than a core, such as the field or another server, and so gives up its place.
+func (d *Desk) Turned(now clock.Time, strain Strain) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.restedAt = restedAt
+	d.restedAt = now.Add(-strain.Unrested)
+	d.gate.Turned(now, strain.Turn)
 	scheduled := turnsToBegin * d.host.Lag()
-	before := restedAt.Add(-BarrierWait - 2*d.host.Status().Trip - scheduled)
+	before := d.restedAt.Add(-BarrierWait - 2*d.host.Status().Trip - scheduled)
 	for ; len(d.placed) > 0 && d.placed[0].At < before; d.placed = d.placed[1:] {
 		if q := d.unsettled[d.placed[0].Value]; q != nil {
 			d.gate.Done(now, &q.place, d.placed[0].At.Add(scheduled), backlogTarget)

@@ -21,7 +21,7 @@ func TestOnlyQueriesThatWaitForACoreKeepOthersOut(t *testing.T) {
 		d, now := New(host, share.NewLimiter(1, 1<<16)), clock.Time(1)
 		var entered []*Query
 		host.lag = c.lag
-		d.Rested(now, now)
+		d.Turned(now, Strain{})
 		for range sent {
 			q := &Query{Request: api.Request{DeadlineMs: 1000}, New: true, Sent: now, Received: now, Settled: func() {}}
 			if enter := func() { entered = append(entered, q) }; d.Admit(now, q, 1) && d.Enter(now, q, enter) {
@@ -33,7 +33,7 @@ func TestOnlyQueriesThatWaitForACoreKeepOthersOut(t *testing.T) {
 				d.Begin(now, entered[0], question)
 			}
 			if c.rests {
-				d.Rested(now, now)
+				d.Turned(now, Strain{})
 			}
 		}
 		if asked := len(host.asked); c.all && asked != sent || !c.all && asked > sent/10 {

@@ -52,8 +52,8 @@ func (qs *Queries) Lag() time.Duration { return qs.lag.estimate() }
 // StatusChanged is to follow each change of the engine's Status. It never waits.
 func (qs *Queries) StatusChanged(now clock.Time) { qs.desk.StatusChanged(now) }
 
-// Rested is as for a desk. It never waits.
-func (qs *Queries) Rested(now, restedAt clock.Time) { qs.desk.Rested(now, restedAt) }
+// Turned is as for a desk. It never waits.
+func (qs *Queries) Turned(now clock.Time, strain desk.Strain) { qs.desk.Turned(now, strain) }
 
 // deskHost implements desk.Host.
 type deskHost struct {

@@ -19,6 +19,8 @@ const (
 	slowBreak = 100 * time.Millisecond
 	// Each time that is measured counts for one part in tookMemory of the mean.
 	tookMemory = 8
+	// A query waits for about turnsInside of the engine's turns, whatever its round.
+	turnsInside = 2
 	// The owners' shares are compared each balanceEvery. One that has too much aims at as little as leastAim of the target.
 	balanceEvery, leastAim = 100 * time.Millisecond, 0.5
 )
@@ -38,10 +40,16 @@ type windows struct{ first, least float64 }
 // That alone would let the first of two floods keep all that it had, so owners who wait with known questions are also brought to shares by their weights.
 // New questions differ too much in cost for places to be a fair measure. The engine orders those by the time that their callers have used.
 //
+// A round costs the same however many share it, so an engine that is behind catches up by letting known queries wait. A smaller window would
+// only make each answer dearer. So that wait counts against the window only as it nears the deadline, or makes the engine's turns long.
+//
 // The zero value is ready. It is not safe for concurrent use.
 type Gate struct {
 	entrances map[entranceKey]*entrance
 	balanceAt clock.Time
+	// The engine's last turn ended at turnedAt, when its inputs had to wait for turn.
+	turnedAt clock.Time
+	turn     time.Duration
 }
 
 // Place is one query's at a Gate. Its caller fills in the exported fields.
@@ -51,6 +59,8 @@ type Place struct {
 	New bool
 	// Until is how long it may wait outside.
 	Until clock.Time
+	// ForRound is how long it may be inside while it waits for a round that others share.
+	ForRound time.Duration
 	// Called ends that wait, with the query inside or turned away. It must not call the gate.
 	Called func()
 
@@ -201,6 +211,9 @@ func (e *entrance) letIn(now clock.Time, p *Place) {
 	e.inside++
 }
 
+// Turned says how long the engine keeps its inputs waiting, as of the end of a turn.
+func (g *Gate) Turned(now clock.Time, turn time.Duration) { g.turnedAt, g.turn = now, turn }
+
 // Done is Leave for a query that no longer needed a core from the given time on. It should have taken no longer than target.
 func (g *Gate) Done(now clock.Time, p *Place, at clock.Time, target time.Duration) {
 	if !p.Inside() {
@@ -208,13 +221,15 @@ func (g *Gate) Done(now clock.Time, p *Place, at clock.Time, target time.Duratio
 	}
 	e, took := p.entrance, max(1, at.Sub(p.enteredAt))
 	e.took += (now.Sub(p.enteredAt) - e.took) / tookMemory
-	change := min(e.aim*float64(target)/float64(took)-1, 1)
+	turns := turnsInside * max(1, g.turn, now.Sub(g.turnedAt))
+	spare := max(float64(target)/float64(took), min(float64(p.ForRound)/float64(took), float64(target)/float64(turns)))
+	change := min(e.aim*spare-1, 1)
 	switch {
 	case change < 0:
 		change *= e.blame(now, p)
 	case e.queued == 0 && e.window >= e.first:
 		change = 0
-	case lately(e.slowAt, now):
+	case lately(e.slowAt, now) || took > target || !p.New && at < now: // Its reply has yet to show what it costs.
 		change /= caution
 	}
 	e.resize(change)

@@ -18,6 +18,7 @@ type kind string
 
 const (
 	counts, sums, repeats kind = "new counts", "new sums", "one question"
+	recurrent             kind = "recurring questions"
 	stalls, theft         kind = "stalls", "stolen time"
 	restart               kind = "restart of the field"
 )
@@ -34,12 +35,14 @@ const (
 	usualRate, recurring = 100, 50
 	flooder              = "flood"
 	floodDeadline        = time.Second
+	// A flood of recurring questions has floodQuestions. They are to be answered again within answerAgainIn of a stall.
+	floodQuestions, answerAgainIn = 100, 2 * time.Second
 	// readAll is the time to read each sensor once: at the pace of probes on these cores, and with a slow round trip.
 	readAll = 4 * time.Second
 )
 
 // capacity is roughly how many queries of a flood one core answers in a second.
-var capacity = map[kind]float64{counts: 200, sums: 50, repeats: 1000}
+var capacity = map[kind]float64{counts: 200, sums: 50, repeats: 1000, recurrent: 1000}
 
 type overload struct {
 	seed                       uint64
@@ -48,6 +51,8 @@ type overload struct {
 	// times is a flood's rate, as a multiple of the capacity. For other kinds it says how hard they strike, from 2 to 10.
 	times float64
 	lasts time.Duration
+	// stall, unless it is zero, is how long the first server stops, a second into a flood.
+	stall time.Duration
 	habits
 }
 
@@ -66,11 +71,14 @@ func (o overload) String() string {
 
 func (o overload) isFlood() bool { return capacity[o.kind] > 0 }
 
+// rate is a flood's queries a second.
+func (o overload) rate() float64 { return o.times * capacity[o.kind] * float64(o.cores) }
+
 // outcome is how the callers fared.
 type outcome struct {
 	// These are the shares of the ordinary queries that were answered.
 	before, during, after float64
-	// answers is the flood's in a second, from its second second on.
+	// answers is the flood's in a second, from its second second on, or once it has had time to get over its stall.
 	answers float64
 	// late counts the queries that had no reply in time, while their servers ran.
 	late int
@@ -106,7 +114,7 @@ func (o overload) play() outcome {
 			for ; float64(asked) < usualRate*world.Now().Seconds(); asked++ {
 				world.Ask(usual[asked%recurring].Request)
 			}
-			for ; world.Now() < ends && float64(flooded) < o.times*capacity[o.kind]*float64(o.cores)*(world.Now()-begins).Seconds(); flooded++ {
+			for ; world.Now() < ends && float64(flooded) < o.rate()*(world.Now()-begins).Seconds(); flooded++ {
 				o.flood(world, flooded, question())
 			}
 		})
@@ -145,6 +153,8 @@ func (o overload) questions(site *inventory.Inventory, random *rand.Rand) func()
 		switch o.kind {
 		case counts:
 			text = fmt.Sprintf("count(temperature > %.6f)", 60+40*random.Float64())
+		case recurrent:
+			text = fmt.Sprintf("count(temperature > %d)", 60+random.IntN(floodQuestions))
 		case sums:
 			text, accuracy = fmt.Sprintf("sum(temperature{id!=%q,id!=%q})", ids[random.IntN(len(ids))], ids[random.IntN(len(ids))]), 10*len(ids)
 		}
@@ -162,6 +172,9 @@ func (o overload) inject(world *chaos.World, random *rand.Rand) {
 		for left := o.times; o.kind == theft && left >= 2; left /= 2 {
 			world.Inject(workload.Fault{Kind: chaos.Steal, Server: server, At: begins, For: o.lasts})
 		}
+	}
+	if o.stall > 0 {
+		world.Inject(workload.Fault{Kind: workload.Pause, Server: 1, At: begins + time.Second, For: o.stall})
 	}
 	for machine := 0; o.kind == restart && machine < world.Processes; machine++ {
 		world.Inject(workload.Fault{Kind: chaos.KillField, Server: machine, At: begins, For: o.lasts})
@@ -185,10 +198,14 @@ func (o overload) judge(world *chaos.World, recovered time.Duration) (out outcom
 		return answered / asked
 	}
 	out.before, out.during, out.after = share(calmFrom, begins-time.Second/5), share(begins, ends), share(recovered, recovered+watchFor)
-	_, answered := count(true, begins+time.Second, ends)
-	out.answers = answered / (o.lasts - time.Second).Seconds()
+	steady := begins + time.Second
+	if o.stall > 0 {
+		steady += o.stall + answerAgainIn
+	}
+	_, answered := count(true, steady, ends)
+	out.answers = answered / (ends - steady).Seconds()
 	for _, r := range world.Records {
-		if unanswered(r) && r.Sent >= calmFrom && (o.kind != stalls || r.Sent >= ends) {
+		if unanswered(r) && r.Sent >= calmFrom && (o.kind != stalls || r.Sent >= ends) && (o.stall == 0 || r.Sent >= steady) {
 			out.late++
 		}
 	}
