@@ -12,12 +12,13 @@ import (
 // Queries is the shell around the desk. It adds the clock and a timer, the search for each query's sensors, and the record of its reply.
 type Queries struct {
 	*Config
-	desk     *desk.Desk
-	outcomes outcomes
-	lag      lag
-	ids      replyIDs
-	metrics  *metrics
-	busy     func() bool
+	desk    *desk.Desk
+	lag     lag
+	ids     replyIDs
+	metrics *metrics
+	busy    func() bool
+	// Every stream contends for the desk. An engine that called it would lose its core at each wait, and so over half of its time.
+	outcomes carrier[outcome]
 	// All queries share one timer. Thousands that fired together would each start a goroutine,
 	// and the one that writes the replies would queue behind them all.
 	timer *time.Timer
@@ -28,19 +29,35 @@ type Queries struct {
 func newQueries(c *Config, m *metrics) *Queries {
 	qs := &Queries{Config: c, metrics: m}
 	qs.desk, qs.ids.origin = desk.New(deskHost{c.Engine, qs}, c.Resolver.Limiter), randomOrigin(c.Self)
-	qs.lag.waited = c.WaitedForCores
+	qs.outcomes.take, qs.lag.waited = qs.tellDesk, c.WaitedForCores
 	qs.busy = func() bool { return qs.desk.Unsettled() > 0 }
 	return qs
 }
 
 // Reply takes the engine's, or nil if none will come. It never waits.
 func (qs *Queries) Reply(ticket uint64, reply *api.Reply) {
-	qs.outcomes.add(qs.desk, outcome{ticket, reply, clock.Never})
+	qs.outcomes.add(outcome{ticket, reply, clock.Never})
 }
 
 // Fallback takes the refusal to send if the engine's reply does not come in time. It never waits.
 func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) {
-	qs.outcomes.add(qs.desk, outcome{ticket, refusal, clock.Now()})
+	qs.outcomes.add(outcome{ticket, refusal, clock.Now()})
+}
+
+// outcome is a reply of the engine's, or else a fallback that ages from when it was made.
+type outcome struct {
+	ticket uint64
+	reply  *api.Reply
+	// madeAt is Never for a reply.
+	madeAt clock.Time
+}
+
+func (qs *Queries) tellDesk(o outcome) {
+	if o.madeAt == clock.Never {
+		qs.desk.Reply(clock.Now(), o.ticket, o.reply)
+	} else {
+		qs.desk.Fallback(o.madeAt, o.ticket, o.reply)
+	}
 }
 
 // Pending is the number of queries that wait for their replies.
@@ -85,7 +102,7 @@ func (qs *Queries) lookIfOverdue() {
 func (qs *Queries) look() {
 	qs.lookAt.Store(0)
 	for more := true; more; {
-		qs.outcomes.pass(qs.desk) // No query is given up on while the engine's word on it is on its way.
+		qs.outcomes.pass() // No query is given up on while the engine's word on it is on its way.
 		more = qs.desk.Look(clock.Now())
 	}
 }

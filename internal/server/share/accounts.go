@@ -9,10 +9,10 @@ import (
 // node is the limiter's root, an owner or a name. Its debt and what it holds include its children's.
 // It exists only while it has either.
 type node struct {
-	key      any
+	key      nodeKey
 	weight   int
 	parent   *node
-	children map[any]*node
+	children map[nodeKey]*node
 
 	debt time.Duration
 	held int
@@ -21,11 +21,17 @@ type node struct {
 	debtorsWeight int
 }
 
-func child[Key comparable](parent *node, key Key, weight int) *node {
+// nodeKey is an owner with its rank, or a name with a Kind.
+type nodeKey struct {
+	name string
+	sort int
+}
+
+func child(parent *node, key nodeKey, weight int) *node {
 	n := parent.children[key]
 	if n == nil {
 		if parent.children == nil {
-			parent.children = map[any]*node{}
+			parent.children = map[nodeKey]*node{}
 		}
 		n = &node{key: key, weight: weight, parent: parent}
 		parent.children[key] = n

@@ -61,16 +61,6 @@ type Work struct {
 	Memory int
 }
 
-type ownerKey struct {
-	owner string
-	rank  int
-}
-
-type accountKey struct {
-	name string
-	kind Kind
-}
-
 func (w *Work) charge() time.Duration {
 	if w.Kind != Brief {
 		return lengthyFactor * w.Cost
@@ -109,7 +99,7 @@ func (l *Limiter) SetPartitions(count int) {
 
 // NewLimiter shares out that many cores, and that much memory.
 func NewLimiter(cores float64, memory int) *Limiter {
-	return &Limiter{cores: cores, memory: memory, root: node{children: map[any]*node{}}}
+	return &Limiter{cores: cores, memory: memory, root: node{children: map[nodeKey]*node{}}}
 }
 
 // Admit returns how long the work must wait before it starts. If that is over patience, or its caller
@@ -153,7 +143,7 @@ func (l *Limiter) Held() int {
 }
 
 func (l *Limiter) account(w *Work) *node {
-	return child(child(&l.root, ownerKey{w.Owner, w.Rank}, w.weight()), accountKey{w.Name, w.Kind}, 1)
+	return child(child(&l.root, nodeKey{w.Owner, w.Rank}, w.weight()), nodeKey{w.Name, int(w.Kind)}, 1)
 }
 
 // room is the most that one of an owner's names may hold. It shrinks with what is free, so there is
