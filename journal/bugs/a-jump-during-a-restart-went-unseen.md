@@ -21,3 +21,4 @@
 **What is left.** A saved reading can still be ten minutes old, and excuses what `max_rate` allows in that time. Only a write for each reading would end that, which a flash disk would not bear.
 
 **The tests.** `TestFirstReadingIsSavedWhileItsProcessRuns`, `TestEachStartHasAFirstReadToSave`, `TestSavingsOfReadsSpareAFlashDisk` and `TestKnownBugJumpDuringAPowerCutIsExcusedByTheTimeSinceASaving`.
+The later fix in [A saved reading was ten minutes old](a-saved-reading-was-ten-minutes-old.md) replaced these.

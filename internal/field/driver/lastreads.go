@@ -2,138 +2,206 @@ package driver
 
 import (
 	"crypto/sha256"
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/field/station"
-	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 )
 
 const (
-	// Last reads are saved as the process ends, and so often besides. An older one shows only a larger jump.
-	saveReadsEvery = 10 * time.Minute
-	// A sensor's first is saved sooner, since without it no jump shows.
-	saveFirstAfter = 2 * time.Second
-	readsKeptFor   = 30 * 24 * time.Hour
-	readsPattern   = "last-reads-*.json"
+	// What is written outlasts a crash of the process, and what is synced a power cut. Only a sync wears a flash disk.
+	writeReadsEvery, syncReadsEvery = time.Second, 10 * time.Second
+	readsKeptFor                    = 30 * 24 * time.Hour
+	readsPattern                    = "last-reads-*.bin"
+	// A file is a list of slots, which are rewritten in place. None lies across two sectors, so a write that is torn leaves each old or new.
+	// A slot has the sensor, its low and its high, in 8 bytes each, and then 6 of Unix milliseconds and 2 of a checksum.
+	slotBytes = 32
 )
 
 // storedRead is dated by the wall clock, which alone outlasts a process. If that is wrong, a sound rate may be distrusted.
 type storedRead struct {
-	breach.Key
-	breach.Rate
-	Low   float64   `json:"low"`
-	High  float64   `json:"high"`
-	Since time.Time `json:"since"`
+	sensor uint64
+	truth  interval.Interval
+	since  time.Time
 }
 
-// loadLastReads takes those of every process that has used the folder, since a process's stations may change.
-func loadLastReads(dir string) (all []station.LastRead) {
-	if dir == "" {
-		return nil
+func (r storedRead) writeTo(slot []byte) {
+	for i, word := range [...]uint64{r.sensor, math.Float64bits(r.truth.Lo), math.Float64bits(r.truth.Hi), uint64(r.since.UnixMilli())} {
+		binary.LittleEndian.PutUint64(slot[8*i:], word)
 	}
-	names, _ := fs.Glob(os.DirFS(dir), readsPattern) // The pattern is sound.
-	now, wall := clock.Now(), time.Now()
-	for _, name := range names {
-		var stored []storedRead
-		content, err := os.ReadFile(filepath.Join(dir, name))
-		if err = errors.Join(err, json.Unmarshal(content, &stored)); err != nil {
-			slog.Warn("starting without the last readings, so a jump during the restart may go unseen", "file", filepath.Join(dir, name), "cause", err)
+	binary.LittleEndian.PutUint16(slot[slotBytes-2:], checksumOfSlot(slot))
+}
+
+func checksumOfSlot(slot []byte) uint16 { return uint16(crc32.ChecksumIEEE(slot[:slotBytes-2])) }
+
+// readsIn leaves out the slots that are damaged or too old.
+func readsIn(path string) (all []storedRead) {
+	content, err := os.ReadFile(filepath.Clean(path))
+	for slot := range slices.Chunk(content, slotBytes) {
+		if len(slot) < slotBytes || binary.LittleEndian.Uint16(slot[slotBytes-2:]) != checksumOfSlot(slot) {
+			err = errors.New("a checksum is wrong")
 			continue
 		}
-		for _, r := range stored {
-			if age := wall.Sub(r.Since); age >= 0 && age < readsKeptFor {
-				all = append(all, station.LastRead{Key: r.Key, Rate: r.Rate, Truth: interval.Interval{Lo: r.Low, Hi: r.High}, Since: now.Add(-age)})
+		word := func(i int) uint64 { return binary.LittleEndian.Uint64(slot[8*i:]) }
+		r := storedRead{word(0), interval.Interval{Lo: math.Float64frombits(word(1)), Hi: math.Float64frombits(word(2))}, time.UnixMilli(int64(word(3) << 16 >> 16))}
+		if time.Since(r.since) < readsKeptFor {
+			all = append(all, r)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("starting without some last readings, so a jump during the restart may go unseen", "file", path, "cause", err)
+	}
+	return all
+}
+
+// earlierReads has the latest of each sensor.
+type earlierReads map[uint64]storedRead
+
+// loadLastReads takes those of every process that has used the folder, since a process's stations may change.
+func loadLastReads(dir string) earlierReads {
+	all := earlierReads{}
+	if dir == "" {
+		return all
+	}
+	names, _ := fs.Glob(os.DirFS(dir), readsPattern) // The pattern is sound.
+	for _, name := range names {
+		for _, r := range readsIn(filepath.Join(dir, name)) {
+			if r.since.After(all[r.sensor].since) {
+				all[r.sensor] = r
 			}
 		}
 	}
 	return all
 }
 
-// savings spares a flash disk: while first reads keep coming, each wait is twice the last.
-type savings struct {
-	last clock.Time
-	wait time.Duration
-}
-
-// due counts a saving as made if it reports true.
-func (s *savings) due(now clock.Time, hasFirstReads bool) bool {
-	switch since := now.Sub(s.last); {
-	case hasFirstReads && since >= s.wait:
-		s.wait = min(max(2*s.wait, saveFirstAfter), saveReadsEvery)
-	case since >= saveReadsEvery:
-		s.wait = 0
-	default:
-		return false
+// take dates a read only when a server has listed its sensor. By then a machine that has just started is more likely to know the time.
+func (all earlierReads) take(sensor uint64) (station.LastRead, bool) {
+	r, found := all[sensor]
+	delete(all, sensor)
+	if age := time.Since(r.since); found && age >= 0 {
+		return station.LastRead{Sensor: sensor, Truth: r.truth, Since: clock.Now().Add(-age)}, true
 	}
-	s.last = now
-	return true
+	return station.LastRead{}, false
 }
 
-// readsFile belongs to the driver's goroutine, which never waits for the disk.
+// readsFile is one process's. It keeps the slots of sensors that have yet to be read again.
 type readsFile struct {
-	host    *station.Host
-	ticks   <-chan time.Time
-	savings savings
-	// latest is nil if there is no folder.
-	latest chan []storedRead
+	path    string
+	content []byte
+	slots   map[uint64]slot
+	// exists says that the file has its slots in these places.
+	exists, unwritten, unsynced bool
+	syncedAt                    clock.Time
 }
 
-func (d *driver) keepLastReads() *readsFile {
-	if d.Dir == "" {
-		return new(readsFile)
+type slot struct {
+	at    int
+	since clock.Time
+}
+
+func openReadsFile(path string) *readsFile {
+	f := &readsFile{path: path, slots: map[uint64]slot{}}
+	for _, r := range readsIn(path) {
+		f.put(r, clock.Never)
 	}
-	f := &readsFile{d.host, time.Tick(saveFirstAfter), savings{last: clock.Now()}, make(chan []storedRead, 1)}
-	name := sha256.Sum256([]byte(d.Stations[0]))
-	path := filepath.Join(d.Dir, fmt.Sprintf("last-reads-%x.json", name[:8]))
-	d.running.Go(func() {
-		for reads := range f.latest {
-			content, err := json.Marshal(reads)
-			if err = errors.Join(err, durable.MkdirAll(d.Dir)); err == nil {
-				err = durable.WriteFile(path, content)
-			}
-			if err != nil {
-				slog.Warn("the last readings cannot be saved, so a jump during a restart may go unseen", "file", path, "cause", err)
-			}
-		}
-	})
 	return f
 }
 
-func (f *readsFile) saveIfDue() {
-	if f.savings.due(clock.Now(), f.host.HasFirstReads()) {
-		f.save()
+func (f *readsFile) put(r storedRead, since clock.Time) {
+	s, found := f.slots[r.sensor]
+	if !found {
+		s.at, f.content = len(f.content), append(f.content, make([]byte, slotBytes)...)
 	}
+	r.writeTo(f.content[s.at:])
+	f.slots[r.sensor] = slot{s.at, since}
 }
 
-func (f *readsFile) save() {
-	var stored []storedRead
-	wall, now := time.Now(), clock.Now()
-	for _, r := range f.host.LastReads(now) {
-		stored = append(stored, storedRead{r.Key, r.Rate, r.Truth.Lo, r.Truth.Hi, wall.Add(r.Since.Sub(now))})
+// save does nothing while no sensor is read.
+func (f *readsFile) save(now clock.Time, wall time.Time, reads []station.LastRead, isLast bool) error {
+	for _, r := range reads {
+		if s, found := f.slots[r.Sensor]; !found || s.since != r.Since {
+			f.put(storedRead{r.Sensor, r.Truth, wall.Add(r.Since.Sub(now))}, r.Since)
+			f.unwritten, f.unsynced = true, true
+		}
 	}
-	if len(stored) == 0 {
-		return
+	syncs := f.unsynced && (isLast || !f.exists || now.Sub(f.syncedAt) >= syncReadsEvery)
+	if !f.unwritten && !syncs {
+		return nil
 	}
+	err := f.write(syncs)
+	if f.exists, f.unwritten = err == nil || f.exists && !errors.Is(err, fs.ErrNotExist), err != nil; err == nil && syncs {
+		f.unsynced, f.syncedAt = false, now
+	}
+	return err
+}
+
+func (f *readsFile) write(syncs bool) error {
+	if !f.exists {
+		return errors.Join(durable.MkdirAll(filepath.Dir(f.path)), durable.WriteFile(f.path, f.content))
+	}
+	file, err := os.OpenFile(f.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(f.content); err == nil && syncs {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// readsKeeper belongs to the driver's goroutine, which never waits for the disk.
+type readsKeeper struct {
+	host  *station.Host
+	ticks <-chan time.Time
+	// latest is nil if there is no folder.
+	latest chan []station.LastRead
+}
+
+func (d *driver) keepLastReads() *readsKeeper {
+	if d.Dir == "" {
+		return new(readsKeeper)
+	}
+	k := &readsKeeper{d.host, time.Tick(writeReadsEvery), make(chan []station.LastRead, 1)}
+	name := sha256.Sum256([]byte(d.Stations[0]))
+	d.running.Go(func() {
+		f := openReadsFile(filepath.Join(d.Dir, fmt.Sprintf("last-reads-%x.bin", name[:8])))
+		var failed error
+		for more := true; more; {
+			var reads []station.LastRead
+			reads, more = <-k.latest
+			err := f.save(clock.Now(), time.Now(), reads, !more)
+			if err != nil && failed == nil {
+				slog.Warn("the last readings cannot be saved, so a jump during a restart may go unseen", "file", f.path, "cause", err)
+			}
+			failed = err
+		}
+	})
+	return k
+}
+
+func (k *readsKeeper) save() {
 	select {
-	case <-f.latest:
+	case <-k.latest:
 	default:
 	}
-	f.latest <- stored
+	k.latest <- k.host.LastReads(clock.Now())
 }
 
-func (f *readsFile) end() {
-	if f.latest != nil {
-		f.save()
-		close(f.latest)
+func (k *readsKeeper) end() {
+	if k.latest != nil {
+		k.save()
+		close(k.latest)
 	}
 }

@@ -1,10 +1,14 @@
 package driver
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -19,12 +23,24 @@ func TestLastReadingOfASensorWithARateOutlastsItsProcess(t *testing.T) {
 		l.stream(0)
 		l.await(0, 10, nil)
 	})
-	if reads := loadLastReads(dir); len(reads) != 1 || !reads[0].Truth.Contains(10) || reads[0].Since < began.Add(-4*period) || reads[0].Since > clock.Now() {
-		t.Errorf("the next start has %+v", reads)
+	if r := onlyRead(t, dir); !r.Truth.Contains(10) || r.Since < began.Add(-4*period) || r.Since > clock.Now() {
+		t.Errorf("the next start has %+v", r)
 	}
 }
 
-func TestFirstReadingIsSavedWhileItsProcessRuns(t *testing.T) {
+func onlyRead(t *testing.T, dir string) (r station.LastRead) {
+	t.Helper()
+	all := loadLastReads(dir)
+	if len(all) != 1 {
+		t.Fatalf("the folder has %v", all)
+	}
+	for sensor := range all {
+		r, _ = all.take(sensor)
+	}
+	return r
+}
+
+func TestReadingsAreSavedWhileTheirProcessRuns(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	_, sources := twoPoints["Modbus"](t)
@@ -34,26 +50,49 @@ func TestFirstReadingIsSavedWhileItsProcessRuns(t *testing.T) {
 	l.stream(0)
 	l.await(0, 10, nil)
 	testtool.Eventually(t, "a power cut would leave the reading", func() bool { return len(loadLastReads(dir)) == 1 })
+	later := onlyRead(t, dir).Since.Add(2 * time.Second)
+	testtool.Eventually(t, "a crash would leave a later one", func() bool { return onlyRead(t, dir).Since > later })
 }
 
-func TestSavingsOfReadsSpareAFlashDisk(t *testing.T) {
-	const day, routine = 24 * time.Hour, int(24 * time.Hour / saveReadsEvery)
-	for name, c := range map[string]struct {
-		hasFirstReads func(at time.Duration) bool
-		most          int
-	}{
-		"no new sensor":          {func(time.Duration) bool { return false }, routine},
-		"new sensors all day":    {func(time.Duration) bool { return true }, routine + 10},
-		"a new one in each hour": {func(at time.Duration) bool { return at%time.Hour == 5*time.Minute }, routine + 24},
-	} {
-		s, count := savings{}, 0
-		for at := saveFirstAfter; at <= day; at += saveFirstAfter {
-			if s.due(clock.Time(at), c.hasFirstReads(at)) {
-				count++
-			}
+// readEachSecond saves a read of sensor 1 for so long. It counts the syncs, and gives the longest that a read went without one.
+func readEachSecond(t *testing.T, f *readsFile, span time.Duration) (syncs int, unsynced time.Duration) {
+	for now, last := clock.Time(time.Second), f.syncedAt; now <= clock.Time(span); now = now.Add(time.Second) {
+		testtool.Must(t, f.save(now, time.Now(), []station.LastRead{{Sensor: 1, Truth: interval.Point(float64(now)), Since: now}}, false))
+		if unsynced = max(unsynced, now.Sub(f.syncedAt)); f.syncedAt != last {
+			syncs, last = syncs+1, f.syncedAt
 		}
-		if count < routine || count > c.most {
-			t.Errorf("with %s, it saves %d times a day", name, count)
-		}
+	}
+	return syncs, unsynced
+}
+
+func TestReadingsAreWrittenEachSecondAndSyncedInTen(t *testing.T) {
+	dir := t.TempDir()
+	f := openReadsFile(filepath.Join(dir, "last-reads-a.bin"))
+	if syncs, unsynced := readEachSecond(t, f, time.Minute); syncs != 6 || unsynced >= 10*time.Second || onlyRead(t, dir).Truth.Lo != float64(time.Minute) {
+		t.Errorf("a minute took %d syncs, %v apart, and left %v", syncs, unsynced, onlyRead(t, dir))
+	}
+	unchanged := []station.LastRead{{Sensor: 1, Since: clock.Time(time.Minute)}}
+	testtool.Must(t, f.save(clock.Time(time.Hour), time.Now(), unchanged, false))
+	if testtool.Must(t, f.save(clock.Time(2*time.Hour), time.Now(), unchanged, false)); f.syncedAt != clock.Time(time.Hour) {
+		t.Errorf("with no new read, its last sync is at %v", time.Duration(f.syncedAt))
+	}
+}
+
+func TestKnownBugPowerCutLosesTheReadingsSinceTheLastSync(t *testing.T) {
+	if _, unsynced := readEachSecond(t, openReadsFile(filepath.Join(t.TempDir(), "reads")), 5*time.Second); unsynced == 0 {
+		t.Error("the bug is fixed: remove this test and its known issue")
+	}
+}
+
+func TestReadingOfASilentSensorOutlastsOtherStartsAndADamagedSlot(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "last-reads-a.bin")
+	testtool.Must(t, openReadsFile(path).save(0, time.Now(), []station.LastRead{{Sensor: 3}, {Sensor: 2, Truth: interval.Point(7)}}, true))
+	content := testtool.MustGet(os.ReadFile(path))
+	content[9]++
+	testtool.Must(t, os.WriteFile(path, append(content, 1), 0o600))
+	readEachSecond(t, openReadsFile(path), 2*time.Second)
+	if all := loadLastReads(dir); len(all) != 2 || all[2].truth != interval.Point(7) {
+		t.Errorf("the folder has %v", all)
 	}
 }

@@ -1,6 +1,12 @@
 package station
 
 import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
@@ -9,42 +15,40 @@ import (
 
 // LastRead is what a later start needs in order to see that a sensor has jumped meanwhile. The servers may have restarted too.
 type LastRead struct {
-	breach.Key
-	Rate breach.Rate
+	// Sensor stands for its id, source, max_rate and period. It is stored.
+	Sensor uint64
 	// The sensor was within Truth at some time since Since, which is on the sampling clock.
 	Truth interval.Interval
 	Since clock.Time
 }
 
-// LastReads has one for each sensor with a max_rate that has been read, by this start or an earlier one.
-func (h *Host) LastReads(now clock.Time) (all []LastRead) {
-	for key, t := range h.trails {
-		if t.begun {
-			t.listed = t.listed || t.readBy != ""
+func fingerprint(key breach.Key, declared breach.Rate) uint64 {
+	var rate [16]byte
+	binary.LittleEndian.PutUint64(rate[:], math.Float64bits(declared.MaxRate))
+	binary.LittleEndian.PutUint64(rate[8:], uint64(declared.Period))
+	return xxhash.Sum64String(key.ID) ^ bits.RotateLeft64(xxhash.Sum64String(key.Source), 1) ^ xxhash.Sum64(rate[:])
+}
+
+// LastReads has one for each sensor with a max_rate that this host has read.
+func (h *Host) LastReads(now clock.Time) []LastRead {
+	all := make([]LastRead, 0, len(h.trails.byKey))
+	for _, t := range h.trails.byKey {
+		if t.begun && !t.recalled {
 			since := clock.StartOf(t.last.sampleIn(wire.LiveSample), wire.LiveSample)
-			all = append(all, LastRead{key, t.declared, t.last.truth, since.Add(-h.stoodSince(now, t.last.asked))})
+			all = append(all, LastRead{t.sensor, t.last.truth, since.Add(-h.stoodSince(now, t.last.asked))})
 		}
 	}
 	return all
 }
 
-// HasFirstReads reports whether some sensor has been read by this process, and LastReads has given no such read of it.
-func (h *Host) HasFirstReads() bool {
-	for _, t := range h.trails {
-		if t.readBy != "" && !t.listed {
-			return true
+// begin starts from an earlier start's last read, if there is one.
+func (all trails) begin(r *rate) *trail {
+	t := newTrail(r.declared)
+	if all.earlier != nil {
+		if was, found := all.earlier(fingerprint(r.of, r.declared)); found {
+			t.last = read{truth: was.Truth, sample: was.Since.Sample(wire.LiveSample), length: wire.LiveSample, asked: was.Since}
+			t.floor, t.ceiling, t.begun, t.recalled = t.last, t.last, true, true
 		}
 	}
-	return false
-}
-
-func recallTrails(reads []LastRead) trails {
-	all := trails{}
-	for _, r := range reads {
-		last := read{truth: r.Truth, sample: r.Since.Sample(wire.LiveSample), length: wire.LiveSample, asked: r.Since}
-		if t := all[r.Key]; t == nil || t.last.asked < r.Since {
-			all[r.Key] = &trail{declared: r.Rate, last: last, floor: last, ceiling: last, begun: true}
-		}
-	}
-	return all
+	return t
 }

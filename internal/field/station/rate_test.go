@@ -151,7 +151,7 @@ func TestJumpIsKeptAcrossRestartsAndEditsUntilItsRateIsEdited(t *testing.T) {
 				y.Reading(y.now, 0, 0, int64(k), y.now, 0, value)
 			}
 			if y.Tick(y.now); restart {
-				*s = newStation(s.name, trails{})
+				*s = newStation(s.name, NewHost(Config{}).trails)
 				s.recallExcursions(saved)
 			}
 			c.edit(&edited)

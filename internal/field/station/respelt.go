@@ -12,7 +12,7 @@ func (s *station) followSources(next []wire.Spec, rates map[string]*rate) {
 	for _, spec := range next {
 		keys[spec.ID] = pointOf(spec)
 		if was := rates[spec.ID]; was != nil && was.of.Becomes(pointOf(spec)) {
-			rekey(s.trails, was.of, pointOf(spec))
+			rekey(s.trails.byKey, was.of, pointOf(spec))
 		}
 	}
 	for key := range s.excursions.furthest {

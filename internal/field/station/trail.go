@@ -31,6 +31,8 @@ func (r *read) sampleIn(length time.Duration) int64 {
 // trail is what a process has seen of one sensor's rate. Members start afresh at an edit, a move or a new generation.
 // This outlasts them, since replies may show the values on both sides of a jump.
 type trail struct {
+	// sensor is as in a LastRead.
+	sensor   uint64
 	declared breach.Rate
 	// last is the latest good read, and readBy the station that took it, or empty if its member has been replaced since.
 	last   read
@@ -39,8 +41,8 @@ type trail struct {
 	// So comparing a read with them compares it with all. The slack between each two in a row would hide a steady climb.
 	floor, ceiling read
 	begun          bool
-	// listed is set once LastReads has given a read that this process took.
-	listed bool
+	// recalled says that the last read is an earlier start's.
+	recalled bool
 	// jumpedAt names a station that has seen a jump which nothing has excused.
 	jumpedAt string
 	// excess and since are as in that station's rate. So excess is zero once the rate is broken.
@@ -49,19 +51,24 @@ type trail struct {
 }
 
 // trails is shared by the stations of a host.
-type trails map[breach.Key]*trail
+type trails struct {
+	byKey   map[breach.Key]*trail
+	earlier func(sensor uint64) (LastRead, bool)
+}
 
 // of returns the trail for a new member, or nil if it has no real device or no rate.
 func (all trails) of(r *rate) *trail {
 	if r.of.Source == "" || math.IsInf(r.declared.MaxRate, 1) {
-		delete(all, r.of)
+		delete(all.byKey, r.of)
 		return nil
 	}
-	if t := all[r.of]; t == nil || t.declared != r.declared {
-		all[r.of] = newTrail(r.declared)
+	t := all.byKey[r.of]
+	if t == nil || t.declared != r.declared {
+		t = all.begin(r)
+		all.byKey[r.of] = t
 	}
-	all[r.of].readBy = ""
-	return all[r.of]
+	t.sensor, t.readBy = fingerprint(r.of, r.declared), ""
+	return t
 }
 
 func newTrail(declared breach.Rate) *trail {
@@ -84,7 +91,7 @@ func (t *trail) take(r *rate, next read, through int64) (over float64, since clo
 	if afresh || next.truth.Hi <= t.ceiling.truth.Hi+drift(&t.ceiling) {
 		t.ceiling = next
 	}
-	t.last, t.begun = next, true
+	t.last, t.begun, t.recalled = next, true, false
 	return over, since
 }
 
