@@ -65,39 +65,3 @@ func Presumed(site *inventory.Site, owner func(station string) string) (l Ledger
 	slices.SortFunc(l, func(a, b Tenure) int { return strings.Compare(a.Station, b.Station) })
 	return l
 }
-
-// Edited notes the sensors of each device that an edit takes from a station while it is read there.
-func (l Ledger) Edited(before, after *inventory.Site) Ledger {
-	next := l
-	for i := range l {
-		if gone := l[i].departures(before, after); len(gone) > 0 {
-			if next.Is(l) {
-				next = slices.Clone(l)
-			}
-			next[i].Departed = slices.Concat(gone, slices.DeleteFunc(slices.Clone(l[i].Departed), func(earlier Departure) bool {
-				return slices.ContainsFunc(gone, func(g Departure) bool { return g.Device == earlier.Device })
-			}))
-		}
-	}
-	return next
-}
-
-func (t *Tenure) departures(before, after *inventory.Site) (gone []Departure) {
-	if partition, listed := before.PartitionOf(t.Station); !t.Reading || !listed || before.Shares(after, partition) {
-		return nil
-	}
-	sources := sourcesOf(after, t.Station)
-	if slices.Equal(sources, sourcesOf(before, t.Station)) {
-		return nil
-	}
-	given, at := devicesIn(sources), map[Device]int{}
-	for id, text := range sensorsOf(before, t.Station) {
-		if d, single := deviceAt(text); single && has(t.Devices, d) && !has(given, d) {
-			if _, found := at[d]; !found {
-				at[d], gone = len(gone), append(gone, Departure{Device: d})
-			}
-			gone[at[d]].Sensors = append(gone[at[d]].Sensors, strings.Clone(id))
-		}
-	}
-	return gone
-}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 
 	"halden.example/bracket/internal/model/clock"
@@ -103,13 +104,14 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 	next, grant, given := *held, new(Grant), v.devicesOf(c.Station)
 	reads, rightful := held.Reading && held.Holder == l.Claimant, l.isRightful(c.Station, v)
 	granted := those(c.Devices, func(d Device) bool {
-		blocker := v.blocker(c.Station, d)
-		if reads && has(held.Devices, d) || rightful && has(given, d) && blocker == nil {
+		waitsFor := v.sharerOf(held, d, l.Claimant)
+		if blocker := v.blocker(c.Station, d); blocker != nil {
+			waitsFor = blocker.Holder.Process
+		}
+		if reads && has(held.Devices, d) || rightful && has(given, d) && waitsFor == "" {
 			return true
 		}
-		if grant.Withheld = append(grant.Withheld, d); blocker != nil {
-			grant.WaitsFor = blocker.Holder.Process
-		}
+		grant.Withheld, grant.WaitsFor = append(grant.Withheld, d), cmp.Or(waitsFor, grant.WaitsFor)
 		return false
 	})
 	// One that reads nothing keeps its list, to show which devices the station has had.

@@ -35,11 +35,11 @@ type Tenure struct {
 	Cloned bool
 	// Wanted says that another start waits for the holder to let go of the station.
 	Wanted bool
-	// Departed has those of its devices that edits have taken from the station. Amendments leave it out.
+	// Departed is for those of its devices whose sensors have gone elsewhere. Amendments leave it out.
 	Departed []Departure
 }
 
-// Departure has the ids of a device's last sensors, by which it is known under another address.
+// Departure has the sorted ids of such sensors. They show where the device now is, whatever its address.
 type Departure struct {
 	Device  Device
 	Sensors []string
@@ -87,7 +87,7 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	for _, t := range a.Tenures {
 		if _, twice := fresh[t.Station]; !twice && a.Revision == revision && t.Version == l.of(t.Station).Version+1 {
 			for _, gone := range l.of(t.Station).Departed {
-				if t.Reading && has(t.Devices, gone.Device) {
+				if has(t.Devices, gone.Device) {
 					t.Departed = append(t.Departed, gone)
 				}
 			}
@@ -154,7 +154,7 @@ func (l Ledger) Stopped(process string) Ledger {
 	for i := range next {
 		if t := &next[i]; (t.Reading || t.isPaired()) && t.Holder.Process == process {
 			t.Reading, t.Shared, t.Standby, t.Cloned, t.Wanted = false, false, false, false, false
-			t.Version, t.Departed = t.Version+1, nil
+			t.Version++
 		}
 	}
 	return next

@@ -63,6 +63,8 @@ type View struct {
 	// stale has the tenures that are stale and reading, and left has them by their stale devices.
 	stale []*Tenure
 	left  map[Device][]*Tenure
+	// splits has the other tenures that have kept a part of a station's unit.
+	splits map[stationsDevice][]*Tenure
 	// Awaited is in the order of the stations that wait.
 	Awaited []Wait
 }
@@ -77,11 +79,11 @@ type Wait struct {
 
 // View takes a pass over the sources of the ledger's stations, and over all if some tenure is stale.
 func (x *Index) View(r Registry) *View {
-	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}}
+	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, splits: map[stationsDevice][]*Tenure{}}
 	waits := map[Wait]bool{}
 	for i := range r.Ledger {
 		t := &r.Ledger[i]
-		if !t.Reading {
+		if v.noteSplits(t, waits); !t.Reading {
 			continue
 		}
 		given, moved := v.devicesOf(t.Station), v.hasMoved(t)
@@ -108,19 +110,6 @@ func (x *Index) View(r Registry) *View {
 	}
 	v.Awaited = slices.SortedFunc(maps.Keys(waits), func(a, b Wait) int { return strings.Compare(a.Station+"\n"+a.From, b.Station+"\n"+b.From) })
 	return v
-}
-
-// followDeparted counts a lost device under the addresses that its sensors now have.
-func (v *View) followDeparted(t *Tenure, lost []Device) {
-	for _, gone := range t.Departed {
-		for i := 0; i < len(gone.Sensors) && has(lost, gone.Device); i++ {
-			if sensor := v.Site.Sensor(gone.Sensors[i]); sensor != nil {
-				if d, single := deviceAt(sensor.Source); single && !slices.Contains(v.left[d], t) {
-					v.left[d] = append(v.left[d], t)
-				}
-			}
-		}
-	}
 }
 
 func (v *View) devicesOf(station string) []Device { return v.index.devicesOf(v.Site, station) }
