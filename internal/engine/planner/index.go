@@ -154,7 +154,7 @@ func (r *round) suffices(g *group) bool {
 // inStep keeps a count of a planner that is behind from going back before the last one's instant. Counts then take their turns
 // out of order, and each would have to draw again every part whose sample lies between. Second tries keep their instants.
 func (p *Planner) inStep(l *lane, waiters []*waiter, at clock.Time) clock.Time {
-	if l.Question.Aggregate != query.Count || !p.isLarge(l) {
+	if l.Question.Aggregate != query.Count || !l.large {
 		return at
 	}
 	set := l.layouts[0]

@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/query"
 )
 
 // The opening of a large round, or a look at it, can take hundreds of milliseconds. So such a step runs as a coroutine,
@@ -73,8 +74,9 @@ func (p *Planner) Spent() int { return p.spent }
 
 func (p *Planner) piece() int { return cmp.Or(p.Piece, usualPiece) }
 
-func (p *Planner) isLarge(l *lane) bool {
-	return l.openingTime*time.Duration(l.Question.DecimalWork()) > time.Duration(p.piece())*sensorTime
+// isLarge reports whether a question's rounds take more than one piece of work.
+func (p *Planner) isLarge(q *query.Question) bool {
+	return openingTime(q)*time.Duration(q.DecimalWork()) > time.Duration(p.piece())*sensorTime
 }
 
 func (p *Planner) hasManyWaiters(r *round) bool { return (len(r.waiters)-1)*replyWork > p.piece() }
@@ -99,7 +101,7 @@ func (p *Planner) pauseIfDue() {
 
 // start does some work on a round, until that ends or pauses. One with few sensors may still have thousands of queries to reply to.
 func (p *Planner) start(now clock.Time, r *round, work func(*Planner, clock.Time, *round)) {
-	if !p.isLarge(r.lane) && !p.hasManyWaiters(r) {
+	if !r.lane.large && !p.hasManyWaiters(r) {
 		p.beginComputing(r)
 		work(p, now, r)
 		if p.endComputing(r); len(r.waiters) == 0 {

@@ -42,7 +42,7 @@ func (p *Planner) likelyHidden() time.Duration {
 
 // hiddenFor allows more for a large count. A busy server's checks vary, and one that was guessed too low would have hundreds of those read again.
 func (p *Planner) hiddenFor(l *lane) time.Duration {
-	if p.checked.At < p.confirmed.At && l.Question.Aggregate == query.Count && p.isLarge(l) {
+	if p.checked.At < p.confirmed.At && l.Question.Aggregate == query.Count && l.large {
 		return max(p.likelyHidden(), p.peakHidden+time.Millisecond)
 	}
 	return p.likelyHidden()
