@@ -12,3 +12,6 @@ When the desk's timer came before the round's last look, as it can in overtime, 
 **Tests.** `TestFallbackIsNoWiderThanTheRefusalOfAnInstantThatTheRoundHasLeft`. Both seeds are now in `TestSeedsThatOnceFailed`, and fail there without the fix.
 
 **Left.** Of 150 seeds from 30042000000, one fails before and one after. Seed 30042000023 keeps the refusal of an instant that its round left before a probe was back, and so names that sensor. That is the known issue of exact queries between centres.
+
+**The fix's own fault.** The fallback is a copy, and the simulation's witness knows a reply's evidence by its address. So those fallbacks went unchecked, and seed 109125000003 reported one as unfounded when a relay repeated it.
+The planner now tells the witness of the copy, as the coordinator does, and that seed passes with the copy checked against its evidence.

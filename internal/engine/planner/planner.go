@@ -51,6 +51,8 @@ type Witness interface {
 	// Tallied replaces what these sensors gave before.
 	Tallied(view evidence.View, sensors []int32)
 	Replied(reply *api.Reply)
+	// Repeated says that a reply is a copy of an earlier one.
+	Repeated(reply, earlier *api.Reply)
 }
 
 // ShortCutWitness is a Witness that is also told what some sensors' terms came to, whenever they were not read one by one.

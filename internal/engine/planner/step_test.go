@@ -15,6 +15,7 @@ type readCounter struct{ rounds, sensors int }
 
 func (c *readCounter) Tallied(_ evidence.View, sensors []int32) { c.sensors += len(sensors) }
 func (c *readCounter) Replied(*api.Reply)                       {}
+func (c *readCounter) Repeated(_, _ *api.Reply)                 {}
 
 // slowPlant has 2,400 temperatures, and a planner on whose stopwatch each piece of 50 takes a millisecond.
 func slowPlant(t *testing.T) (*plant, *readCounter) {

@@ -135,7 +135,7 @@ func (p *Planner) refuseUnchecked(now clock.Time, r *round) {
 			p.refuseUnsampled(now, w)
 			return
 		}
-		p.fallBack(w, p.atLimits(now, w), now)
+		p.fallBack(r, w, p.atLimits(now, w), now)
 		w.BeginOvertime()
 		w.fallbacks.Hurry()
 	})

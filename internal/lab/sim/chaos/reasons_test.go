@@ -110,6 +110,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"an exact query between centres":         30025000022,
 		"another exact query between centres":    30025000068,
 		"a refusal between centres is too wide":  30042000007,
+		"a kept refusal is a fallback":           109125000003,
 		"a divided site between centres refuses": 130024000023,
 	} {
 		if _, err := survive(seed, nil); err != nil {

@@ -104,6 +104,8 @@ func (b *basis) Joined(a tally.Arithmetic, view evidence.View, sensors []int32, 
 
 func (b *basis) Replied(reply *api.Reply) { b.life.world.bases[reply] = []basis{b.asOfNow()} }
 
+func (b *basis) Repeated(reply, earlier *api.Reply) { b.life.world.joinBases(reply, earlier, nil) }
+
 func (b *basis) Reported(report *deal.Report) { b.life.world.reportBases[report] = b.asOfNow() }
 
 func (b *basis) asOfNow() basis {
