@@ -87,3 +87,18 @@ func TestNewCountsReadOnlyThePartsThatHaveChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestSensorAtItsLimitsSurelyPassesARangeWhoseSidesOverlap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	p := newPlant(random, utility(random, 120), Config{})
+	for station := range 10 {
+		p.lapse(p.temperatureAt(station))
+	}
+	p.run(6 * time.Second)
+	for range 4 {
+		p.ask(request("count(temperature < 1.5 * rating or > 60)", 100, 1000))
+		if p.run(50 * ms); p.replies[len(p.replies)-1].Low != 120 {
+			t.Fatalf("got %+v", p.replies[len(p.replies)-1])
+		}
+	}
+}

@@ -113,7 +113,7 @@ func (t *test) mark(marks *evidence.Marks, members []int32, keys []evidence.Key)
 	}
 }
 
-// clear reports whether no key is in doubt only for its rounding.
+// clear reports whether each key that is in doubt truly is. That cannot be told for a range, whose two sides may overlap.
 func (t *test) clear(members []int32, keys []evidence.Key) bool {
-	return t.upper.clear(members, keys) && (!t.isRange || t.lower.clear(members, keys))
+	return !t.isRange && t.upper.clear(members, keys)
 }

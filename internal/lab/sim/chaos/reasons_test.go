@@ -111,6 +111,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"another exact query between centres":    30025000068,
 		"a refusal between centres is too wide":  30042000007,
 		"a kept refusal is a fallback":           109125000003,
+		"a count of a range whose sides overlap": 109125000203,
 		"a divided site between centres refuses": 130024000023,
 	} {
 		if _, err := survive(seed, nil); err != nil {
