@@ -4,12 +4,12 @@ The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs
 
 | bug | state |
 | --- | --- |
-| 1, moved meters | Fixed. Still open: a second start beside a process that is cut off, an address that is spelled anew, and a process that has been away since before level 3. |
+| 1, moved meters | Fixed. So are a second start beside a process that is cut off, an address that is spelled anew, a process that has been away since before level 3, and a move of part of a unit. Still open: a clone that sees no network card, the last 5 s of a loan, and a restore past a move that the old process never heard of. |
 | 2, 4 and 5, dates, ages and verdicts | Fixed. |
 | 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
 | 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed. Two askers can still give a new hold two numbers, for a moment. |
 | 12, misread files | Fixed, and a file that is ambiguous is refused by name. A DNP3 float with no `type` now keeps its fraction. |
-| 13, known losses | Fixed, except for disks that take no write. That is a trade, and has not been shown to be unfixable. |
+| 13, known losses | Fixed, except for disks that take no write. That is [a trade](disks-that-take-no-write-are-a-trade.md). |
 | 14, 27 and 33, the other admitted rows | Mostly not reached. W24 is fixed, and [W20, W28, W36 and W37 were tried](../checking/five-admitted-rows-on-real-processes.md). |
 | 15 to 19, crashes, holes and blind partitions | Fixed. |
 | 20, collapse under load | A data race, a restarted station and a long wait are fixed. The gate that stays shut and the narrow field link are open. |
@@ -31,14 +31,12 @@ Nobody has shown these on real processes, unless it says so.
 
 - A move of 20,000 stations outlasts the 3 s of `someWaiting`, and tells the operator to stop a sound process.
 - Seen once: a second copy of a process was killed and its stations were moved. They waited for its name for good, although a process of that name was linked.
-- Not tried: moving some registers of a unit, a rollback around a move, a claim of only some devices, and `process stopped` with two machines on one certificate.
+- Not tried: a rollback around a move, and a claim of only some devices.
 - `link.local` is never cleared if a server leaves the station's machine.
 - A DNP3 marker that takes over a second may keep an outstation unread.
 - A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
 - Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read, and so it seems does 73100137, which passed at e5d2cb5c.
-- A holder with no lease that restarts just as its standby first returns may wait for its own dead start.
-- A shared station's first lease counts from when it learns that it is shared. The search of custody has no leases.
-- A restore of a backup from before a move gives the station back to its old process, beside a new one that is cut off.
+- A holder with no lease whose machine restarts just as its standby first returns may wait for its own dead start.
 
 **The registry and access**
 

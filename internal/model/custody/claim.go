@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file claim.go -o claim_gen.go -io=false -tests=false
-//msgp:vartuple Claimant Claim Claims Grant Grants
+//msgp:vartuple Claimant Claim Claims Grant Grants Heir
 
 // Device stands for what must have one master: a Modbus unit, or the address of an RTU. Lists of them are sorted.
 // The ledger stores them, so the way that they are computed is a stored format.
@@ -69,6 +69,16 @@ type Claim struct {
 	Shared bool
 	// Borrows says that it keeps to a lease until the log has a claim of the station.
 	Borrows bool
+	// Heirs is as the process was told, for the devices that it has not been granted since.
+	Heirs []Heir
+}
+
+// Heir says that some devices of one station have gone to another, or with it to another process.
+type Heir struct {
+	From, Station string
+	// Process is the station's name if its process is not known.
+	Process string
+	Devices []Device
 }
 
 // Claims is a process's message. It leaves out the stations that have no news.
@@ -101,4 +111,6 @@ type Grants struct {
 	Rivalled []string
 	// Earlier has other starts, or a zero. The process must show that it still runs, since the link of one that has ended may linger.
 	Earlier []uint64
+	// Heirs is for a process that has yet to let go of those devices.
+	Heirs []Heir
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
@@ -19,6 +19,14 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Shared)
 	o = msgp.AppendBool(o, z.Borrows)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heirs)))
+	for za0002 := range z.Heirs {
+		o, err = z.Heirs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -88,6 +96,27 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs")
+			return
+		}
+		if cap(z.Heirs) >= int(zb0004) {
+			z.Heirs = (z.Heirs)[:zb0004]
+		} else {
+			z.Heirs = make([]Heir, zb0004)
+		}
+		for za0002 := range z.Heirs {
+			bts, err = z.Heirs[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heirs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -102,7 +131,10 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Claim) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Heirs {
+		s += z.Heirs[za0002].Msgsize()
+	}
 	return
 }
 
@@ -448,8 +480,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grants) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
 	for za0001 := range z.List {
 		o, err = z.List[za0001].MarshalMsg(o)
@@ -465,6 +497,14 @@ func (z *Grants) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
 	for za0003 := range z.Earlier {
 		o = msgp.AppendUint64(o, z.Earlier[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heirs)))
+	for za0004 := range z.Heirs {
+		o, err = z.Heirs[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs", za0004)
+			return
+		}
 	}
 	return
 }
@@ -541,6 +581,27 @@ func (z *Grants) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs")
+			return
+		}
+		if cap(z.Heirs) >= int(zb0005) {
+			z.Heirs = (z.Heirs)[:zb0005]
+		} else {
+			z.Heirs = make([]Heir, zb0005)
+		}
+		for za0004 := range z.Heirs {
+			bts, err = z.Heirs[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heirs", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -563,6 +624,100 @@ func (z *Grants) Msgsize() (s int) {
 	for za0002 := range z.Rivalled {
 		s += msgp.StringPrefixSize + len(z.Rivalled[za0002])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Heirs {
+		s += z.Heirs[za0004].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Heir) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.From)
+	o = msgp.AppendString(o, z.Station)
+	o = msgp.AppendString(o, z.Process)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+	for za0001 := range z.Devices {
+		o = msgp.AppendUint64(o, uint64(z.Devices[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Heir) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Station, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Station")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Process, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Process")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices")
+			return
+		}
+		if cap(z.Devices) >= int(zb0002) {
+			z.Devices = (z.Devices)[:zb0002]
+		} else {
+			z.Devices = make([]Device, zb0002)
+		}
+		for za0001 := range z.Devices {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Devices", za0001)
+					return
+				}
+				z.Devices[za0001] = Device(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Heir) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.Station) + msgp.StringPrefixSize + len(z.Process) + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size))
 	return
 }

@@ -26,6 +26,11 @@ func TestPartOfASerialUnitIsNotReadElsewhereUntilTheRestFollows(t *testing.T) {
 		{"b", "p", "a"}: func(w *world) { w.change(func() { w.units[101] = "b" }) },
 		{"c", "p", "a"}: func(w *world) {
 			w.change(func() { w.units[101] = "c" })
+			w.change(func() {
+				for i := range w.ledger {
+					w.ledger[i].Departed = nil // As if it had always been there.
+				}
+			})
 			w.expect(3*time.Second, 101, "p")
 			w.change(func() { w.owners["c"] = "q" })
 		},

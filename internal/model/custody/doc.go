@@ -20,9 +20,10 @@
 //
 // A cloned machine may have its twin's place. So a later start there waits like any rival once both are known to have run together.
 //
-// Two kinds of reader have no claim in the ledger:
+// Three kinds of reader have no claim in the ledger:
 //
 //   - A site that is raised to the level of the ledger presumes a tenure for each station, until its process is heard.
+//   - A backup lacks the moves that came after it. So a process remembers the heirs of its devices, and a restored tenure waits for those.
 //   - If the log takes nothing for RecordWait, a server lends what is free in the latest copy that it can get. The borrower keeps to a lease
 //     until its claim is recorded. A server that is only parted from the leader goes by another's copy, and reaches the log through that one.
 package custody

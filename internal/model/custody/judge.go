@@ -10,6 +10,11 @@ import (
 // judge returns nil while there is nothing to say.
 func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Standing, w *Work) *Grant {
 	held := v.Ledger.of(c.Station)
+	if held.Restored && len(held.Heirs) == 0 && len(c.Heirs) > 0 && l.Process == held.Holder.Process {
+		held.Heirs = c.Heirs
+		w.put(held)
+		return nil
+	}
 	recorded := held
 	if len(c.Devices) > 0 && l.isPresumedHolder(&held, v) {
 		held.Holder = l.Claimant
@@ -31,6 +36,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 		next.Standby, next.Cloned = false, inherits && held.Cloned || l.follows(held.Holder) && k.isTwin(held.Holder, l)
 	}
 	next.Shared, next.Restored = next.Shared || c.Shared, false
+	next.Heirs = slices.DeleteFunc(slices.Clone(held.Heirs), func(h Heir) bool { return len(h.Devices) == 0 })
 	next.Wanted = held.Wanted && next.Reading && held.Holder == l.Claimant && held.Serial == c.Serial
 	if grant.Shared = next.isPaired(); next.Shared && !c.Shared {
 		grant.Withheld = c.Devices // A lease that began with the grant would last for however long that was on its way.
@@ -104,11 +110,12 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 	next, grant, given := *held, new(Grant), v.devicesOf(c.Station)
 	reads, rightful := held.Reading && held.Holder == l.Claimant, l.isRightful(c.Station, v)
 	granted := those(c.Devices, func(d Device) bool {
-		waitsFor := v.sharerOf(held, d, l.Claimant)
+		heir := held.heirOf(d)
+		waitsFor := cmp.Or(heir, v.sharerOf(held, d, l.Claimant))
 		if blocker := v.blocker(c.Station, d); blocker != nil {
 			waitsFor = blocker.Holder.Process
 		}
-		if reads && has(held.Devices, d) || rightful && has(given, d) && waitsFor == "" {
+		if reads && has(held.Devices, d) && heir == "" || rightful && has(given, d) && waitsFor == "" {
 			return true
 		}
 		grant.Withheld, grant.WaitsFor = append(grant.Withheld, d), cmp.Or(waitsFor, grant.WaitsFor)

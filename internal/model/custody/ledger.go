@@ -37,6 +37,8 @@ type Tenure struct {
 	Wanted bool
 	// Departed is for those of its devices whose sensors have gone elsewhere. Amendments leave it out.
 	Departed []Departure
+	// Heirs may have read some of its devices since the backup that it is from. One that has let go has none.
+	Heirs []Heir
 }
 
 // Departure has the sorted ids of such sensors. They show where the device now is, whatever its address.
@@ -52,7 +54,8 @@ func (t *Tenure) isPaired() bool { return t.Shared || t.Standby }
 
 func (t *Tenure) isLike(other *Tenure) bool {
 	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && t.Shared == other.Shared &&
-		t.Standby == other.Standby && t.Restored == other.Restored && t.Cloned == other.Cloned && t.Wanted == other.Wanted && slices.Equal(t.Devices, other.Devices)
+		t.Standby == other.Standby && t.Restored == other.Restored && t.Cloned == other.Cloned && t.Wanted == other.Wanted && slices.Equal(t.Devices, other.Devices) &&
+		slices.EqualFunc(t.Heirs, other.Heirs, Heir.isLike)
 }
 
 // Amendment replaces tenures. It counts only at the revision of the registry that it was made from.
@@ -156,11 +159,14 @@ func (l Ledger) Stopped(process string) Ledger {
 			t.Reading, t.Shared, t.Standby, t.Cloned, t.Wanted = false, false, false, false, false
 			t.Version++
 		}
+		if heirs, ended := next[i].heirsWithout(func(h Heir) bool { return h.Process == process }); ended {
+			next[i].Heirs, next[i].Version = heirs, l[i].Version+1
+		}
 	}
 	return next
 }
 
-// IsSharedBy reports whether a process's next start would keep to a lease.
-func (l Ledger) IsSharedBy(process string) bool {
-	return slices.ContainsFunc(l, func(t Tenure) bool { return t.Holder.Process == process && t.isPaired() })
+// IsSwayedBy reports whether an operator's word that a process is stopped would change anything.
+func (l Ledger) IsSwayedBy(process string) bool {
+	return !slices.EqualFunc(l, l.Stopped(process), func(a, b Tenure) bool { return a.Version == b.Version })
 }

@@ -161,8 +161,8 @@ func (z *Departure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -198,6 +198,14 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Departed[za0002].Sensors)))
 		for za0003 := range z.Departed[za0002].Sensors {
 			o = msgp.AppendString(o, z.Departed[za0002].Sensors[za0003])
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heirs)))
+	for za0004 := range z.Heirs {
+		o, err = z.Heirs[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs", za0004)
+			return
 		}
 	}
 	return
@@ -381,6 +389,27 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs")
+			return
+		}
+		if cap(z.Heirs) >= int(zb0006) {
+			z.Heirs = (z.Heirs)[:zb0006]
+		} else {
+			z.Heirs = make([]Heir, zb0006)
+		}
+		for za0004 := range z.Heirs {
+			bts, err = z.Heirs[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heirs", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -405,6 +434,10 @@ func (z *Tenure) Msgsize() (s int) {
 		for za0003 := range z.Departed[za0002].Sensors {
 			s += msgp.StringPrefixSize + len(z.Departed[za0002].Sensors[za0003])
 		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Heirs {
+		s += z.Heirs[za0004].Msgsize()
 	}
 	return
 }

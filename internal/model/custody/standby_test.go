@@ -100,7 +100,7 @@ func TestOperatorsWordEndsTheLeaseOfAPairThatIsGone(t *testing.T) {
 		second := w.replace(first)
 		first.end(true)
 		second.end(true)
-		if w.run(5 * time.Second); !w.ledger.IsSharedBy("p") {
+		if w.run(5 * time.Second); !w.ledger.IsSwayedBy("p") {
 			t.Error("the operator's word would be dropped as needless")
 		}
 		w.stopped("p")

@@ -65,6 +65,8 @@ type View struct {
 	left  map[Device][]*Tenure
 	// splits has the other tenures that have kept a part of a station's unit.
 	splits map[stationsDevice][]*Tenure
+	// heirs is by the process of a stale tenure.
+	heirs map[string][]Heir
 	// Awaited is in the order of the stations that wait.
 	Awaited []Wait
 }
@@ -79,10 +81,15 @@ type Wait struct {
 
 // View takes a pass over the sources of the ledger's stations, and over all if some tenure is stale.
 func (x *Index) View(r Registry) *View {
-	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, splits: map[stationsDevice][]*Tenure{}}
-	waits := map[Wait]bool{}
+	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, splits: map[stationsDevice][]*Tenure{}, heirs: map[string][]Heir{}}
+	waits, losses := map[Wait]bool{}, map[*Tenure][]Device{}
 	for i := range r.Ledger {
 		t := &r.Ledger[i]
+		for _, h := range t.Heirs {
+			if slices.ContainsFunc(h.Devices, func(d Device) bool { return has(v.devicesOf(t.Station), d) }) {
+				waits[Wait{t.Station, h.Process, h.Station}] = true
+			}
+		}
 		if v.noteSplits(t, waits); !t.Reading {
 			continue
 		}
@@ -95,6 +102,9 @@ func (x *Index) View(r Registry) *View {
 			v.stale = append(v.stale, t)
 		}
 		v.followDeparted(t, lost)
+		if losses[t] = lost; moved {
+			v.noteHeir(t, t.Station, lost)
+		}
 		if (moved || t.Wanted) && len(given) > 0 {
 			waits[Wait{t.Station, t.Holder.Process, t.Station}] = true
 		}
@@ -104,6 +114,7 @@ func (x *Index) View(r Registry) *View {
 			for _, d := range v.devicesOf(station.Name) {
 				if t := v.blocker(station.Name, d); t != nil {
 					waits[Wait{station.Name, t.Holder.Process, t.Station}] = true
+					v.noteHeir(t, station.Name, losses[t])
 				}
 			}
 		}

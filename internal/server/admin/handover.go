@@ -32,7 +32,7 @@ func (a *Admin) processStopped(ctx context.Context, call *rpc.Call) (_ any, err 
 	var done Assigned
 	done.Changed, err = a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
 		// Below level 3 the ledger is empty.
-		if done.Stations = len(state.Custody.ReadBy(call.Name)); done.Stations == 0 && !state.Custody.IsSharedBy(call.Name) {
+		if done.Stations = len(state.Custody.ReadBy(call.Name)); !state.Custody.IsSwayedBy(call.Name) {
 			return nil, nil
 		}
 		return &registry.Change{Stopped: call.Name}, nil
