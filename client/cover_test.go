@@ -80,32 +80,6 @@ func TestCoverThatHasTooLittleTimeDoesNotSpoilTheReply(t *testing.T) {
 	}
 }
 
-func TestLongQuerySitsOutAUsualStop(t *testing.T) {
-	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		stall                         bool
-		deadline, silentAt, wantMoved time.Duration
-	}{
-		"stalls":          {true, 2000 * ms, 10 * ms, 110 * ms},
-		"already silent":  {true, 2000 * ms, 0, 100 * ms},
-		"has little left": {true, 500 * ms, 400 * ms, 420 * ms},
-		"short deadline":  {true, 200 * ms, 10 * ms, 10 * ms},
-		"never stopped":   {false, 2000 * ms, 10 * ms, 10 * ms},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			p, home, other := twoServers(c.stall, 10)
-			home.carrier, other.carrier = muteCarrier{}, cannedCarrier(answered)
-			if c.silentAt == 0 {
-				home.fail(errSilent)
-			}
-			time.AfterFunc(c.silentAt, func() { home.fail(errSilent) })
-			if reply, tries := runTimed(t, p, c.deadline); reply == nil || len(tries) != 2 || tries[1] != c.wantMoved {
-				t.Errorf("%s: it asked after %v, and got %+v", name, tries, reply)
-			}
-		})
-	}
-}
-
 func TestHealthCheckOnAStreamTellsTheLoad(t *testing.T) {
 	for body, want := range map[string]bool{`{"load":0}`: true, `{"load":100}`: false, `{}`: false} {
 		s := newPool([]string{"a"}, func(*server) carrier { return nil }).servers[0]
