@@ -75,9 +75,22 @@ func (c *columns) rising() [][]int64 { return [][]int64{c.Origin, c.Made, c.Seri
 type workroom struct {
 	plain  bytes.Buffer
 	packed []byte
+	// encoder is kept for the sake of its own buffer. It writes the types only once, and they stay as the first typeBytes of plain.
+	encoder   *gob.Encoder
+	typeBytes int
 }
 
-var workrooms = sync.Pool{New: func() any { return new(workroom) }}
+var workrooms = sync.Pool{New: func() any { return newWorkroom() }}
+
+func newWorkroom() *workroom {
+	room := new(workroom)
+	room.encoder = gob.NewEncoder(&room.plain)
+	_ = room.encoder.Encode(new(columns)) // A block's own call reports the same error.
+	withTypes := room.plain.Len()
+	_ = room.encoder.Encode(new(columns))
+	room.typeBytes = 2*withTypes - room.plain.Len()
+	return room
+}
 
 // encodeBlock takes the records apart as it goes.
 func encodeBlock(records []Record) (block []byte, _ span, _ error) {
@@ -99,8 +112,8 @@ func encodeBlock(records []Record) (block []byte, _ span, _ error) {
 	}
 	room := workrooms.Get().(*workroom)
 	defer workrooms.Put(room)
-	room.plain.Reset()
-	encodeErr := gob.NewEncoder(&room.plain).Encode(&c)
+	room.plain.Truncate(room.typeBytes)
+	encodeErr := room.encoder.Encode(&c)
 	room.packed = compressor.EncodeAll(room.plain.Bytes(), room.packed[:0])
 	block, headerErr := binary.Append(nil, binary.LittleEndian, header{covered, uint32(len(room.packed))})
 	block = binary.LittleEndian.AppendUint32(block, crc32.ChecksumIEEE(block))

@@ -54,8 +54,9 @@ type Log struct {
 	// index is that of the same segment.
 	index index
 	// spare is the last block's memory, for the next but one.
-	spare []Record
-	start start
+	spare     []Record
+	lastCount int
+	start     start
 	// stoppedMs is when the start before this one ended in order, or zero.
 	stoppedMs int64
 	lastOwed  time.Time
@@ -181,10 +182,11 @@ func (l *Log) write(count int, complete func([]Record)) error {
 	clear(later)
 	// The next but one can use this block's memory, unless that is left from a flood.
 	defer func() {
-		if l.spare = nil; cap(records) < 4*len(records) {
+		if l.spare = nil; cap(records) < 4*max(len(records), l.lastCount) {
 			clear(records)
 			l.spare = records[:0]
 		}
+		l.lastCount = len(records)
 	}()
 	if complete(records); len(records) > 0 {
 		unwritten, storeErr := l.store(records)
