@@ -33,6 +33,16 @@ func (c *carrier[T]) add(next T) {
 	}
 }
 
+// addIfBusy reports false, and adds nothing, if that would take a new goroutine.
+func (c *carrier[T]) addIfBusy(next T) bool {
+	c.adding.Lock()
+	defer c.adding.Unlock()
+	if c.carried {
+		c.waiting = append(c.waiting, next)
+	}
+	return c.carried
+}
+
 func (c *carrier[T]) carry() {
 	for more := true; more; {
 		if c.pass() >= manyCarried {

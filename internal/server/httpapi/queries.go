@@ -36,12 +36,12 @@ func newQueries(c *Config, m *metrics) *Queries {
 
 // Reply takes the engine's, or nil if none will come. It never waits.
 func (qs *Queries) Reply(ticket uint64, reply *api.Reply) {
-	qs.outcomes.add(outcome{ticket, reply, clock.Never})
+	qs.outcomes.add(outcome{ticket: ticket, reply: reply, madeAt: clock.Never})
 }
 
 // Fallback takes the refusal to send if the engine's reply does not come in time. It never waits.
 func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) {
-	qs.outcomes.add(outcome{ticket, refusal, clock.Now()})
+	qs.outcomes.add(outcome{ticket: ticket, reply: refusal, madeAt: clock.Now()})
 }
 
 // outcome is a reply of the engine's, or else a fallback that ages from when it was made.
@@ -50,12 +50,17 @@ type outcome struct {
 	reply  *api.Reply
 	// madeAt is Never for a reply.
 	madeAt clock.Time
+	// call, unless it is nil, takes the place of either.
+	call func()
 }
 
 func (qs *Queries) tellDesk(o outcome) {
-	if o.madeAt == clock.Never {
+	switch {
+	case o.call != nil:
+		o.call()
+	case o.madeAt == clock.Never:
 		qs.desk.Reply(clock.Now(), o.ticket, o.reply)
-	} else {
+	default:
 		qs.desk.Fallback(o.madeAt, o.ticket, o.reply)
 	}
 }
@@ -67,10 +72,21 @@ func (qs *Queries) Pending() int { return qs.desk.Unsettled() }
 func (qs *Queries) Lag() time.Duration { return qs.lag.estimate() }
 
 // StatusChanged is to follow each change of the engine's Status. It never waits.
-func (qs *Queries) StatusChanged(now clock.Time) { qs.desk.StatusChanged(now) }
+func (qs *Queries) StatusChanged(now clock.Time) {
+	qs.afterOutcomes(func() { qs.desk.StatusChanged(now) })
+}
 
 // Turned is as for a desk. It never waits.
-func (qs *Queries) Turned(now clock.Time, strain desk.Strain) { qs.desk.Turned(now, strain) }
+func (qs *Queries) Turned(now clock.Time, strain desk.Strain) {
+	qs.afterOutcomes(func() { qs.desk.Turned(now, strain) })
+}
+
+// afterOutcomes calls at once if none is on its way. The desk is then seldom in use.
+func (qs *Queries) afterOutcomes(call func()) {
+	if !qs.outcomes.addIfBusy(outcome{call: call}) {
+		call()
+	}
+}
 
 // deskHost implements desk.Host.
 type deskHost struct {
@@ -99,11 +115,18 @@ func (qs *Queries) lookIfOverdue() {
 	}
 }
 
+// look gives up on no query whose outcome has been on its way for passEvery. It does not go back for those more often, or a busy engine's would starve it.
 func (qs *Queries) look() {
+	const passEvery = time.Millisecond
 	qs.lookAt.Store(0)
-	for more := true; more; {
-		qs.outcomes.pass() // No query is given up on while the engine's word on it is on its way.
-		more = qs.desk.Look(clock.Now())
+	for more, passAt := true, -clock.Never; more; {
+		now := clock.Now()
+		if now >= passAt {
+			qs.outcomes.pass()
+			now = clock.Now()
+			passAt = now.Add(passEvery)
+		}
+		more = qs.desk.Look(now)
 	}
 }
 
