@@ -28,12 +28,18 @@ const (
 // One that has queued for long is shed whoever sent it, or it and those behind it would be late.
 func (d *Desk) Admit(now clock.Time, q *Query, memory int) bool {
 	q.place, q.startAt = share.Place{Caller: q.Caller(), New: q.New}, q.Sent
-	if q.work = (share.Work{Caller: q.Caller()}); q.Queued > max(leastPatience, milliseconds(q.Request.DeadlineMs)/8) || !d.gateAccepts(now, q) {
+	if q.work = (share.Work{Caller: q.Caller()}); q.queuedTooLong() || !d.gateAccepts(now, q) {
 		d.shed.Add(1)
 		return false
 	}
 	q.work.Memory = memory
 	return d.reserve(now, q, &q.work)
+}
+
+// queuedTooLong also spares the shortest deadlines on its connection. Otherwise the long ones would keep up a backlog that made those late.
+func (q *Query) queuedTooLong() bool {
+	patience := func(deadlineMs int) time.Duration { return max(leastPatience, milliseconds(deadlineMs)/8) }
+	return q.Queued > patience(q.Request.DeadlineMs) || q.ShortestMs > 0 && q.Queued > 2*patience(q.ShortestMs)
 }
 
 // reserve lets work wait for a quarter of the time that its query has left.

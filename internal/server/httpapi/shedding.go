@@ -106,8 +106,7 @@ func (s *stream) refusalOf(q *activeQuery, grounds desk.Grounds, known *cachedRe
 // shedLines is the refusals of the chunks that waited together, which are written and counted as one.
 // Equal requests get one id and one record between them, so that a flood does not fill the record.
 type shedLines struct {
-	lines   []byte
-	count   int
+	lines   []tagged.Line
 	since   clock.Time
 	replies map[*cachedRefusal]*shedReply
 }
@@ -129,12 +128,11 @@ func (s *stream) shed(shed *shedLines, q *activeQuery, tag uint64, known *cached
 		}
 		shed.replies[known] = reply
 	}
-	shed.lines = tagged.Line{Tag: tag, Number: http.StatusOK, Body: reply.body}.Append(shed.lines)
-	shed.count++
+	shed.lines = append(shed.lines, tagged.Line{Tag: tag, Number: http.StatusOK, Body: reply.body})
 }
 
 func (s *stream) oweShed(shed *shedLines) {
-	if shed.count == 0 {
+	if shed.lines == nil {
 		return
 	}
 	for _, reply := range shed.replies {
@@ -142,6 +140,6 @@ func (s *stream) oweShed(shed *shedLines) {
 		s.Record.Add(&reply.record)
 	}
 	s.owed.Add(1)
-	s.ready(&response{shed: shed.lines, lines: shed.count})
+	s.ready(&response{shed: shed.lines})
 	*shed = shedLines{}
 }

@@ -144,7 +144,7 @@ func (w stuckWriter) Write(p []byte) (int, error) {
 }
 
 // flood sends lines at once to a server that takes a millisecond over each query, and counts the replies.
-func flood(t *testing.T, lines, deadlineMs int) (answers, refusals int, took time.Duration) {
+func flood(t *testing.T, lines int, deadlinesMs ...int) (answers, refusals int, took time.Duration) {
 	t.Helper()
 	h, engine := newHandler(t, nil)
 	engine.asked = func(ticket uint64) {
@@ -156,8 +156,11 @@ func flood(t *testing.T, lines, deadlineMs int) (answers, refusals int, took tim
 	}
 	inVirtualTime(t, func(t *testing.T) {
 		w, began := httptest.NewRecorder(), time.Now()
-		line := fmt.Sprintf(`1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":%d}`+"\n", deadlineMs)
-		body := strings.Repeat(line, lines) + `2 0 {"query":"sum(lod)","accuracy":1,"deadline_ms":60000}`
+		var each strings.Builder
+		for _, deadlineMs := range deadlinesMs {
+			fmt.Fprintf(&each, `1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":%d}`+"\n", deadlineMs)
+		}
+		body := strings.Repeat(each.String(), lines/len(deadlinesMs)) + `2 0 {"query":"sum(lod)","accuracy":1,"deadline_ms":60000}`
 		h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", strings.NewReader(body)))
 		said := w.Body.String()
 		answers, took = strings.Count(said, `1 200 {"status":"answer"`), time.Since(began)
@@ -175,6 +178,13 @@ func flood(t *testing.T, lines, deadlineMs int) (answers, refusals int, took tim
 func TestFloodIsShedBeforeItIsLate(t *testing.T) {
 	const lines = 50_000
 	if answers, refusals, took := flood(t, lines, 1000); answers == 0 || answers+refusals != lines || took > time.Second {
+		t.Errorf("%d answers and %d refusals in %v", answers, refusals, took)
+	}
+}
+
+func TestLongDeadlinesKeepUpNoBacklogThatMakesShortOnesLate(t *testing.T) {
+	const lines = 5000
+	if answers, refusals, took := flood(t, lines, 200, 60_000); answers == 0 || answers+refusals != lines || took > 200*ms {
 		t.Errorf("%d answers and %d refusals in %v", answers, refusals, took)
 	}
 }
