@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,4 +41,26 @@ func TestEngineDoesNotWaitForADeskThatIsInUse(t *testing.T) {
 	if <-settled; qs.desk.Outcome(clock.Now(), asked).Status != api.Answer {
 		t.Error("the reply was lost")
 	}
+}
+
+func TestOutcomesThatKeepComingDoNotStarveTheTimer(t *testing.T) {
+	const queries = 100
+	h, engine := newHandler(t, nil)
+	qs, question := h.Queries, testtool.MustGet(engine.Status().Catalog.Resolve("sum(load)", false))
+	inVirtualTime(t, func(t *testing.T) {
+		var settled, taken atomic.Int32
+		for range queries {
+			now := clock.Now()
+			q := &desk.Query{Request: api.Request{DeadlineMs: 200}, Sent: now, Received: now, Settled: func() { settled.Add(1) }}
+			qs.desk.Admit(now, q, 1)
+			qs.desk.Begin(now, q, question)
+		}
+		var another outcome
+		another.call = func() { taken.Add(1); qs.outcomes.add(another) }
+		qs.outcomes.carried = true // Only the timer takes them.
+		qs.outcomes.add(another)
+		if time.Sleep(200 * ms); settled.Load() != queries || taken.Load() > queries/4 {
+			t.Errorf("it settled %d, and went back for outcomes %d times", settled.Load(), taken.Load())
+		}
+	})
 }
