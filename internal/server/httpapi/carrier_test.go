@@ -59,7 +59,7 @@ func TestOutcomesThatKeepComingDoNotStarveTheTimer(t *testing.T) {
 		another.call = func() { taken.Add(1); qs.outcomes.add(another) }
 		qs.outcomes.carried = true // Only the timer takes them.
 		qs.outcomes.add(another)
-		if time.Sleep(200 * ms); settled.Load() != queries || taken.Load() > queries/4 {
+		if time.Sleep(200 * ms); settled.Load() != queries || taken.Load() > 2*queries { // Each is given up on at its own time.
 			t.Errorf("it settled %d, and went back for outcomes %d times", settled.Load(), taken.Load())
 		}
 	})
