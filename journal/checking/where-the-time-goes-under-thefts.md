@@ -5,9 +5,9 @@ The brief's test failed on 500 machines when 5% of the sensors turned slow while
 ## Before the work, on one machine
 
 This is `onehost.sh` on a quiet machine of 32 cores, with 100 s of `day` (seed 9101) at full size, under TLS. Five servers had four cores each, two field hosts of 60 processes had four each, and so had the sender.
-From 20 to 60 s the servers were stopped for 8, 12, 30, 50 and 57% of the time. We ran e5d2cb5c and 7a69b22c alternately, three times each. The cores waited 0.8 to 1.6 s for their host in each run.
+We ran e5d2cb5c and 7a69b22c alternately, three times each. The cores waited 0.8 to 1.6 s for their host in each run.
 
-**All six runs were valid, with one bad refusal at most.** We had expected them to fail. So the stops alone do not cause the failure: it also takes engines that are slower than these, as those of the borrowed machines were. The simulation charges such prices, and fails.
+**All six runs were valid, with one bad refusal at most.** We had meant the servers to be robbed, and at first concluded that stops alone do no harm. That was wrong: the script had stopped each server's keeper, and not the server. The work on the clients found that, since they saw no lag. So this table is of servers that were left alone.
 
 Times are medians of the three runs of 7a69b22c, in milliseconds. The shares are percent computing, sending, on disk, stolen and idle. Hosts of one machine end together, so there is no long tail here.
 

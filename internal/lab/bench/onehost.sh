@@ -27,37 +27,38 @@ printf '65s kill %s\n80s blackout\n' "$(name 0)" >"$out/ordered"
 } >"$out/hosts"
 "$bracket" hosts prepare "$out/hosts" --workload "$out/workload" --site "$out/site" >/dev/null
 
-# Each host leads a process group, so that a signal reaches its programs too.
 start() {
-	setsid taskset -c "${cores[$1]}" "$bracket" hosts run "$out/hosts" --as "$(name "$1")" --listen "$(name "$1")" --port "$port" \
+	taskset -c "${cores[$1]}" "$bracket" hosts run "$out/hosts" --as "$(name "$1")" --listen "$(name "$1")" --port "$port" \
 		--workload "$out/workload" --site "$out/site" --data "$out/data-$1" --results "$out/results-$1" "${@:2}" >>"$out/host-$1.log" 2>&1 &
 	hosts[$1]=$!
 }
 await() { sleep "$(awk -v now="$(date +%s%3N)" -v then=$((zero + $1)) 'BEGIN { print (then > now ? then - now : 0) / 1000 }')"; }
 
-# outage AT_MS FOR_MS SERVER...
+# outage AT_MS FOR_MS SERVER... kills those hosts, whose programs die with them.
 outage() {
 	await "$1"
-	for n in "${@:3}"; do kill -KILL -- "-${hosts[n]}"; done
+	for n in "${@:3}"; do kill -KILL "${hosts[n]}"; done
 	await $(($1 + $2))
 	for n in "${@:3}"; do start "$n"; done
 }
 
 rob() {
+	local server
 	await 20000
+	server=$(pgrep -P "${hosts[$1]}")
 	awk -v share="${robbed[$1]}" -v seed="$1" 'BEGIN {
 		for (srand(seed); share > 0 && at < 40; at += runs + stops)
 			printf "%.4f %.4f\n", runs = -log(1 - rand()) * 0.045 * (1 - share) / share, stops = 0.01 + 0.07 * rand()
 	}' | while read -r runs stops; do
 		sleep "$runs"
 		((${EPOCHREALTIME/./} / 1000 < zero + 60000)) || continue
-		kill -STOP -- "-${hosts[$1]}"
+		kill -STOP "$server"
 		sleep "$stops"
-		kill -CONT -- "-${hosts[$1]}"
+		kill -CONT "$server"
 	done
 }
 
-trap 'kill -KILL -- "${hosts[@]/#/-}" 2>/dev/null' EXIT
+trap 'kill -KILL "${hosts[@]}" 2>/dev/null' EXIT
 for ((n = 0; n < sender; n++)); do start $n; done
 start $sender --ordered "$out/ordered" --clock-error 1ms --report "$out/report.json"
 until [[ -s $out/results-$sender/zero ]]; do
