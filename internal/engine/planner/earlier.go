@@ -20,10 +20,16 @@ import (
 // A lane keeps the instant that last answered it for keepInstant, before it looks for a later one.
 const keepInstant = 100 * time.Millisecond
 
+// After searching, it rests for searchRest times as long as that took. Otherwise a large question that no instant meets would
+// read all its sensors several times in every round.
+const searchRest = 25
+
 // lookingBack is what such a lane keeps between its rounds.
 type lookingBack struct {
 	// answering is the instant that last answered, which was found at foundAt.
 	answering, foundAt clock.Time
+	// Until nextSearch, it tries only that one.
+	nextSearch clock.Time
 	// parts has the last read of each part of each set, from the lane's second round on.
 	parts [][]earlierPart
 }
@@ -99,7 +105,10 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 		}
 		return most == len(r.waiters)
 	}
-	if r.lane.rounds == 1 || now.Sub(back.foundAt) > keepInstant || !try(back.answering) {
+	if r.lane.rounds > 1 && now < back.nextSearch {
+		try(back.answering)
+	} else if r.lane.rounds == 1 || now.Sub(back.foundAt) > keepInstant || !try(back.answering) {
+		before := p.spent
 		if answered := r.lane.layouts[0].answeredAt; atStills {
 			_ = try(answered) || r.lane.rounds > 1 && try(back.answering) || try(p.lastVouched(r.lane, oldest))
 		} else {
@@ -109,6 +118,7 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 		if most > 0 {
 			back.answering, back.foundAt = best, now
 		}
+		back.nextSearch = now.Add(searchRest * time.Duration(p.spent-before) * sensorTime)
 	}
 	if most > 0 && r.instant.At != best {
 		p.readAt(now, r, best)
