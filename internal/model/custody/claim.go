@@ -111,6 +111,6 @@ type Grants struct {
 	Rivalled []string
 	// Earlier has other starts, or a zero. The process must show that it still runs, since the link of one that has ended may linger.
 	Earlier []uint64
-	// Heirs is for a process that has yet to let go of those devices.
+	// Heirs tells the process who has been given devices that it had.
 	Heirs []Heir
 }

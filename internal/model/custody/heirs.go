@@ -13,15 +13,20 @@ func (h Heir) isLike(other Heir) bool {
 	return h.From == other.From && h.Station == other.Station && h.Process == other.Process && slices.Equal(h.Devices, other.Devices)
 }
 
-// noteHeir takes a station that waits for a stale tenure.
-func (v *View) noteHeir(t *Tenure, station string, lost []Device) {
+func (t *Tenure) forerunnersOf(process string) []string {
+	all := slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(t.Forerunners), t.Holder.Process))))
+	return slices.DeleteFunc(all, func(name string) bool { return name == "" || name == process })
+}
+
+// noteHeir takes the station that has, or waits for, devices which a process has lost.
+func (v *View) noteHeir(loser string, t *Tenure, station string, lost []Device) {
 	process := v.Owner(station)
 	if station != t.Station {
 		process = cmp.Or(process, v.Ledger.of(station).Holder.Process, station)
 	}
-	heir, all := Heir{t.Station, station, process, lost}, v.heirs[t.Holder.Process]
-	if process != "" && process != t.Holder.Process && (len(all) == 0 || !all[len(all)-1].isLike(heir)) {
-		v.heirs[t.Holder.Process] = append(all, heir)
+	heir, all := Heir{t.Station, station, process, lost}, v.heirs[loser]
+	if process != "" && process != loser && (len(all) == 0 || !all[len(all)-1].isLike(heir)) {
+		v.heirs[loser] = append(all, heir)
 	}
 }
 

@@ -75,14 +75,34 @@ func TestKnownBugRestoreDoesNotWaitForAnHeirThatItsForerunnerNeverHeardOf(t *tes
 		restore := w.backUp()
 		p.end(true)
 		w.run(5 * time.Second)
-		w.change(func() { w.owners["a"] = "q" })
+		w.change(func() { w.units[1] = "b" })
 		w.expect(3*time.Second, 1, "q")
+		p = w.start("p", 1)
+		w.run(time.Second)
 		q.cut(true)
 		delete(w.processes, "q") // The world would object to two readers.
-		p = w.start("p", 1)
 		restore()
 		if w.run(time.Minute); !p.reads(1) || !q.reads(1) {
 			t.Error("the bug is fixed: remove this test and its known issue")
 		}
+	})
+}
+
+func TestProcessLearnsWhoHasItsStationAlthoughItWasStoppedOrThatHasMovedOn(t *testing.T) {
+	withSite(t, func(w *world, p, _ *process) {
+		restore, r := w.backUp(), w.start("r", 1)
+		p.end(true)
+		w.run(5 * time.Second)
+		for _, owner := range []string{"q", "r"} {
+			w.change(func() { w.owners["a"] = owner })
+			w.expect(3*time.Second, 1, owner)
+		}
+		w.start("p", 1)
+		w.run(time.Second)
+		r.cut(true)
+		restore()
+		w.expect(time.Minute, 1, "r", Wait{"a", "r", "a"})
+		r.cut(false)
+		w.expect(4*time.Second, 1, "p")
 	})
 }

@@ -31,6 +31,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	}
 	next, grant := l.tenureFor(c, &held, v)
 	if held.Holder != l.Claimant {
+		next.Forerunners = held.forerunnersOf(l.Process)
 		inherits := held.isPaired() && l.Process == held.Holder.Process // The standby may only be away.
 		next.Shared = inherits || (held.isPaired() || held.Version > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
 		next.Standby, next.Cloned = false, inherits && held.Cloned || l.follows(held.Holder) && k.isTwin(held.Holder, l)

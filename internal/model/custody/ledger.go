@@ -39,6 +39,8 @@ type Tenure struct {
 	Departed []Departure
 	// Heirs may have read some of its devices since the backup that it is from. One that has let go has none.
 	Heirs []Heir
+	// Forerunners has the other processes that have held the station.
+	Forerunners []string
 }
 
 // Departure has the sorted ids of such sensors. They show where the device now is, whatever its address.

@@ -161,8 +161,8 @@ func (z *Departure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -207,6 +207,10 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Heirs", za0004)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forerunners)))
+	for za0005 := range z.Forerunners {
+		o = msgp.AppendString(o, z.Forerunners[za0005])
 	}
 	return
 }
@@ -410,6 +414,27 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forerunners")
+			return
+		}
+		if cap(z.Forerunners) >= int(zb0007) {
+			z.Forerunners = (z.Forerunners)[:zb0007]
+		} else {
+			z.Forerunners = make([]string, zb0007)
+		}
+		for za0005 := range z.Forerunners {
+			z.Forerunners[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forerunners", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -438,6 +463,10 @@ func (z *Tenure) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Heirs {
 		s += z.Heirs[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Forerunners {
+		s += msgp.StringPrefixSize + len(z.Forerunners[za0005])
 	}
 	return
 }

@@ -65,7 +65,7 @@ type View struct {
 	left  map[Device][]*Tenure
 	// splits has the other tenures that have kept a part of a station's unit.
 	splits map[stationsDevice][]*Tenure
-	// heirs is by the process of a stale tenure.
+	// heirs is by the process that is to be told of them.
 	heirs map[string][]Heir
 	// Awaited is in the order of the stations that wait.
 	Awaited []Wait
@@ -85,6 +85,9 @@ func (x *Index) View(r Registry) *View {
 	waits, losses := map[Wait]bool{}, map[*Tenure][]Device{}
 	for i := range r.Ledger {
 		t := &r.Ledger[i]
+		for _, process := range t.Forerunners {
+			v.noteHeir(process, t, t.Station, t.Devices)
+		}
 		for _, h := range t.Heirs {
 			if slices.ContainsFunc(h.Devices, func(d Device) bool { return has(v.devicesOf(t.Station), d) }) {
 				waits[Wait{t.Station, h.Process, h.Station}] = true
@@ -103,7 +106,7 @@ func (x *Index) View(r Registry) *View {
 		}
 		v.followDeparted(t, lost)
 		if losses[t] = lost; moved {
-			v.noteHeir(t, t.Station, lost)
+			v.noteHeir(t.Holder.Process, t, t.Station, lost)
 		}
 		if (moved || t.Wanted) && len(given) > 0 {
 			waits[Wait{t.Station, t.Holder.Process, t.Station}] = true
@@ -114,7 +117,7 @@ func (x *Index) View(r Registry) *View {
 			for _, d := range v.devicesOf(station.Name) {
 				if t := v.blocker(station.Name, d); t != nil {
 					waits[Wait{station.Name, t.Holder.Process, t.Station}] = true
-					v.noteHeir(t, station.Name, losses[t])
+					v.noteHeir(t.Holder.Process, t, station.Name, losses[t])
 				}
 			}
 		}
