@@ -4,6 +4,7 @@ package demand
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"halden.example/bracket/internal/engine/demand/baseline"
 	"halden.example/bracket/internal/engine/demand/shaped"
@@ -20,6 +21,8 @@ type Policy interface {
 	Probed(now clock.Time, asked *evidence.Asked)
 	// Terms go to a sensor with a probe, or with the acknowledgement of its push. It is called once for each contact.
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
+	// Misses reports whether the questions would lose anything if a sensor's evidence were that much out of date.
+	Misses(now clock.Time, sensor int32, stale time.Duration) bool
 	// PrefetchTerms asks memory for what Terms will read.
 	PrefetchTerms(sensor int32)
 	// PutOff says whether Work is to leave all but the demands that are new.
@@ -59,6 +62,8 @@ func (p priceless) Asked(now clock.Time, asked *evidence.Asked) {
 func (priceless) Work(clock.Time, int) int { return 0 }
 
 func (priceless) Probed(clock.Time, *evidence.Asked) {}
+
+func (priceless) Misses(clock.Time, int32, time.Duration) bool { return true }
 
 func (priceless) PrefetchTerms(int32) {}
 

@@ -72,6 +72,8 @@ type process struct {
 // centred has every sensor promise a band of width 2.
 type centred struct{ demand.Policy }
 
+func (centred) Misses(clock.Time, int32, time.Duration) bool { return true }
+
 func (centred) PrefetchTerms(int32) {}
 
 func (centred) Terms(clock.Time, int32, bool) wire.Terms {

@@ -137,6 +137,25 @@ func (g *Gateway) renewLease(now clock.Time, station int32, order *wire.Order) {
 	}
 	lease := evidence.Lease{Station: station, Every: every, Phase: phase, Patience: cmp.Or(order.Patience, prospect.PatienceFor(cmp.Or(deadline, usualDeadline)))}
 	order.VouchEvery, order.VouchPhase, order.VouchFor, order.Patience = lease.Every, lease.Phase, lease.Lasts(), lease.Patience
+	order.Spared = g.spared(now, lease)
 	g.store.NoteLease(now, lease)
 	g.requests.Leases = append(g.requests.Leases, lease)
+}
+
+// spared is a station's sensors that are too slow for its vouches, and whose follow-ups no question would miss.
+// A round that needs one after all asks for it once its signal is overdue.
+func (g *Gateway) spared(now clock.Time, lease evidence.Lease) (sensors []uint16) {
+	s, first := g.store.Station(lease.Station), g.store.Inventory.Stations[lease.Station].First
+	for b := s.FirstSampleGroup; b < s.EndSampleGroup && lease.Every > 0 && lease.Phase == 0; b++ {
+		group := g.store.SampleGroup(b)
+		if !wire.TooSlowToAwait(group.SlowestLag, lease.Patience) || group.Kind != wire.Periodic || group.Timed() {
+			continue
+		}
+		for sensor := group.First; sensor < group.End; sensor++ {
+			if lag := g.store.Sensor(sensor).Lag; wire.TooSlowToAwait(lag, lease.Patience) && !g.policy.Misses(now, sensor, max(lease.Every, lag)) {
+				sensors = append(sensors, uint16(sensor-first))
+			}
+		}
+	}
+	return sensors
 }

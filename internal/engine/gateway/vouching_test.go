@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestStandingOrderIsTheOneThatWouldLatelyHaveCostLeast(t *testing.T) {
@@ -66,5 +68,25 @@ func TestShortDeadlineSetsThePaceForLongOnlyIfItRecurs(t *testing.T) {
 		if d.note(later, long); d.shortest(later) != want {
 			t.Errorf("after %d short deadlines the pace is %v, want %v", times, d.shortest(later), want)
 		}
+	}
+}
+
+// missingFirst has questions that need only the first sensor afresh.
+type missingFirst struct{ centred }
+
+func (missingFirst) Misses(_ clock.Time, sensor int32, _ time.Duration) bool { return sensor == 0 }
+
+func TestOrderSparesTheSlowSensorsThatNoQuestionWouldMiss(t *testing.T) {
+	s := newSite(t, stations{"a": 3})
+	s.start(50, "a")
+	g := s.servers[s.inUse()].Gateway
+	g.policy = missingFirst{}
+	for k := range int64(needMemory) {
+		g.Need(s.now, evidence.Need{Stride: 1, Sample: k, Deadline: 200 * time.Millisecond})
+	}
+	g.store.Sensor(0).Lag, g.store.Sensor(2).Lag, g.store.SampleGroup(0).SlowestLag = period/2, period/2, period/2
+	var order wire.Order
+	if g.renewLease(s.now, 0, &order); !slices.Equal(order.Spared, []uint16{2}) {
+		t.Errorf("the order is %+v", order)
 	}
 }

@@ -114,3 +114,26 @@ func TestLateSampleIsVouchedForBeforeTheNextSignalEndsItsPromise(t *testing.T) {
 		}
 	}
 }
+
+func TestSparedSensorNeitherGetsNorDelaysAFollowUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		spared []uint16
+		// after is how many follow-ups each signal brings.
+		after [2]int
+	}{"neither": {nil, [2]int{0, 1}}, "the slower": {[]uint16{1}, [2]int{1, 0}}, "both": {[]uint16{0, 1, 9}, [2]int{0, 0}}} {
+		y := patientYard(400*time.Millisecond, 500*time.Millisecond)
+		y.patientOrder(wire.Order{Spared: []uint16{0}})
+		y.patientOrder(wire.Order{Spared: c.spared})
+		for sensor := range y.stations[0].members {
+			y.stations[0].members[sensor].late = true
+		}
+		y.answerPings(clock.Time(1100 * time.Millisecond).Sub(y.now))
+		y.frames()
+		for sensor, want := range c.after {
+			y.signalAt(time.Duration(1400+100*sensor)*time.Millisecond, uint16(sensor))
+			if y.pass(50 * time.Millisecond); len(y.frames()) != want {
+				t.Errorf("%s: signal %d did not bring %d follow-ups", name, sensor, want)
+			}
+		}
+	}
+}

@@ -11,7 +11,7 @@ var (
 	upAdditions    = additions[Up]{upPartition}
 	downAdditions  = additions[Down]{downPartition, terseness, sharedClock, localServer}
 	frameAdditions = additions[Frame]{excusedJumps, measuredTimes, readMargins}
-	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes, vouchPhase, statedFacts}
+	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes, vouchPhase, statedFacts, sparedSensors}
 )
 
 var sharedClock = addition[Down]{
@@ -34,6 +34,15 @@ var statedFacts = addition[Order]{
 	isIn: func(o Order) bool { return o.Stated != nil },
 	code: func(c *coder, o Order) Order {
 		o.Stated = c.sensorList(o.Stated)
+		return o
+	},
+}
+
+var sparedSensors = addition[Order]{
+	isIn: func(o Order) bool { return len(o.Spared) > 0 },
+	code: func(c *coder, o Order) Order {
+		var next uint16
+		o.Spared = list(c, true, o.Spared, func(sensor *uint16) { *sensor = c.after(*sensor, &next) })
 		return o
 	},
 }
