@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (tg *tightener) renewBlockers(now clock.Time, r *round, g *group) {
 		// A tie counts, since a sensor that is yet to be probed may stand at the same limit.
 		matters := !a.Extreme || !a.Ranked && term.Lo <= g.total.Expected.Lo || inTheWay.Catches(term)
 		standing := o.Why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.Deadline && o.Prospect == prospect.Hopeless &&
-			(!state.Promise.Live() || s.View.Last-state.Promise.Start > 8)
+			(!state.Promise.Live() || s.View.Last-state.Promise.Start > 8 && r.tooWide(g, s, sensor))
 		switch last := tg.store.Probe(sensor); {
 		case !matters:
 		case s.SampleGroup.Kind != wire.Periodic:
@@ -52,6 +53,22 @@ func (tg *tightener) renewBlockers(now clock.Time, r *round, g *group) {
 		visits++
 		return visits < maxPlan
 	})
+}
+
+// tooWide reports whether a slow sensor's promise would be in the way even if its signals were in time, or may lapse unheard.
+func (r *round) tooWide(g *group, s *prospect.Setting, sensor int32) bool {
+	a, state := r.lane.Arithmetic, s.Store.Sensor(sensor)
+	if a.Ranked || r.dealt != nil || s.View.Last > state.Promise.PushUntil {
+		return true
+	}
+	wanted, term := math.Inf(1), a.Term(sensor, s.WithinPromise(state, state.Limits))
+	for _, w := range r.waiters {
+		wanted = min(wanted, w.wanted(a, g))
+	}
+	if a.Extreme {
+		return term.Lo < min(g.total.Expected.Hi, g.total.Blocked.Hi)-wanted || term.Lo <= g.total.Expected.Lo && term.Width() > wanted
+	}
+	return term.Width() > wanted/float64(len(g.members))
 }
 
 // Renew probes a periodic sensor for the sake of later queries, unless that was tried lately or cannot work.
