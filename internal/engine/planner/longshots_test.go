@@ -35,3 +35,14 @@ func TestStationIsNotAskedAboutASignalThatItsVouchHasJustWaitedFor(t *testing.T)
 		t.Error("it was given up without a request")
 	}
 }
+
+// Their stations have waited for those signals for longer than a prompt sensor's would take.
+func TestStationsAreNotAskedAgainAboutSeveralSignalsThatAreLongOverdue(t *testing.T) {
+	b := newBench(t, within(1).cut(3), within(1).cut(3), within(1).cut(3), within(1))
+	b.runUntil(2990 * ms)
+	b.stride = 100
+	b.after(140*ms, func() { b.vouch(0); b.vouch(1); b.vouch(2); b.vouch(3) })
+	if b.send(3010*ms, request("min(load)", 10, 200)); b.await().Status != api.Refusal || b.asked > 0 {
+		t.Errorf("got %s after %d requests for vouches", b.replies[0].Status, b.asked)
+	}
+}
