@@ -41,6 +41,11 @@ func (s *Store) limitsSince(index int32, at clock.Time) interval.Interval {
 	return limits
 }
 
+// HadWiderLimits reports whether the limits of any of some sensors depend on the instant.
+func (s *Store) HadWiderLimits(sensors []int32) bool {
+	return len(s.breached) > 0 && slices.ContainsFunc(sensors, func(sensor int32) bool { return s.sensors[sensor].narrowed })
+}
+
 // widestLimits is for evidence that may be of any instant that a round can take.
 func (s *Store) widestLimits(index int32) interval.Interval {
 	return s.limitsSince(index, -clock.Never)

@@ -16,11 +16,17 @@ const awaitedLife = 50 * time.Millisecond
 
 // awaitedPart is the last tally of a sample group that awaited a vouch and nothing else.
 type awaitedPart struct {
-	of subtotalKey
+	of awaitedKey
 	// Limits that have narrowed still count for an earlier instant than at.
 	at, until clock.Time
 	kind      roundKind
 	partTally
+}
+
+type awaitedKey struct {
+	name     partName
+	sample   int64
+	revision uint32
 }
 
 // roundKind is what a part's prospects depend on, apart from the times and the probes on their way.
@@ -30,17 +36,20 @@ type roundKind struct {
 }
 
 // awaitedFor is nil unless the part's tally may be shared. The summary is current, since the quick read has just failed.
-func (rd *reader) awaitedFor(r *round, g *group, part *part) (*awaitedPart, subtotalKey) {
-	members, summary := g.members[part.first:part.end], &rd.sampleGroups[part.sampleGroup]
-	if g.subtotals == nil || r.needsNoted || r.patient || r.lane.withholds() || r.lane.detailed || members[len(members)-1]-members[0] >= 64 ||
+func (rd *reader) awaitedFor(r *round, g *group, part *part) (*awaitedPart, awaitedKey) {
+	summary := &rd.sampleGroups[part.sampleGroup]
+	if !g.memory.isShared || r.lane.Extreme || r.needsNoted || r.patient || part.name == noName ||
 		!rd.isCurrent(summary, r, part) || !summary.awaited || summary.probed {
-		return nil, subtotalKey{}
+		return nil, awaitedKey{}
+	}
+	if rd.subtotals.awaited == nil {
+		rd.subtotals.awaited = make([]*awaitedPart, len(rd.sampleGroups))
 	}
 	kept := &rd.subtotals.awaited[part.sampleGroup]
 	if *kept == nil {
 		*kept = new(awaitedPart)
 	}
-	return *kept, keyOfSubtotal(summary.row, summary.revision, members)
+	return *kept, awaitedKey{part.name, summary.row.Sample, summary.revision}
 }
 
 // tallyShared is tallyPart, by way of the last sum's tally if that still stands.

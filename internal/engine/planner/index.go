@@ -123,8 +123,7 @@ func (rd *reader) stands(r *round, g *group, index int) bool {
 	return int64(p.deadlineMs) <= r.outlook().VouchDeadline(drawn.began).Milliseconds()
 }
 
-// addIndexed adds a part whose keys are exact, or leave nothing in doubt. Only a read can tell what to expect of a member that
-// is in doubt and not idle. It then reports false, unless the round may glance at the part: take its bounds, and read it if those are too wide.
+// addIndexed adds a part whose keys are exact, or leave nothing in doubt. It reports false if the part must be read after all.
 func (rd *reader) addIndexed(now clock.Time, r *round, g *group, index int32, surely int, straddling memberMask) bool {
 	p, drawn := &g.memory.index.parts[index], &g.memory.index.drawn[index]
 	t := idlePart{
@@ -132,23 +131,12 @@ func (rd *reader) addIndexed(now clock.Time, r *round, g *group, index int32, su
 		proven:   interval.Interval{Lo: float64(surely), Hi: float64(surely + bits.OnesCount32(straddling))}, sampledAt: p.sampledAt,
 	}
 	if straddling != 0 && (straddling&^drawn.idle != 0 || now >= drawn.silentAt || r.lane.deadline < time.Duration(drawn.leastDeadlineMs)*time.Millisecond) {
-		if !r.mayGlance() {
-			return false
-		}
-		t.changes, g.glanced = -clock.Never, true
+		return g.glance(&t)
 	}
 	if g.addIdle(r.lane.Arithmetic, &t); r.witness != nil {
 		rd.showShortCut(r, g, index, t.proven)
 	}
 	return true
-}
-
-// mayGlance reports whether a round's bounds may be all that it needs. A coordinator also needs to know what to expect.
-func (r *round) mayGlance() bool { return r.dealt == nil && len(r.waiters) > 0 }
-
-// suffices reports whether a group's bounds meet every waiter as they are.
-func (r *round) suffices(g *group) bool {
-	return !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.result(r, g).Meets(w.goal(), r.lane.Arithmetic, g.index) })
 }
 
 // inStep keeps a count of a planner that is behind from going back before the last one's instant. Counts then take their turns

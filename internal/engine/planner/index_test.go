@@ -3,13 +3,11 @@ package planner
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/wire"
-	"halden.example/bracket/internal/testkit/testtool"
 )
 
 // lapse has a sensor's promise end with no reading to follow it.
@@ -21,42 +19,6 @@ func (p *plant) lapse(sensor int32) {
 func (p *plant) temperatureAt(station int) int32 {
 	sensor, _ := p.store.Inventory.Find(fmt.Sprintf("t%07d", 25*station))
 	return sensor
-}
-
-func TestCountThatGlancesAtPartsProvesWhatItsSlowTwinDoes(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*twinSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 8))
-			p, told, glances := newPlant(random, motley(random, 20), Config{}), toldNeeds{}, 0
-			p.ticked = func() { told.add(p.Requests) }
-			for range 1500 {
-				if p.run(time.Duration(random.IntN(2<<(seed%3*2))) * ms); random.IntN(15) == 0 {
-					p.disturb()
-				} else if random.IntN(30) == 0 {
-					p.lapse(random.Int32N(int32(len(p.sensors))))
-				}
-				text := p.someQuestion()
-				if !strings.HasPrefix(text, "count") {
-					continue
-				}
-				r, g := p.unreadRound(text)
-				w := &waiter{Ask: Ask{Request: request(text, float64(random.IntN(2)*len(p.sensors)), 1000), question: r.lane.Question}}
-				w.asker, r.waiters = client{w}, []*waiter{w}
-				if p.reader.readAll(p.now, r, g); g.glanced && r.suffices(g) {
-					if want, _ := slowRead(p.store, p.now, r, g.members); g.total.Known(r.lane.Arithmetic) != want.Known(r.lane.Arithmetic) {
-						t.Fatalf("%s at %+v: a glance gave %+v, want %+v", text, r.instant, g.total.Tally, want.Tally)
-					}
-					glances++
-					p.reader.readLoose(p.now, r, g)
-				}
-				testtool.Must(t, agreesWithTwin(p, told, r, g, text))
-			}
-			if glances == 0 {
-				t.Error("no count glanced")
-			}
-		})
-	}
 }
 
 func TestNewCountsReadOnlyThePartsThatHaveChanged(t *testing.T) {

@@ -146,7 +146,7 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	var held bool
 	if counting {
 		vouched, held = rd.joinSome(a, summary.row, members, unread, &t)
-	} else if vouched, held = rd.joinShared(r, g, part, summary, &t); vouched != 0 || summary.carries && slices.ContainsFunc(members, rd.carried) {
+	} else if vouched, held = rd.joinAll(a, summary.row, members, &t); vouched != 0 || summary.carries && slices.ContainsFunc(members, rd.carried) {
 		stride = 1
 	}
 	inexact := t.unsettled
@@ -175,8 +175,8 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	}
 	g.lowerBar(t.proven)
 	// The next round may outrun none.
-	if t.unsettled = inexact; g.memory.sums != nil && inexact&^vouched == 0 && (!summary.probed || inexact == 0) { // Whether a probe speaks of the instant can differ within one sample.
-		g.memory.sums[index] = summedPart{summary.sampleSpan, t, r.urgency(), summary.leastDeadlineMs(lag)}
+	if t.unsettled = inexact; g.memory.sums != nil && inexact&^vouched == 0 && (inexact == 0 || inexact&rd.probed(summary, members, summary.from) == 0) {
+		*g.summed(index) = summedPart{sampleSpan: summary.sampleSpan, idlePart: t, of: part.name, urgency: r.urgency(), leastDeadlineMs: summary.leastDeadlineMs(lag)}
 		if a.Ranked {
 			rd.rememberRanks(r, g, index)
 		}

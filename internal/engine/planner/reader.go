@@ -21,6 +21,9 @@ type reader struct {
 	stillNeeded                 []clock.Time
 	sampleGroups, earlierGroups []sampleGroupSummary
 	subtotals                   subtotals
+	// lastParts has each sample group's last that was laid out.
+	lastParts        []lastPart
+	troubledStations troubled
 	// indexes counts from zero, as far as any layout has parts.
 	indexes []int32
 	terms   [maxPart]interval.Interval
@@ -38,7 +41,8 @@ type readerRoom struct {
 // startAfresh is for a new store.
 func (rd *reader) startAfresh(sampleGroups int) {
 	rd.needs, rd.sampleGroups = make([]evidence.Need, sampleGroups), make([]sampleGroupSummary, sampleGroups)
-	rd.stillNeeded, rd.subtotals, rd.earlierGroups = make([]clock.Time, sampleGroups), subtotals{wanted: -clock.Never}, nil
+	rd.stillNeeded, rd.subtotals, rd.earlierGroups = make([]clock.Time, sampleGroups), subtotals{}, nil
+	rd.lastParts, rd.troubledStations = make([]lastPart, sampleGroups), troubled{}
 }
 
 func (rd *reader) forgetIdle(now clock.Time) {

@@ -7,9 +7,9 @@ const sparesKept = 8
 
 // partLists is where a group keeps the parts that are not exact.
 type partLists struct {
-	open, loose []partTally
-	idle        []idlePart
-	ranked      ranked
+	open, loose   []partTally
+	idle, glanced []idlePart
+	ranked        ranked
 }
 
 // spares holds the lists of rounds that have ended, by the size of their layouts. Growing new ones is a tenth of a round's work.

@@ -1,86 +1,61 @@
 package planner
 
 import (
-	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/model/clock"
-	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/query"
 )
 
-// Large sums over different sets have most of their parts in common. So each sample group keeps what its last part added up to,
-// and the next sum reads that one cache line in place of the members' cells.
+// Large questions over different sets have most of their parts in common. So those that are new share one memory for each
+// aggregate, in which each sample group keeps what its last part came to.
 
-// subtotals is kept only while large sums that have no memory of their own follow each other closely.
+// subtotals is used only while large questions that have no memory of their own follow each other closely.
 type subtotals struct {
-	bySampleGroup []subtotal
-	awaited       []*awaitedPart
+	sums, mins, maxes sharedParts
+	awaited           []*awaitedPart
+}
+
+type sharedParts struct {
+	bySampleGroup []summedPart
 	wanted        clock.Time
 }
 
-// subtotal is what joinAll gives for some members, while their sample and their station's revision last. It fills a cache line.
-type subtotal struct {
-	of                 subtotalKey
-	proven             interval.Interval
-	magnitude          float64
-	unsettled, vouched memberMask
-	_                  [8]byte
-}
-
-// subtotalKey names the members by a bit for each, from the first on.
-type subtotalKey struct {
-	sample   int64
-	members  uint64
-	first    int32
-	revision uint32
-}
-
-// subtotalsFor is nil for a group that is not to use them.
-func (rd *reader) subtotalsFor(now clock.Time, r *round, g *group) []subtotal {
-	q, s := r.lane.Question, &rd.subtotals
-	if q.Aggregate != query.Sum && q.Aggregate != query.Avg || q.Weights != nil || len(g.parts) <= manyParts || g.memory.sums != nil {
-		return nil
-	}
+// memoryOf is the question's own memory of a set, or else the shared one if that can serve.
+func (rd *reader) memoryOf(now clock.Time, l *layout, q *query.Question) memory {
 	const closely = memoryLife / 5
-	follows := now < s.wanted
+	m, s := l.memoryOf(now, q), rd.subtotals.of(q.Aggregate)
+	if s == nil || q.Weights != nil || m.sums != nil || !rd.isLargeSet(l) {
+		return m
+	}
+	follows := s.wanted != 0 && now < s.wanted
 	if s.wanted = now.Add(closely); !follows {
-		return nil
+		return m
 	}
 	if s.bySampleGroup == nil {
-		s.bySampleGroup, s.awaited = make([]subtotal, len(rd.sampleGroups)), make([]*awaitedPart, len(rd.sampleGroups))
+		s.bySampleGroup = make([]summedPart, len(rd.sampleGroups))
 	}
-	return s.bySampleGroup
+	return memory{sums: s.bySampleGroup, isShared: true}
 }
 
-// joinShared is joinAll, by way of the part's subtotal if the group uses those.
-func (rd *reader) joinShared(r *round, g *group, part *part, summary *sampleGroupSummary, t *idlePart) (vouched memberMask, held bool) {
-	members := g.members[part.first:part.end]
-	if g.subtotals == nil || members[len(members)-1]-members[0] >= 64 {
-		return rd.joinAll(r.lane.Arithmetic, summary.row, members, t)
+func (s *subtotals) of(aggregate query.Aggregate) *sharedParts {
+	switch aggregate {
+	case query.Sum, query.Avg:
+		return &s.sums
+	case query.Min:
+		return &s.mins
+	case query.Max:
+		return &s.maxes
+	default:
+		return nil
 	}
-	s, key := &g.subtotals[part.sampleGroup], keyOfSubtotal(summary.row, summary.revision, members)
-	if s.of == key {
-		t.proven, t.magnitude, t.unsettled = s.proven, s.magnitude, s.unsettled
-		return s.vouched, true
-	}
-	if vouched, held = rd.joinAll(r.lane.Arithmetic, summary.row, members, t); held {
-		*s = subtotal{of: key, proven: t.proven, magnitude: t.magnitude, unsettled: t.unsettled, vouched: vouched}
-	}
-	return vouched, held
 }
 
-func keyOfSubtotal(row evidence.Row, revision uint32, members []int32) subtotalKey {
-	key := subtotalKey{sample: row.Sample, first: members[0], revision: revision}
-	for _, sensor := range members {
-		key.members |= 1 << ((sensor - key.first) & 63)
-	}
-	return key
-}
+// isLargeSet reports whether reading a set takes over a piece of work.
+func (rd *reader) isLargeSet(l *layout) bool { return len(l.members) > rd.pieceSize }
 
-// seemsShared reports whether a part's cells will most likely not be read.
-func (g *group) seemsShared(part *part, summary *sampleGroupSummary) bool {
-	if g.subtotals == nil {
-		return false
+// summed is where a group keeps a part. In a shared memory, that may hold another.
+func (g *group) summed(index int32) *summedPart {
+	if g.memory.isShared {
+		index = g.parts[index].sampleGroup
 	}
-	key := &g.subtotals[part.sampleGroup].of
-	return key.revision == summary.revision && key.sample == summary.row.Sample && key.first == g.members[part.first]
+	return &g.memory.sums[index]
 }

@@ -156,7 +156,7 @@ func (p *plant) unreadRound(text string) (*round, *group) {
 	l, set := &lane{Arithmetic: tally.ArithmeticOf(q), deadline: 100 * ms << p.random.IntN(5)}, p.reader.layoutOf(p.now, q.Sets[0])
 	p.reader.extend(set, len(set.members))
 	r := &round{
-		lane: l, replyBy: p.now.Add(l.deadline), lastReplyBy: p.now.Add(l.deadline), groups: []group{{layout: set, memory: set.memoryOf(p.now, q)}},
+		lane: l, replyBy: p.now.Add(l.deadline), lastReplyBy: p.now.Add(l.deadline), groups: []group{{layout: set, memory: p.reader.memoryOf(p.now, set, q)}},
 		instant: evidence.Instant{At: p.now.Add(-time.Duration(p.random.IntN(30<<p.random.IntN(4))) * ms), Hidden: time.Duration(p.random.IntN(3)) * 10 * ms},
 	}
 	return r, &r.groups[0]
@@ -323,7 +323,7 @@ func TestSumsThatShareSubtotalsAgreeWithTheSlowTwin(t *testing.T) {
 		text := fmt.Sprintf(`%s(temperature{id!~".*%d[0-4]|t%07d"})`, []string{"sum", "avg", "max"}[random.IntN(3)], random.IntN(5), random.IntN(len(p.sensors)))
 		testtool.Must(t, compareWithTwin(p, told, new(shortCuts), text))
 	}
-	if !slices.ContainsFunc(p.reader.subtotals.bySampleGroup, func(s subtotal) bool { return s.of.members != 0 }) {
+	if !slices.ContainsFunc(p.reader.subtotals.sums.bySampleGroup, func(s summedPart) bool { return s.of != 0 }) {
 		t.Error("no subtotal was kept")
 	}
 	if !slices.ContainsFunc(p.reader.subtotals.awaited, func(a *awaitedPart) bool { return a != nil && a.Coming > 0 }) {
