@@ -21,8 +21,8 @@ type tallyEntry struct {
 	upTo  int
 }
 
-func (f *sensorColumns) summarize(members []int32) setLimits {
-	l := setLimits{lows: f.lows.tally(members), highs: f.highs.tally(members)}
+func (f *sensorColumns) summarize(quantity int32, members []int32) setLimits {
+	l := setLimits{lows: f.lows.tally(quantity, members), highs: f.highs.tally(quantity, members)}
 	lo, loSize, loWhole := l.lows.total()
 	hi, hiSize, hiWhole := l.highs.total()
 	l.sum = interval.Interval{Lo: lo, Hi: hi}

@@ -84,7 +84,7 @@ func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error
 	}
 	sel.limits = make([]setLimits, len(sel.sets))
 	for i, set := range sel.sets {
-		sel.limits[i] = f.summarize(set.Members)
+		sel.limits[i] = f.summarize(s.quantity, set.Members)
 	}
 	return sel, nil
 }

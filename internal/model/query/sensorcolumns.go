@@ -23,6 +23,8 @@ type sensorColumns struct {
 type ranking struct {
 	values []float64
 	ranks  []int32
+	// uniform says, by its code, that all of a quantity's sensors have the same.
+	uniform []bool
 }
 
 func newSensorColumns(v *inventory.Inventory) *sensorColumns {
@@ -43,7 +45,7 @@ func newSensorColumns(v *inventory.Inventory) *sensorColumns {
 			mark(&f.notPeriodic, i)
 		}
 	}
-	f.lows, f.highs = newRanking(lows), newRanking(highs)
+	f.lows, f.highs = newRanking(lows, v.Quantities()), newRanking(highs, v.Quantities())
 	return f
 }
 
@@ -62,7 +64,7 @@ func (f *sensorColumns) limits(sensor int32) interval.Interval {
 	return interval.Interval{Lo: f.lows.values[f.lows.ranks[sensor]], Hi: f.highs.values[f.highs.ranks[sensor]]}
 }
 
-func newRanking(limits []float64) ranking {
+func newRanking(limits []float64, quantities *inventory.Column) ranking {
 	values := slices.Compact(slices.Clone(limits))
 	slices.Sort(values)
 	r := ranking{values: slices.Clone(slices.Compact(values)), ranks: make([]int32, len(limits))}
@@ -70,12 +72,17 @@ func newRanking(limits []float64) ranking {
 		rank, _ := slices.BinarySearch(r.values, limit)
 		r.ranks[i] = int32(rank)
 	}
+	for code := range int32(quantities.Distinct()) {
+		all := quantities.Sensors(code)
+		r.uniform = append(r.uniform, !slices.ContainsFunc(all, func(sensor int32) bool { return r.ranks[sensor] != r.ranks[all[0]] }))
+	}
 	return r
 }
 
-func (r *ranking) tally(members []int32) tally {
-	if len(r.values) == 1 {
-		return tally{{r.values[0], len(members)}}
+// tally takes sensors of one quantity.
+func (r *ranking) tally(quantity int32, members []int32) tally {
+	if r.uniform[quantity] {
+		return tally{{r.values[r.ranks[members[0]]], len(members)}}
 	}
 	const sortingIsDearer = 16
 	if len(members)*sortingIsDearer < len(r.values) {

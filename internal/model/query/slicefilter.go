@@ -1,6 +1,10 @@
 package query
 
-import "halden.example/bracket/internal/model/inventory"
+import (
+	"slices"
+
+	"halden.example/bracket/internal/model/inventory"
+)
 
 // sliceFilter is a prepared filter in the codes of one slice.
 type sliceFilter struct {
@@ -34,8 +38,8 @@ func (f *sliceFilter) keep(members []int32) ([]int32, error) {
 	if f.pattern != nil {
 		return f.keepMatching(members)
 	}
-	if len(f.listed) == 0 && negated {
-		return members, nil
+	if negated && f.holders()*searchSteps <= len(members) {
+		return f.leaveOut(members), nil
 	}
 	listed := newBitSet(f.column.Distinct())
 	for _, code := range f.listed {
@@ -48,6 +52,28 @@ func (f *sliceFilter) keep(members []int32) ([]int32, error) {
 		}
 	}
 	return members[:kept], nil
+}
+
+// Finding one sensor among the members takes as long as a pass over about searchSteps of them.
+const searchSteps = 128
+
+// leaveOut is keep for a negated filter that few sensors fail.
+func (f *sliceFilter) leaveOut(members []int32) []int32 {
+	var places []int
+	for _, code := range f.listed {
+		for _, sensor := range f.column.Sensors(code) {
+			if at, found := slices.BinarySearch(members, sensor); found {
+				places = append(places, at)
+			}
+		}
+	}
+	slices.Sort(places)
+	places = append(slices.Compact(places), len(members))
+	kept := places[0]
+	for i, at := range places[1:] {
+		kept += copy(members[kept:], members[places[i]+1:at])
+	}
+	return members[:kept]
 }
 
 // keepMatching runs the pattern once for each distinct value.
