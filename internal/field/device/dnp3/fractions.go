@@ -13,6 +13,7 @@ import (
 // An analog with no type means the outstation's integer, with any fraction that the integer drops.
 // The float cannot simply be read in its place, since some outstations have none, and others scale only their integers.
 // So a float is used only between two that have agreed with the integer. No scaling can differ there by a whole count.
+// With no offset they agree at 0 too, so one large float that agrees stands for all up to twice its size.
 
 var errUnsteady = errors.New("it moves too fast to tell whether its integer is its float; add type=float32, or type=int32 if the outstation scales its integers")
 
@@ -21,15 +22,21 @@ const (
 	wholeFrom = 1 << 23
 	// farApart is how many times further an integer must be from two floats than they are from each other, to show a scaling.
 	farApart = 100
+	// A float that agrees from largeFrom on shows that any scale is within 1% of 1.
+	largeFrom = 100
+	// A value can step away and back between two floats. So an integer that is not far off shows a scaling only this often in a row.
+	enoughDoubts = 3
 )
 
 // analog is what one connection has shown of a point with no type.
 type analog struct {
 	// onlyInteger says that it has no float, or one of another scale.
 	onlyInteger bool
-	// If agreed, the floats low and high have each been seen with their integers.
+	// If agreed, the floats from low to high need no comparison.
 	agreed    bool
 	low, high float64
+	// doubts counts the signs of a scaling since a float last agreed.
+	doubts int
 }
 
 // number is a point as one reply gave it. Its value is NaN if it has none, or if its flags spoil it.
@@ -56,31 +63,64 @@ func (a *analog) covers(float number) bool {
 	return a.agreed && a.low <= float.value && float.value <= a.high
 }
 
-// compare remembers a float if the integer is that, cut short or rounded.
-func (a *analog) compare(float, integer number) {
+// mayMeet reports whether mere noise could make a float agree with an integer that is scaled as the source says.
+func mayMeet(p source.Static, float number) bool {
+	scale := p.Step()
+	return scale != 1 && (math.Abs(float.value) < largeFrom || 0.5 < scale && scale < 2)
+}
+
+// compare remembers a float if the integer is that, cut short or rounded. Both may have been made from a double beside it.
+func (a *analog) compare(p source.Static, float, integer number) {
 	f := float.value
-	if math.Abs(f) >= wholeFrom || !slices.Contains([]float64{math.Trunc(f), math.Floor(f), math.Round(f), math.RoundToEven(f)}, integer.value) {
+	isMadeFrom := func(towards float32) bool {
+		v := float64(math.Nextafter32(float32(f), towards))
+		return slices.Contains([]float64{math.Trunc(v), math.Floor(v), math.Round(v)}, integer.value)
+	}
+	if math.Abs(f) >= wholeFrom || !slices.ContainsFunc([]float32{-wholeFrom, wholeFrom}, isMadeFrom) {
 		return
 	}
-	if !a.agreed {
-		a.agreed, a.low, a.high = true, f, f
+	low, high := f, f
+	if size := math.Abs(f); p.KeepsZero() && size >= largeFrom && !mayMeet(p, float) {
+		high = max(size, min(2*size, wholeFrom-1))
+		low = -high
 	}
-	a.low, a.high = min(a.low, f), max(a.high, f)
+	if a.agreed {
+		low, high = min(a.low, low), max(a.high, high)
+	}
+	*a = analog{agreed: true, low: low, high: high}
 }
 
 // trustsInteger reports whether an integer that agrees with neither of the floats around it has lost nothing.
 func (a *analog) trustsInteger(before, integer, after number) bool {
 	apart, moved := min(math.Abs(integer.value-before.value), math.Abs(integer.value-after.value)), math.Abs(after.value-before.value)
-	if !before.given && !after.given || apart > farApart*moved+math.Abs(after.value)/wholeFrom {
-		*a = analog{onlyInteger: true}
+	size := math.Abs(after.value)
+	if apart > farApart*moved+size/wholeFrom {
+		a.doubts++
+		a.onlyInteger = apart > size/4 || a.doubts >= enoughDoubts
 	}
+	a.onlyInteger = a.onlyInteger || !before.given && !after.given
 	return a.onlyInteger || before.value == math.Trunc(before.value) && after.value == math.Trunc(after.value)
 }
 
-// readUntyped is read for places of which some may have floats. Each request asks for all those with no type in one form,
-// which keeps their ranges whole: as floats, then as integers if any needs that, and as floats again if any may have moved meanwhile.
+// narrowed gives some of the places, unless one request cannot name those apart from the rest.
+func (t *turn) narrowed(places, some []int) []int {
+	ranges := 0
+	for k, i := range some {
+		if k == 0 || !t.points[i].Adjoins(t.points[some[k-1]]) {
+			ranges++
+		}
+	}
+	if ranges > source.RangesPerRequest {
+		return places
+	}
+	return some
+}
+
+// readUntyped is read for places of which some may have floats. It asks for those as floats, then for the integers that are needed,
+// and for the floats again that may have moved meanwhile. A slow line has no room to ask for all of them each time.
 func (t *turn) readUntyped(places []int) (refused []int, err error) {
-	before, err := t.ask(places, source.Float32)
+	mayBeFloats := slices.DeleteFunc(slices.Clone(places), func(i int) bool { return t.analogs[i].onlyInteger })
+	before, err := t.ask(t.narrowed(places, mayBeFloats), source.Float32)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +128,7 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	if len(open) == 0 {
 		return nil, nil
 	}
-	integers, err := t.ask(places, source.Int32)
+	integers, err := t.ask(t.narrowed(places, open), source.Int32)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +136,9 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 		p, a := t.points[i], &t.analogs[i]
 		if p.Untyped && !a.onlyInteger {
 			if integer := integers.number(p, source.Int32); !math.IsNaN(integer.value) {
-				a.compare(before.number(p, source.Float32), integer)
+				if float := before.number(p, source.Float32); !mayMeet(p, float) {
+					a.compare(p, float, integer)
+				}
 				return t.takeIfSettled(before, i)
 			}
 		}
@@ -108,16 +150,19 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	if len(open) == 0 {
 		return refused, nil
 	}
-	after, err := t.ask(places, source.Float32)
+	after, err := t.ask(t.narrowed(places, open), source.Float32)
 	if err != nil {
 		return nil, err
 	}
 	for _, i := range open {
 		p, a := t.points[i], &t.analogs[i]
-		integer, float := integers.number(p, source.Int32), after.number(p, source.Float32)
-		switch a.compare(float, integer); {
+		first, integer, float := before.number(p, source.Float32), integers.number(p, source.Int32), after.number(p, source.Float32)
+		if !mayMeet(p, float) || farApart*math.Abs(float.value-first.value) <= math.Abs(float.value) {
+			a.compare(p, float, integer)
+		}
+		switch {
 		case t.takeIfSettled(after, i):
-		case a.trustsInteger(before.number(p, source.Float32), integer, float):
+		case a.trustsInteger(first, integer, float):
 			t.take(integers, i, source.Int32)
 		default:
 			t.readings[i] = line.Unknown(errUnsteady)

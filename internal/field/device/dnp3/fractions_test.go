@@ -103,6 +103,117 @@ func TestAnalogWithNoTypeSoonTakesOneRequest(t *testing.T) {
 	}
 }
 
+func TestNeitherRoundingNorAFlickerPassesForAScaling(t *testing.T) {
+	for name, first := range map[string][]float64{
+		"a double just below its float":   {56.99999999999999},
+		"a double just above it":          {-56.99999999999999},
+		"a step away and back":            {230.4, 231.1, 230.4},
+		"another after one that was seen": {230.4, 231.1, 230.4, 231.1, 231.1, 232.4, 233.1, 232.4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			values := slices.Clone(first)
+			o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
+				p := point{Flags: devicetest.Online, Value: values[0]}
+				if i == 0 && len(values) > 1 {
+					values = values[1:]
+				}
+				return p, i == 0
+			})
+			site := open(t, o, devicetest.Patience, "analog/0")
+			for range 4 {
+				if r := site.Read()[0]; r.Err == nil && !slices.ContainsFunc(first, func(v float64) bool { return math.Abs(v-r.Value) < 1e-4 }) {
+					t.Errorf("it read %v", r.Value)
+				}
+			}
+			o.Do(func() { values = []float64{0.97} })
+			devicetest.Expect(t, site.Read(), 0.97)
+		})
+	}
+}
+
+// A slow line has no room to read every point twice.
+func TestDriftingAnalogsWithNoTypeAreSeldomReadTwice(t *testing.T) {
+	const points, turns = 100, 30
+	for name, c := range map[string]struct {
+		maker string
+		value func(i, turn int) int
+	}{
+		"all rise":                {"whole numbers", func(i, turn int) int { return 300 + i + 3*turn }},
+		"small ones rise in turn": {"floats, cut short", func(i, turn int) int { return 5 + (i+turn)/20 }},
+		"one of the scaled is 0":  {"scaled integers", func(i, turn int) int { return i * (300 + turn) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			turn, given := 0, 0
+			o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
+				given++
+				return point{Flags: devicetest.Online, Value: float64(c.value(i, turn))}, i < points
+			})
+			o.Do(func() { makers[c.maker].setUp(o) })
+			var listed []string
+			for i := range points {
+				listed = append(listed, fmt.Sprintf("analog/%d?%s", i, makers[c.maker].options))
+			}
+			site := open(t, o, devicetest.Patience, listed...)
+			site.Read()
+			for o.Do(func() { turn, given = 1, 0 }); turn <= turns; o.Do(func() { turn++ }) {
+				var want []any
+				for i := range points {
+					want = append(want, float64(c.value(i, turn)))
+				}
+				devicetest.Expect(t, site.Read(), want...)
+			}
+			if given > points*turns*11/10 {
+				t.Errorf("%d readings took %d values", points*turns, given)
+			}
+		})
+	}
+}
+
+// An idle channel can change by all of its size between two requests, and so meet its own scaled integer.
+func TestScaledNoiseNearZeroDoesNotAgreeByChance(t *testing.T) {
+	const points = 50
+	random, held := rand.New(rand.NewPCG(1, 2)), map[int][]float64{}
+	o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
+		v := float64(random.IntN(101)-50) / 100
+		held[i] = append(held[i], v)
+		return point{Flags: devicetest.Online, Value: v}, i < points
+	})
+	o.Do(func() { scaledBy(100, 0)(o) })
+	var listed []string
+	for i := range points {
+		listed = append(listed, fmt.Sprintf("analog/%d?scale=0.01&", i))
+	}
+	site := open(t, o, devicetest.Patience, listed...)
+	for turn := range 50 {
+		readings := site.Read()
+		o.Do(func() {
+			for i, r := range readings {
+				if r.Err == nil && !slices.Contains(held[i], r.Value) {
+					t.Errorf("turn %d read %v, while it held %v", turn, r.Value, held[i])
+				}
+			}
+			clear(held)
+		})
+	}
+}
+
+func TestScalingThatMeetsItsFloatIsStillFound(t *testing.T) {
+	for options, c := range map[string]struct {
+		setUp   func(*devicetest.Outstation)
+		meetsAt float64
+	}{"scale=0.5&offset=250&": {scaledBy(2, -500), 500}, "scale=0.8&": {scaledBy(1.25, 0), 1}} {
+		value := c.meetsAt
+		o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: value}, i == 0 })
+		o.Do(func() { c.setUp(o) })
+		site := open(t, o, devicetest.Patience, "analog/0?"+options)
+		site.Read()
+		for _, v := range []float64{504, 600, 400, 0} {
+			o.Do(func() { value = v })
+			devicetest.Expect(t, site.Read(), v)
+		}
+	}
+}
+
 func TestAnalogWithNoTypeKeepsEveryDigitOfALargeInteger(t *testing.T) {
 	value := 0.0
 	o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: value}, i == 0 })

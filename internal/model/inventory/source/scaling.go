@@ -46,6 +46,9 @@ func (s Scaling) Step() float64 {
 	return math.Abs(step)
 }
 
+// KeepsZero reports whether the device's 0 is the inventory's.
+func (s Scaling) KeepsZero() bool { return s.offset.Sign() == 0 }
+
 func (o options) scaling() (Scaling, error) {
 	scale, scaleErr := o.decimal("scale", 1)
 	offset, offsetErr := o.decimal("offset", 0)

@@ -38,8 +38,10 @@ const (
 	NoIndex = math.MaxUint16
 	// highestAddress is below those that are reserved, or broadcast.
 	highestAddress = 0xffef
-	// Every outstation takes a request of one frame, which holds this many ranges. The usual fragment holds a reply of this many points.
-	rangesPerRequest, pointsPerRequest = 32, 350
+	// RangesPerRequest fit in one frame, which every outstation takes.
+	RangesPerRequest = 32
+	// The usual fragment holds a reply of this many points.
+	pointsPerRequest = 350
 )
 
 // Static is the present value of a DNP3 point.
@@ -134,7 +136,7 @@ func joinRanges(points []point) (requests [][]point) {
 		if !static(i).Adjoins(static(i - 1)) {
 			ranges++
 		}
-		if ranges > rangesPerRequest || i-first == pointsPerRequest {
+		if ranges > RangesPerRequest || i-first == pointsPerRequest {
 			requests, first, ranges = append(requests, points[first:i]), i, 1
 		}
 	}
