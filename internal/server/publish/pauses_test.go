@@ -62,6 +62,20 @@ func TestAWaitForTheServersEndsWithTheLease(t *testing.T) {
 	}
 }
 
+func TestMessageIsSentAtAChangeAndOtherwiseEachSecond(t *testing.T) {
+	readings := []board.Reading{
+		{State: api.StateNo}, {State: api.StateHolds}, {State: api.StateNo, Low: -1}, {State: api.StateNo, High: 1},
+		board.Unknown(board.NoServer), board.Unknown(board.Refused),
+	}
+	for i, last := range readings {
+		for k, next := range readings {
+			if sent := (sending{Reading: last}); sent.covers(next, 1) != (i == k) || sent.covers(next, clock.Time(repeatEvery)) {
+				t.Errorf("after %+v, %+v is sent at the wrong times", last, next)
+			}
+		}
+	}
+}
+
 func TestAReadWithNoServerSoonSaysSo(t *testing.T) {
 	t.Parallel()
 	f := NewFollower(nil, []Row{{Block: board.Block{Point: hot}, Unit: 1}, {Block: board.Block{Point: board.Point{Question: "heard"}, Address: 8}, Unit: 1}})

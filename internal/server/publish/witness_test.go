@@ -106,6 +106,18 @@ func TestNothingLeavesFromBeforeAPause(t *testing.T) {
 	}
 }
 
+func TestKnownBugSoleServerBesideThePublisherHidesAPause(t *testing.T) {
+	p := newPausable(t, "beside")
+	testtool.Eventually(t, "the old no is shown, unless its known issue has gone", func() bool {
+		p.held.Store(false)
+		p.status.Store(statusOf(api.StateNo, 1000, 0))
+		p.state(0)
+		p.held.Store(true)
+		p.pause()
+		return p.state(0) == stateNo
+	})
+}
+
 func TestReadNeedsNoPollWhileTheClockRuns(t *testing.T) {
 	for _, servers := range []string{"apart", "old", "beside down apart"} {
 		p := newPausable(t, servers)
