@@ -6,7 +6,6 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
-	"halden.example/bracket/internal/model/stutter"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -41,15 +40,10 @@ type Peer struct {
 	Sent, Arrived clock.Time
 	// Trip is the quickest round trip of late.
 	Trip time.Duration
-	// Stopped is as the gaps between its beats show. Succeed sets it.
-	Stopped stutter.Stopped
 }
 
 // A longer gap between the site's ticks than longestGap was a pause of this server.
 const longestGap = 20 * time.Millisecond
-
-// A server that is running sends a beat about every usualGap.
-const usualGap = 10 * time.Millisecond
 
 // Succeed gives a vantage its catalog, and what follows from the last one, which may be nil.
 func (v *Vantage) Succeed(last *Vantage, catalog *query.Catalog) {
@@ -61,14 +55,6 @@ func (v *Vantage) Succeed(last *Vantage, catalog *query.Catalog) {
 	}
 	if catalog == last.Catalog {
 		v.EditedAt = last.EditedAt
-	}
-	for i := range v.Peers {
-		p := &v.Peers[i]
-		if was := last.Peer(wire.ReplyID{Origin: p.Origin}.Server()); was != nil && was.Origin == p.Origin {
-			gap := max(0, v.Listened(was.Arrived, p.Arrived))
-			p.Stopped = was.Stopped
-			p.Stopped.Note(min(gap, usualGap), usualGap/2, gap-usualGap)
-		}
 	}
 }
 

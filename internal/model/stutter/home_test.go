@@ -138,7 +138,7 @@ func TestStoppedShareIsTheSameInUseAndIdle(t *testing.T) {
 			if now >= due || inUse && into >= 15*time.Millisecond {
 				now += took
 				lag.Note(clock.Time(now), took, quiet)
-				due, sum, checks = now+CheckEvery, sum+float64(lag.stopped), checks+1
+				due, sum, checks = now+CheckEvery, sum+lag.stopped, checks+1
 			}
 		}
 		if mean := sum / checks; mean < 0.09 || mean > 0.15 {

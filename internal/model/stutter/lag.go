@@ -24,6 +24,8 @@ const (
 	leastStutter = 1500 * time.Microsecond
 	// The worst lag fades over fadeTime, so that a lull in a spell changes little. It is forgotten once the mean has been under a quarter of it for calmTime.
 	fadeTime, calmTime = 8 * time.Second, 5 * time.Second
+	// A lag of over leastStop shows a stop. A server stalls if those took over leastStall of about the last stopMemory in which it was checked.
+	leastStop, leastStall, stopMemory = 10 * time.Millisecond, 0.03, 8 * time.Second
 )
 
 // Lag is how much longer than usual a server's health checks take. The zero value has had none.
@@ -31,7 +33,8 @@ type Lag struct {
 	// worst is the highest mean of late, and the mean was last near it at highAt.
 	usual, mean, worst time.Duration
 	notedAt, highAt    clock.Time
-	stopped            Stopped
+	// stopped is the share of the time that it has spent in stops.
+	stopped float64
 }
 
 // Note takes a health check's round trip, and how long the server had been quiet when that left.
@@ -39,8 +42,7 @@ func (l *Lag) Note(now clock.Time, took, quiet time.Duration) {
 	l.usual = cmp.Or(l.usual, took)
 	l.usual = min(took, l.usual+(took-l.usual)/256)
 	l.mean += (min(took-l.usual, firstLag+lagGrowth*l.mean) - l.mean) / lagChecks
-	// With the quiet, the share comes out the same for a server that is in use, which is checked at every stop, and for an idle one.
-	l.stopped.Note(min(max(0, now.Sub(l.notedAt)-took), CheckEvery), quiet, took-l.usual)
+	l.noteStop(min(now.Sub(l.notedAt)-took, CheckEvery), min(took-l.usual, usualStop), quiet)
 	kept := 1 - now.Sub(l.notedAt).Seconds()/fadeTime.Seconds()
 	if l.worst, l.notedAt = max(l.mean, time.Duration(float64(l.worst)*kept)), now; l.mean >= l.worst/4 {
 		l.highAt = now
@@ -48,6 +50,18 @@ func (l *Lag) Note(now clock.Time, took, quiet time.Duration) {
 		l.worst = l.mean
 	}
 }
+
+// noteStop counts the quiet before a late check as part of the stop. So the share comes out the same for a server that is in use,
+// which is checked at every stop, and for an idle one, whose routine checks meet only a few.
+func (l *Lag) noteStop(sinceLast, lag, quiet time.Duration) {
+	sinceLast = max(0, sinceLast)
+	if l.stopped *= 1 - (sinceLast+lag).Seconds()/stopMemory.Seconds(); lag > leastStop {
+		l.stopped += (min(quiet, sinceLast) + lag).Seconds() / stopMemory.Seconds()
+	}
+}
+
+// stalls reports whether the server keeps stopping, whatever the others do.
+func (l *Lag) stalls() bool { return l.stopped > leastStall }
 
 // Server is one of those that a caller may choose between.
 type Server struct {
@@ -59,21 +73,21 @@ type Server struct {
 }
 
 // Troubled reports whether a caller should keep checking all of this server's rivals, so as to know where else to go.
-func (s *Server) Troubled() bool { return s.Stutters || s.Lag.stopped.Stalls() }
+func (s *Server) Troubled() bool { return s.Stutters || s.Lag.stalls() }
 
 // Steadier reports whether s is clearly the better one to ask. Servers that are much alike are equals, so that they share the work.
 func (s *Server) Steadier(than *Server) bool {
 	if s.Stutters != than.Stutters {
 		return than.Stutters
 	}
-	return than.Lag.stopped.Stalls() && s.Lag.stopped < than.Lag.stopped*3/4
+	return than.Lag.stalls() && s.Lag.stopped < than.Lag.stopped*3/4
 }
 
 // Rank compares servers that are about as far away. It leaves out any that has had no check.
 func Rank(servers []*Server) {
 	ranked := slices.DeleteFunc(slices.Clone(servers), func(s *Server) bool { return s.Lag.usual == 0 })
 	// If all of them stall, even the steadiest's worst lag is a matter of luck. Their shares of stopped time are surer.
-	allStall := !slices.ContainsFunc(ranked, func(s *Server) bool { return !s.Lag.stopped.Stalls() })
+	allStall := !slices.ContainsFunc(ranked, func(s *Server) bool { return !s.Lag.stalls() })
 	slices.SortFunc(ranked, func(a, b *Server) int {
 		if allStall {
 			return cmp.Compare(a.Lag.stopped, b.Lag.stopped)
