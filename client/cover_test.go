@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -92,5 +93,18 @@ func TestHealthCheckOnAStreamTellsTheLoad(t *testing.T) {
 		if err := c.check(t.Context()); err != nil || s.ranked.CanCover(clock.Now(), aQuestion.Query) != want {
 			t.Errorf("after %s: %v, and %+v", body, err, s.ranked.Load)
 		}
+	}
+}
+
+func TestLastRefusalGivesWayToATighterInterimFromAnotherServer(t *testing.T) {
+	for reason, want := range map[string]float64{"overloaded": 9, "no_quorum": 99} {
+		synctest.Test(t, func(t *testing.T) {
+			p, home, other := twoServers(true, 50)
+			home.carrier = lateCarrier{`{"status":"refusal","reason":"too_slow","low":0,"high":99}`, 40 * time.Millisecond}
+			other.carrier = interimCarrier{cannedCarrier(`{"status":"refusal","reason":"` + reason + `","low":0,"high":9}`), errors.New("lost")}
+			if reply, _ := runTimed(t, p, 200*time.Millisecond); reply == nil || reply.High != want {
+				t.Errorf("beside %s: got %+v, want it to end at %g", reason, reply, want)
+			}
+		})
 	}
 }
