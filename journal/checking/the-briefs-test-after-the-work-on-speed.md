@@ -21,3 +21,13 @@ There are five servers and one sender of eight cores, and 14 field hosts with 71
 | refusals at the blackout | 9.4 s | 4.9 s, of which the power was off for 1.3 |
 
 The loan used 11 core-hours.
+
+## Is five million valid now?
+
+Five million sensors failed in the same class as the brief's test, and two thirds of their refusals were `overloaded`. The engines now do less, the desk no longer holds them up, and callers spread by load. That size does not fit on one machine.
+We take the same cluster as before: nine servers and four senders of eight cores, and 16 field hosts of four. It is one run of 80 s at 30,000 queries a second, on a new seed, with no choice among the machines.
+
+## Does the brief's own test pass now?
+
+The simulation and the run on twenty are both valid, which earns one run at full size. Only that can say whether the margin is now enough with some hundreds of field hosts, and with whichever servers we are given.
+We ask for 1,000 machines, take the most that can be had, and spend at most 300 core-hours. It is one run, on a new seed, with no choice among the machines.

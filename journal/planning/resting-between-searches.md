@@ -21,7 +21,7 @@ These are runs of the onset's simulation with three servers that are not robbed,
 | 100 times | 5; 23 to 38%; 97.4% | 6; 99.9%; 68 to 75% | 5,248 |
 
 A rest of 100 times began to hold up the sums of the hot feeder, which cost more. Fresh queries kept the busiest engine 23 to 67% busy in the cut.
-**It costs** half a point of answers in the slow spell, on this one seed: a count that a later instant would have met goes on to a fresh round. Without the rest, an earlier build with the same flags was not valid there.
+**It costs** half a point of answers in the slow spell, on this one seed: a count that a later instant would have met goes on to a fresh round.
 
 With free work, three unseen sites of 10,000 sensors replayed exactly as before, with ages of 2 and 5 s and with faults. Aged `day` at full size cost 2,757, against 2,814.
 `TestCountThatNoInstantMeetsIsSeldomSearchedFor` counts 2,000 units of work for each query's age, where there were 31,000.
