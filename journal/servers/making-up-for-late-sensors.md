@@ -99,7 +99,7 @@ At a tenth of the size, giving plain callers the overtime that libraries get cut
 
 ## What is left
 
-[A later entry](making-up-at-the-last-moment.md) replaces the wait described here.
+[A later entry](making-up-at-the-last-moment.md) replaces the wait described here. [Another](../planning/cost-while-sensors-are-slow.md) lowers the price of luck.
 
 - A coordinator's rounds across partitions, decisions and mins still use the old rule.
 - Follow-up vouches for slow sensors add 2,900 a second in `tail`'s first fault. Stations decide those.
