@@ -43,6 +43,9 @@ func (f *Field) Lateness(now clock.Time, p *Process) time.Duration {
 	return late
 }
 
+// ProbesInFlight counts those of all servers. Lost ones fade.
+func (f *Field) ProbesInFlight(now clock.Time) float64 { return f.inFlight.at(now) }
+
 // Congested reports whether a sensor's link is full, or has lately been.
 // Lateness makes the planner want repeats and copies, which would only fill it again.
 func (s *Store) Congested(now clock.Time, sensor int32) bool {

@@ -99,9 +99,8 @@ func TestReplyThatBeginsTooLateStillLeavesTheBacklog(t *testing.T) {
 	b := newBench(t)
 	b.RecordProbe(midway(1), ProbeRequest{Sensor: unrated, From: 1, Through: 1})
 	b.process(1).backlog.add(midway(1), 4*mostBacklog)
-	before := b.process(1).backlog.at(midway(3))
 	b.hear(3, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 3, Values: []float64{50}}}})
-	if left := before - b.process(1).backlog.at(midway(3)); left < 0.9 || !b.RecordProbe(midway(4), ProbeRequest{Sensor: unrated, From: 4, Through: 4}) {
-		t.Errorf("%v probes have left the backlog, or the next is held back", left)
+	if inFlight := b.ProbesInFlight(midway(3)); inFlight > 0 || !b.RecordProbe(midway(4), ProbeRequest{Sensor: unrated, From: 4, Through: 4}) {
+		t.Errorf("%v probes count as in flight, or the next is held back", inFlight)
 	}
 }

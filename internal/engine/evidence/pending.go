@@ -127,6 +127,9 @@ func (s *Store) RecordProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if at = at.Add(r.Wait); p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry && p.SentAt <= at.Add(Slack) {
 		return false
 	}
+	if !p.InFlight || p.replied {
+		s.inFlight.add(asked, 1)
+	}
 	*p = Probe{
 		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true, past: r.Past,
 		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, EarlierAt: p.SentAt, earlierFrom: nearby(p.From - r.From), earlierThrough: nearby(p.Through - r.From),
@@ -181,6 +184,7 @@ func (s *Store) noteAnswers(now clock.Time, from *Process, a answers) {
 	}
 	if a.probes > 0 {
 		from.backlog.add(now, -a.probes)
+		s.inFlight.add(now, -a.probes)
 	}
 }
 

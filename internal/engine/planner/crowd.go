@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
@@ -17,14 +18,18 @@ const (
 	crowdLife = 500 * time.Millisecond
 	// A crowd takes a while to come in. Its lanes leave up to crowdGap between their rounds, so that each round serves many.
 	crowdGap = 25 * time.Millisecond
-	// Up to shortDeadline, there is no time to wait behind the rest of a crowd.
+	// Up to shortDeadline, there is no time to wait behind the probes of others.
 	shortDeadline = 250 * time.Millisecond
+	// The field is full with probesPerQuery times a crowd's size on their way, from all servers.
+	probesPerQuery = 32
 )
 
 // crowd tells when a planner is in one.
 type crowd struct {
 	size    int
 	present bool
+	// hurried says that a round with a short deadline is under way in it, and fieldFull that more probes would delay that.
+	hurried, fieldFull bool
 	// fewest is the least number of queries in hand until fewestUntil, and in the stretch before.
 	fewest      [2]int
 	fewestUntil clock.Time
@@ -48,6 +53,9 @@ func (p *Planner) Crowded() bool { return p.crowd.present }
 
 // weighCrowd begins each tick.
 func (p *Planner) weighCrowd(now clock.Time) {
-	p.crowd.count(now, p.pending)
+	c := &p.crowd
+	c.count(now, p.pending)
+	c.hurried = c.present && slices.ContainsFunc(p.rounds, func(r *round) bool { return r.short })
+	c.fieldFull = c.hurried && p.store.ProbesInFlight(now) > float64(probesPerQuery*c.size)
 	p.backlog.lanes = len(p.queued)
 }

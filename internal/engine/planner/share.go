@@ -21,10 +21,10 @@ const (
 type shares struct {
 	used map[caller]*share
 	// The present slice began at began on the stopwatch, and has been charged for up to charged.
-	began, charged clock.Time
-	fadedAt        clock.Time
-	slice          time.Duration
-	framesWaiting  bool
+	began, charged         clock.Time
+	fadedAt                clock.Time
+	slice                  time.Duration
+	framesWaiting, hurried bool
 	// allowance is nil unless the planner is a partition's.
 	allowance *Allowance
 }
@@ -53,6 +53,8 @@ func (s *shares) begin(stopwatch clock.Time) {
 	s.slice = min(max(stopwatch.Sub(s.charged), shortestSlice), longestSlice)
 	if s.framesWaiting {
 		s.slice = briefSlice
+	} else if s.hurried {
+		s.slice = min(s.slice, hurriedSlice)
 	}
 	if s.allowance != nil {
 		s.slice = min(s.slice, s.allowance.longestSlice())
