@@ -133,3 +133,22 @@ func TestSecondTryIsBegunHoweverLateIfNothingElseWaits(t *testing.T) {
 		t.Errorf("got %+v", reply)
 	}
 }
+
+// The short ones come a little faster than they can be begun, so there is always one to put first.
+func TestLongDeadlineInACrowdOfShortOnesHasItsTurnOnceItIsShortToo(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(2100 * ms)
+	b.slowly()
+	b.crowd.size = 8
+	b.askAll(20, "", 200)
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 500), Left: 450 * ms}, clock.Never)
+	for range 440 {
+		b.askAll(2, "", 200)
+		if b.step(); !b.Crowded() {
+			t.Fatal("that is no crowd")
+		}
+	}
+	if !b.answersSum() {
+		t.Error("it was never begun")
+	}
+}

@@ -196,7 +196,7 @@ func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clo
 	p.takeFound(now)
 	p.weighCrowd(now)
 	p.behind = p.work(now, touchedAt)
-	if now >= p.cleanups && (!p.crowd.present || now >= p.cleanups.Add(crowdLife)) {
+	if now >= p.cleanups {
 		p.cleanups = now.Add(cleanupEvery)
 		p.forgetIdle(now)
 	}
