@@ -314,7 +314,7 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 				c.noteAnswer(r)
 			}
 			tally.Defer(reply, r.any(func(s *share) bool { return s.missed }))
-			if reply.Status == api.Answer || final || !spare || r.gathered() && r.narrowest == nil {
+			if reply.Status == api.Answer || final || !spare || r.exhausted() && r.narrowest == nil {
 				q.send(c.site, c.server, reply, instant)
 				return true
 			}

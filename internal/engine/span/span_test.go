@@ -9,6 +9,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/deal"
+	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -203,6 +204,20 @@ func TestDeadPartitionStandsAtItsLimitsAndBecomesUnreachable(t *testing.T) {
 		if r.Unreachable != len(lost) || r.Status == api.Refusal && !blamed || c.due().Sub(c.repliedAt) < 500*time.Millisecond {
 			t.Errorf("after 5 s, %v at %v", c, c.repliedAt.Sub(c.sent))
 		}
+	}
+}
+
+// A partition whose servers have stopped for a moment is no reason to refuse while there is overtime.
+func TestAbsentPartitionIsAwaitedInOvertime(t *testing.T) {
+	s := newSite(1, 3)
+	s.pass(2 * time.Second)
+	s.partitions[3].setDeaf(true)
+	s.after(int(170*time.Millisecond/tick), func() { s.partitions[3].setDeaf(false) })
+	c := &call{Request: api.Request{Query: "sum(load)", Accuracy: api.Within(500), DeadlineMs: 300}, sent: s.now}
+	s.calls = append(s.calls, c)
+	s.servers[0].front.Ask(0, node.Ask{Request: c.Request, Left: 160 * time.Millisecond, Overtime: 120 * time.Millisecond})
+	if reply := s.await(t, c); reply.Status != api.Answer {
+		t.Errorf("after %v got %+v", c.repliedAt.Sub(c.sent), reply)
 	}
 }
 
