@@ -134,21 +134,32 @@ func TestSecondTryIsBegunHoweverLateIfNothingElseWaits(t *testing.T) {
 	}
 }
 
-// The short ones come a little faster than they can be begun, so there is always one to put first.
+// The short ones come as fast as they can be begun, so there is always one to put first.
 func TestLongDeadlineInACrowdOfShortOnesHasItsTurnOnceItIsShortToo(t *testing.T) {
 	b := newBench(t, within(1))
-	b.runUntil(2100 * ms)
+	b.expect(2100*ms, request("sum(load)", 5, 500), api.Answer)
 	b.slowly()
-	b.crowd.size = 8
-	b.askAll(20, "", 200)
+	b.crowd.size, b.replies = 4, nil
+	b.askAll(6, "", 200)
 	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 500), Left: 450 * ms}, clock.Never)
 	for range 440 {
-		b.askAll(2, "", 200)
+		b.askAll(1, "", 200)
 		if b.step(); !b.Crowded() {
 			t.Fatal("that is no crowd")
 		}
 	}
 	if !b.answersSum() {
 		t.Error("it was never begun")
+	}
+}
+
+func TestQueryWhoseServerWakesInItsOvertimeIsBegun(t *testing.T) {
+	b := newBench(t, within(1))
+	b.expect(2400*ms, request("sum(load)", 5, 200), api.Answer)
+	b.replies = nil
+	b.Ask(b.now, 1, Ask{Request: request("sum(load)", 5, 200), Left: 157 * ms, Overtime: 30 * ms}, clock.Never)
+	b.now = b.now.Add(170 * ms)
+	if reply := b.await(); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
 	}
 }
