@@ -62,6 +62,7 @@ type site struct {
 	tunnels  tunnels
 	// A name may stand for several servers, so the new connections of anywhere may go to any of its addresses.
 	dialer, anywhere *socket.Dialer
+	lookout          lookout
 }
 
 // New checks the configuration. It contacts no server.
@@ -119,7 +120,7 @@ func (site *site) open(ctx context.Context, stop context.CancelFunc, token, name
 	}
 	c, trust := &Client{site: site, name: name, now: clock.Now, stop: stop}, site.trust
 	dial, redial := site.tunnels.through(dialUntil(ctx, site.dialer)), site.tunnels.through(dialUntil(ctx, site.anywhere))
-	c.calls, c.streams = caller{callTransport(dial, trust), header}, caller{streamTransport(dial, trust), header}
+	c.calls, c.streams = caller{callTransport(dial, trust), header}, caller{streamTransport(site.lookout.watching(dial), trust), header}
 	separately := func(s *server) *posts {
 		another := func() *http.Transport { return callTransport(redial, trust) }
 		return &posts{ctx: ctx, route: &route{shared: c.calls, another: another}, server: s}
@@ -129,9 +130,10 @@ func (site *site) open(ctx context.Context, stop context.CancelFunc, token, name
 		if site.noStream {
 			return separately(s)
 		}
-		another := func() *http.Transport { return streamTransport(redial, trust) }
+		another := func() *http.Transport { return streamTransport(site.lookout.watching(redial), trust) }
 		return &detour{stream: &streamer{ctx: ctx, route: &route{shared: c.streams, another: another}, server: s}, posts: separately(s)}
 	})
+	c.streamed.lookout = &site.lookout
 	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
 		s.near, s.far = site.near[s.url], len(site.near) > 0 && !site.near[s.url]
 		c.monitors.Go(func() { s.monitor(ctx) })
