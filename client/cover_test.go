@@ -108,3 +108,30 @@ func TestLastRefusalGivesWayToATighterInterimFromAnotherServer(t *testing.T) {
 		})
 	}
 }
+
+// stoppedCarrier's server turns silent just after the cover has left.
+type stoppedCarrier struct {
+	muteCarrier
+	server *server
+}
+
+func (c stoppedCarrier) ask([]byte, time.Time, func([]byte, error)) {
+	time.AfterFunc(80*time.Millisecond, func() { c.server.fail(errSilent) })
+}
+
+// promptCarrier replies after a few milliseconds.
+type promptCarrier struct{ cannedCarrier }
+
+func (c promptCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+	time.AfterFunc(5*time.Millisecond, func() { c.cannedCarrier.ask(request, deadline, done) })
+}
+
+func TestServerThatHasFoundTheFieldTooSlowIsNotAskedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, home, other := twoServers(true, 50)
+		home.carrier, other.carrier = stoppedCarrier{server: home}, promptCarrier{`{"status":"refusal","reason":"too_slow","low":0,"high":9}`}
+		if reply, tries := runTimed(t, p, 200*time.Millisecond); reply == nil || reply.High != 9 || len(tries) != 2 {
+			t.Errorf("got %+v, and it asked after %v", reply, tries)
+		}
+	})
+}
