@@ -81,6 +81,17 @@ func TestNewSumsAndMaximaReadOnlyThePartsThatHaveChanged(t *testing.T) {
 	}
 }
 
+func TestNewSumsShareTheirMemoryForAsLongAsARecurringOneKeepsItsOwn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	p := newPlant(random, utility(random, 2400), Config{})
+	for i, gap := range []time.Duration{memoryLife, memoryLife - ms, memoryLife} {
+		p.run(gap)
+		if _, g := p.someRound(fmt.Sprintf(`sum(temperature{id!="t%07d"})`, i)); g.memory.isShared != (gap < memoryLife) {
+			t.Errorf("after %v, it is shared: %v", gap, g.memory.isShared)
+		}
+	}
+}
+
 func TestSetsThatShareRunsOfSensorsAreLaidOutAsIfAlone(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	p := newPlant(random, motley(random, 60), Config{})

@@ -8,7 +8,7 @@ import (
 // Large questions over different sets have most of their parts in common. So those that are new share one memory for each
 // aggregate, in which each sample group keeps what its last part came to.
 
-// subtotals is used only while large questions that have no memory of their own follow each other closely.
+// subtotals is used only while large questions that have no memory of their own follow each other within memoryLife.
 type subtotals struct {
 	sums, mins, maxes sharedParts
 	awaited           []*awaitedPart
@@ -21,13 +21,12 @@ type sharedParts struct {
 
 // memoryOf is the question's own memory of a set, or else the shared one if that can serve.
 func (rd *reader) memoryOf(now clock.Time, l *layout, q *query.Question) memory {
-	const closely = memoryLife / 5
 	m, s := l.memoryOf(now, q), rd.subtotals.of(q.Aggregate)
 	if s == nil || q.Weights != nil || m.sums != nil || !rd.isLargeSet(l) {
 		return m
 	}
 	follows := s.wanted != 0 && now < s.wanted
-	if s.wanted = now.Add(closely); !follows {
+	if s.wanted = now.Add(memoryLife); !follows {
 		return m
 	}
 	if s.bySampleGroup == nil {
