@@ -32,7 +32,7 @@ const (
 	complainEvery = 10 * time.Second
 )
 
-// Get fetches a path from any of the servers.
+// Get fetches a path.
 type Get func(ctx context.Context, path string) ([]byte, error)
 
 // Follower keeps a board up to date. It only reads replies that the servers already have, so it adds no field cost.
@@ -40,26 +40,27 @@ type Follower struct {
 	get       Get
 	rows      []Row
 	questions []string
-	witnesses []*witness
+	servers   []*server
 	// polled has a value once the board may have changed, and wanted once a reader waits for a poll.
 	polled, wanted chan struct{}
 	complaints     rate.Sometimes
 
-	mu    sync.RWMutex
-	board board.Board
+	mu        sync.RWMutex
+	board     board.Board
+	witnesses witnesses
 	// news is closed, and replaced, whenever the board or a witness takes a response.
 	news chan struct{}
 }
 
-// NewFollower contacts no server, and all its points are unknown.
-func NewFollower(get Get, rows []Row, servers ...Clock) *Follower {
+// NewFollower takes a way to reach any server, and one to reach each. It contacts none, and all its points are unknown.
+func NewFollower(get Get, rows []Row, each ...Get) *Follower {
 	f := &Follower{
 		get: get, rows: rows, questions: distinct(rows, func(r Row) string { return r.Question }),
 		polled: make(chan struct{}, 1), wanted: make(chan struct{}, 1), news: make(chan struct{}),
-		complaints: rate.Sometimes{Interval: complainEvery}, board: board.Board{},
+		complaints: rate.Sometimes{Interval: complainEvery}, board: board.Board{}, witnesses: witnesses{},
 	}
-	for _, read := range servers {
-		f.witnesses = append(f.witnesses, newWitness(read))
+	for _, get := range each {
+		f.servers = append(f.servers, &server{get: get, wanted: make(chan struct{}, 1)})
 	}
 	return f
 }
@@ -76,10 +77,10 @@ func (f *Follower) Read(p board.Point) (board.Reading, clock.Time) {
 // It waits for the witnesses or a poll to bring that about, but at until it leaves out the questions that are still in doubt.
 func (f *Follower) readAwake(until clock.Time, read func(b board.Board, now clock.Time)) {
 	came := clock.Now()
-	for f.askWitnesses(); ; {
+	for f.askClocks(); ; {
 		f.mu.RLock()
 		now, news := clock.Now(), f.news
-		since, witnessed := f.runningSince(came)
+		since, witnessed := f.witnesses.runningSince(came)
 		if heard := f.board.HeardSince(now, since); heard || now >= until {
 			defer f.mu.RUnlock()
 			if heard {
@@ -89,9 +90,10 @@ func (f *Follower) readAwake(until clock.Time, read func(b board.Board, now cloc
 			}
 			return
 		}
+		needsPoll := witnessed || !f.expectsClock()
 		f.mu.RUnlock()
 		wait := came.Add(usualWitness).Sub(now)
-		if witnessed || wait <= 0 {
+		if needsPoll || wait <= 0 {
 			signal(f.wanted)
 			wait = pollEvery
 		}
@@ -123,8 +125,8 @@ func (f *Follower) Follow(ctx context.Context) {
 	var polls sync.WaitGroup
 	gaps := missing{}
 	defer polls.Wait()
-	for _, w := range f.witnesses {
-		polls.Go(func() { f.consult(ctx, w) })
+	for _, s := range f.servers {
+		polls.Go(func() { f.consult(ctx, s) })
 	}
 	for running := make(chan struct{}, maxPolls); ctx.Err() == nil; gaps.report(f) {
 		running <- struct{}{}
@@ -132,7 +134,7 @@ func (f *Follower) Follow(ctx context.Context) {
 		case <-f.wanted: // This poll serves those who have waited so far.
 		default:
 		}
-		f.askWitnesses() // So that a drift of their clocks can hide no stop.
+		f.askClocks() // So that a drift of their clocks can hide no stop.
 		began := clock.Now()
 		patience, done := context.WithTimeout(ctx, hedgeAfter)
 		polls.Go(func() {

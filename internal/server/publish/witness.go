@@ -2,84 +2,101 @@ package publish
 
 import (
 	"context"
+	"encoding/json"
+	"maps"
+	"slices"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/publish/board"
 )
 
 // The board dates each reply by this machine's clock, to which a pause of the machine can take no time. So nothing good leaves
-// until the servers' clocks have been asked, or a new poll has come. That takes one short request, where a poll can take a second.
+// until a server has given its clock, or a new poll has come. That takes one short request, where a poll can take a second.
+// A bare clock would not do, since it may be this machine's. A server first checks its own with another machine, and adds what it lost.
 
-// witnessesNeeded allows for one server on this machine, whose clock stands still too.
-const witnessesNeeded = 2
+// forgetAfter is how long a clock is kept that no server gives.
+const forgetAfter = time.Minute
 
-// Clock gives bounds on what another machine's clock read during the call.
-type Clock func(context.Context) (earliest, latest time.Time, _ error)
-
-// witness is one server's clock. The Follower's lock guards what it has shown.
-type witness struct {
-	read   Clock
+// server is one address at which to ask for a clock. Behind a load balancer, each reply can be of another.
+type server struct {
+	get    Get
 	wanted chan struct{}
+	// failing says that it gave none when last asked, as one of an earlier release never does. The Follower's lock guards it.
+	failing bool
+}
+
+// witness is what one clock has shown.
+type witness struct {
 	// It shows no stop of the clock here from since to asked, of more than a round trip. It was never more than lead ahead meanwhile.
 	since, asked clock.Time
 	lead         time.Duration
 }
 
-func newWitness(read Clock) *witness {
-	return &witness{read: read, wanted: make(chan struct{}, 1), since: clock.Never, asked: -clock.Never}
+// witnesses is by the name of the clock.
+type witnesses map[string]witness
+
+// take cannot tell a stop here from a step or a drift of the other clock, which therefore costs a wait for one poll. So does a new clock.
+func (all witnesses) take(sent, received clock.Time, c api.Clock) {
+	there := clock.Time(0).Add(time.Duration(c.Micros) * time.Microsecond)
+	least, most := there.Sub(received), there.Sub(sent)+time.Microsecond
+	w, known := all[c.Name]
+	if !known || least > w.lead {
+		w.since, w.lead = received, most
+	}
+	all[c.Name] = witness{since: w.since, asked: sent, lead: min(w.lead, most)}
+	maps.DeleteFunc(all, func(_ string, w witness) bool { return sent.Sub(w.asked) > forgetAfter })
 }
 
-// take cannot tell a stop here from a step or a drift of the other clock, which therefore costs a wait for one poll.
-func (w *witness) take(sent, received clock.Time, earliest, latest time.Time) {
-	ahead := func(there time.Time, here clock.Time) time.Duration {
-		return time.Duration(there.UnixNano()) - here.Sub(0)
+// runningSince gives a time from which the clock here is known to have run until came, and whether any witness was asked since.
+func (all witnesses) runningSince(came clock.Time) (since clock.Time, witnessed bool) {
+	since = -clock.Never
+	for _, w := range all {
+		if w.asked >= came {
+			since, witnessed = max(since, w.since), true
+		}
 	}
-	if w.since == clock.Never || ahead(earliest, received) > w.lead {
-		w.since, w.lead = received, ahead(latest, sent)
+	if !witnessed {
+		return came, false
 	}
-	w.asked, w.lead = sent, min(w.lead, ahead(latest, sent))
+	return min(since, came), true
 }
 
 // consult makes one request at a time, which serves all the readers that have waited for it.
-func (f *Follower) consult(ctx context.Context, w *witness) {
+func (f *Follower) consult(ctx context.Context, s *server) {
 	for {
 		select {
-		case <-w.wanted:
+		case <-s.wanted:
 		case <-ctx.Done():
 			return
 		}
 		patience, done := context.WithTimeout(ctx, board.Lease)
 		sent := clock.Now()
-		earliest, latest, err := w.read(patience)
+		body, err := s.get(patience, "/v1/clock")
 		received := clock.Now()
-		if done(); err != nil {
-			clock.Sleep(ctx, pollEvery) // The polls tell of a server that is lost.
-			continue
-		}
+		done()
+		var c api.Clock
+		failed := err != nil || json.Unmarshal(body, &c) != nil || c.Name == ""
 		f.mu.Lock()
-		w.take(sent, received, earliest, latest)
+		if s.failing = failed; !failed {
+			f.witnesses.take(sent, received, c)
+		}
 		f.announce()
 		f.mu.Unlock()
-	}
-}
-
-func (f *Follower) askWitnesses() {
-	for _, w := range f.witnesses {
-		signal(w.wanted)
-	}
-}
-
-// runningSince gives a time from which the clock here is known to have run until came, and whether enough witnesses have replied.
-func (f *Follower) runningSince(came clock.Time) (since clock.Time, witnessed bool) {
-	since, heard := -clock.Never, 0
-	for _, w := range f.witnesses {
-		if w.asked >= came {
-			since, heard = max(since, w.since), heard+1
+		if failed {
+			clock.Sleep(ctx, pollEvery) // The polls tell of a server that is lost.
 		}
 	}
-	if heard == 0 || heard < min(witnessesNeeded, len(f.witnesses)) {
-		return came, false
+}
+
+func (f *Follower) askClocks() {
+	for _, s := range f.servers {
+		signal(s.wanted)
 	}
-	return min(since, came), true
+}
+
+// expectsClock needs the lock.
+func (f *Follower) expectsClock() bool {
+	return slices.ContainsFunc(f.servers, func(s *server) bool { return !s.failing })
 }

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -28,25 +30,24 @@ type pausable struct {
 	held atomic.Bool
 }
 
-// Each server is "apart" from the publisher, "beside" it on its machine, "old" with a clock of whole seconds, or "down".
+// Each server is "up", "old" with no clock to give, "down", or "balanced": a new server after each pause, whose clock is behind by as much.
 func newPausable(t *testing.T, servers string) *pausable {
 	t.Helper()
-	p, began := new(pausable), time.Now()
-	var clocks []Clock
-	for kind := range strings.FieldsSeq(servers) {
-		clocks = append(clocks, func(context.Context) (earliest, latest time.Time, err error) {
-			now := began.Add(time.Since(began))
-			if kind != "beside" {
-				time.Sleep(time.Millisecond)
-				now = now.Add(time.Duration(p.lost.Load()))
-			}
+	p := new(pausable)
+	var clocks []Get
+	for i, kind := range strings.Fields(servers) {
+		clocks = append(clocks, func(context.Context, string) ([]byte, error) {
+			time.Sleep(time.Millisecond)
+			now, lost := clock.Now().Sub(0), time.Duration(p.lost.Load())
 			switch kind {
 			case "down":
-				return now, now, errors.New("it is down")
+				return nil, errors.New("it is down")
 			case "old":
-				return now.Truncate(time.Second), now.Truncate(time.Second).Add(time.Second), nil
+				return nil, &api.Error{Status: http.StatusNotFound}
+			case "balanced":
+				return json.Marshal(api.Clock{Name: fmt.Sprint(i, lost), Micros: now.Microseconds()})
 			}
-			return now, now, nil
+			return json.Marshal(api.Clock{Name: fmt.Sprint(i), Micros: (now + lost).Microseconds()})
 		})
 	}
 	p.status.Store(statusOf(api.StateNo, 1000, 0))
@@ -86,7 +87,7 @@ func (b *broker) Publish(_ string, _ byte, _ bool, payload any) paho.Token {
 
 func TestNothingLeavesFromBeforeAPause(t *testing.T) {
 	const stateHolds = 4
-	for _, servers := range []string{"apart", "old", "beside apart apart", "beside down apart", "beside down", "down", ""} {
+	for _, servers := range []string{"up", "old", "balanced", "up up up", "old down up", "balanced up", "down", ""} {
 		t.Run(servers, func(t *testing.T) {
 			t.Parallel()
 			for _, next := range []byte{0, 1} { // The next scan, and the rest of this one.
@@ -106,20 +107,8 @@ func TestNothingLeavesFromBeforeAPause(t *testing.T) {
 	}
 }
 
-func TestKnownBugSoleServerBesideThePublisherHidesAPause(t *testing.T) {
-	p := newPausable(t, "beside")
-	testtool.Eventually(t, "the old no is shown, unless its known issue has gone", func() bool {
-		p.held.Store(false)
-		p.status.Store(statusOf(api.StateNo, 1000, 0))
-		p.state(0)
-		p.held.Store(true)
-		p.pause()
-		return p.state(0) == stateNo
-	})
-}
-
 func TestReadNeedsNoPollWhileTheClockRuns(t *testing.T) {
-	for _, servers := range []string{"apart", "old", "beside down apart"} {
+	for _, servers := range []string{"up", "balanced", "old down up"} {
 		p := newPausable(t, servers)
 		testtool.Eventually(t, "a read is answered with no poll", func() bool {
 			p.held.Store(false)
@@ -133,7 +122,7 @@ func TestReadNeedsNoPollWhileTheClockRuns(t *testing.T) {
 func TestWitnessShowsEachStopThatOutlastsItsRoundTripsAndNoOther(t *testing.T) {
 	const longestLeg = 20 * time.Millisecond
 	for seed := range uint64(200) {
-		random, w := rand.New(rand.NewPCG(seed, 0)), newWitness(nil)
+		random, all := rand.New(rand.NewPCG(seed, 0)), witnesses{}
 		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
 		now, ahead, unseen := clock.Time(0), upTo(time.Hour), time.Duration(0)
 		for i := range 200 {
@@ -144,8 +133,8 @@ func TestWitnessShowsEachStopThatOutlastsItsRoundTripsAndNoOther(t *testing.T) {
 			sent := now.Add(upTo(time.Second))
 			read := sent.Add(upTo(longestLeg))
 			now = read.Add(upTo(longestLeg))
-			there := time.Unix(0, 0).Add(read.Sub(0) + ahead)
-			switch w.take(sent, now, there, there); {
+			all.take(sent, now, api.Clock{Name: "a", Micros: (read.Sub(0) + ahead).Microseconds()})
+			switch w := all["a"]; {
 			case w.since == now && i > 0 && unseen == 0:
 				t.Fatalf("with seed %d, reply %d showed a stop that there never was", seed, i)
 			case w.since == now:

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
@@ -80,7 +79,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	if _, err := reader.client(); err != nil {
 		return err
 	}
-	follower := publish.NewFollower(reader.get, rows, clocksOf(cluster)...)
+	follower := publish.NewFollower(reader.get, rows, reader.eachServer()...)
 	// A site that is still starting must not keep this from it, but a mistake in the token or the file does.
 	if err := follower.Poll(ctx); err != nil && (c.Check || cli.IsUnauthorized(err)) {
 		return err
@@ -91,13 +90,6 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return c.inFile(err)
 	}
 	return c.serve(ctx, follower)
-}
-
-func clocksOf(cluster *client.Client) (clocks []publish.Clock) {
-	for i := range cluster.Servers() {
-		clocks = append(clocks, func(ctx context.Context) (time.Time, time.Time, error) { return cluster.Clock(ctx, i) })
-	}
-	return clocks
 }
 
 func (c *publishCommand) serve(ctx context.Context, follower *publish.Follower) error {
@@ -151,6 +143,19 @@ func (r *tokenReader) get(ctx context.Context, path string) ([]byte, error) {
 		return nil, err
 	}
 	return cluster.Call(ctx, http.MethodGet, path, nil)
+}
+
+func (r *tokenReader) eachServer() (each []publish.Get) {
+	for i := range r.site.Servers() {
+		each = append(each, func(ctx context.Context, path string) ([]byte, error) {
+			cluster, err := r.client()
+			if err != nil {
+				return nil, err
+			}
+			return cluster.CallServer(ctx, i, http.MethodGet, path, nil)
+		})
+	}
+	return each
 }
 
 func (r *tokenReader) client() (*client.Client, error) {
