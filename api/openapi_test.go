@@ -67,7 +67,7 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 200, "GET /v1/questions/hot/summary?since=1h", "")
 	d.call(t, 409, "POST /v1/questions/hot/acknowledge", `{"holds": [1]}`)
 	d.call(t, 200, "POST /v1/questions/hot/acknowledge", "{}")
-	for _, path := range []string{"/v1/costs", "/v1/questions", "/v1/status", "/v1/clock", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {
+	for _, path := range []string{"/v1/costs", "/v1/questions", "/v1/status", "/v1/clocks", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {
 		d.call(t, 200, "GET "+path, "")
 	}
 	id := regexp.MustCompile(`"id":"(.+?)"`).FindStringSubmatch(d.call(t, 200, "GET /v1/replies?status=refusal", ""))[1]

@@ -71,10 +71,6 @@ The site had three servers on the same machine, and eight questions of 1,000 gro
 
 **Tests.** `TestNothingLeavesFromBeforeAPause` tries Modbus and MQTT with seven mixes of servers, `TestReadNeedsNoPollWhileTheClockRuns` shows the cure of the slow scans, and `TestWitnessShowsEachStopThatOutlastsItsRoundTripsAndNoOther` is a seeded search. They replace the tests of scans above. On real processes, known/mended/woken-publisher-in-the-middle-of-a-scan.case showed an old no in both its forms, and now holds.
 
-## With only the server beside it (open)
+## With only the server beside it
 
-A tester listed one of three servers, on the publisher's own machine, as the default `--server` does. After a pause the first reads showed the old `no`, six times of six. With a poll for each scan they had been unknown, since a server checks with the leader before it serves a poll. So the clocks made this form worse, though no worse than it was released.
-
-Not counting that server's clock closes it, at a poll for each read: the 2 s and 100 s of the table above. A lone server gains nothing from that, and the publisher does not know whether its server is one. Having `/healthz` say so is the fix that is left to try.
-
-**Test.** `TestKnownBugSoleServerBesideThePublisherHidesAPause`.
+Those clocks made the default `--server` worse. [The next entry](the-server-beside-the-publisher-hid-a-pause.md) replaces the header, `Date` and the count of two listed servers.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/rpc"
@@ -48,9 +49,10 @@ func (p *Peers) confirm(ctx context.Context, revision uint64, patience time.Dura
 	return missing
 }
 
-// applied is the result of revisionOperation. Earlier releases leave it empty.
+// applied is the result of revisionOperation. Earlier releases leave out the clock, or all of it.
 type applied struct {
-	Revision uint64 `json:"revision"`
+	Revision uint64    `json:"revision"`
+	Clock    api.Clock `json:"clock"`
 }
 
 func (p *Peers) awaitRevision(ctx context.Context, call *rpc.Call) (any, error) {
@@ -67,7 +69,7 @@ func (p *Peers) awaitRevision(ctx context.Context, call *rpc.Call) (any, error) 
 	if !p.reaches(ctx, revision) || revision > 0 && !p.uses(ctx, p.Registry.State().InventoryVersion) {
 		return nil, ctx.Err()
 	}
-	return applied{p.Registry.State().Revision}, nil
+	return applied{p.Registry.State().Revision, p.OwnClock()}, nil
 }
 
 func (p *Peers) reaches(ctx context.Context, revision uint64) bool {
@@ -100,7 +102,7 @@ func (p *Peers) CatchUp(ctx context.Context) error {
 }
 
 // KeepUp waits only for the changes that a majority has applied, which include every confirmed one.
-// So a change that full disks leave undecided does not hold it up.
+// So a change that full disks leave undecided does not hold it up. It also waits until the standing questions allow for any pause.
 func (p *Peers) KeepUp(ctx context.Context) error {
 	if !p.keepingUp.join(ctx, func() bool { return p.reachesMajority("") }) {
 		return errBehind
@@ -118,7 +120,8 @@ func (p *Peers) reachesMajority(parameters string) bool {
 	for _, voter := range voters {
 		go func() {
 			var theirs applied
-			if p.Read(ctx, voter.Server, &rpc.Call{Operation: revisionOperation, Name: "0", Parameters: parameters}, ReadTimeout, &theirs) == nil {
+			if p.Read(ctx, voter.Server, &rpc.Call{Operation: revisionOperation, Name: "0", Parameters: parameters}, ReadTimeout, &theirs) == nil &&
+				(parameters == settledFirst || p.hearsOfPauses(ctx, voter.Server, theirs.Clock)) {
 				revisions <- theirs.Revision
 			}
 		}()

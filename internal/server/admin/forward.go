@@ -2,11 +2,14 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
@@ -50,10 +53,14 @@ type Peers struct {
 	catchingUp rounds
 	keepingUp  rounds
 	turns      turns
+	// start names this process's clock, and otherClock is the last that a round of askingClocks brought.
+	start        string
+	askingClocks rounds
+	otherClock   atomic.Pointer[api.Clock]
 }
 
 func newPeers(parts *Parts, host Host) *Peers {
-	p := &Peers{Parts: parts, host: host, operations: map[string]Operation{}}
+	p := &Peers{Parts: parts, host: host, operations: map[string]Operation{}, start: rand.Text(), askingClocks: rounds{unpaced: true}}
 	p.Handle(revisionOperation, p.awaitRevision)
 	p.Handle(everyDiskOperation, p.storeEverywhere)
 	p.Handle(clockOperation, tellClock)

@@ -12,7 +12,9 @@ const roundEvery = 10 * time.Millisecond
 // rounds does one piece of work at a time, for all who came before it began.
 // Nobody joins a round that has begun, since its answers may be older than their request.
 type rounds struct {
-	mutex sync.Mutex
+	// unpaced is for rounds that only a good token can ask for, and that must be quick.
+	unpaced bool
+	mutex   sync.Mutex
 	// last is the latest that has begun.
 	next, last *round
 }
@@ -43,7 +45,9 @@ func (r *rounds) join(ctx context.Context, work func() bool) bool {
 func (r *rounds) run(last, next *round, work func() bool) {
 	if last != nil {
 		<-last.done
-		time.Sleep(time.Until(last.began.Add(roundEvery)))
+		if !r.unpaced {
+			time.Sleep(time.Until(last.began.Add(roundEvery)))
+		}
 	}
 	r.mutex.Lock()
 	r.next, r.last, next.began = nil, next, time.Now()

@@ -13,13 +13,13 @@ import (
 )
 
 // The board dates each reply by this machine's clock, to which a pause of the machine can take no time. So nothing good leaves
-// until a server has given its clock, or a new poll has come. That takes one short request, where a poll can take a second.
-// A bare clock would not do, since it may be this machine's. A server first checks its own with another machine, and adds what it lost.
+// until a server has given clocks, or a new poll has come. That takes one short request, where a poll can take a second.
+// Any one clock may be this machine's, whatever its address. So a server gives its own and another server's.
 
 // forgetAfter is how long a clock is kept that no server gives.
 const forgetAfter = time.Minute
 
-// server is one address at which to ask for a clock. Behind a load balancer, each reply can be of another.
+// server is one address at which to ask for clocks. Behind a load balancer, each reply can be of others.
 type server struct {
 	get    Get
 	wanted chan struct{}
@@ -39,8 +39,8 @@ type witnesses map[string]witness
 
 // take cannot tell a stop here from a step or a drift of the other clock, which therefore costs a wait for one poll. So does a new clock.
 func (all witnesses) take(sent, received clock.Time, c api.Clock) {
-	there := clock.Time(0).Add(time.Duration(c.Micros) * time.Microsecond)
-	least, most := there.Sub(received), there.Sub(sent)+time.Microsecond
+	there := clock.Time(0).Add(c.Elapsed())
+	least, most := there.Sub(received), there.Sub(sent)+time.Millisecond
 	w, known := all[c.Name]
 	if !known || least > w.lead {
 		w.since, w.lead = received, most
@@ -73,14 +73,16 @@ func (f *Follower) consult(ctx context.Context, s *server) {
 		}
 		patience, done := context.WithTimeout(ctx, board.Lease)
 		sent := clock.Now()
-		body, err := s.get(patience, "/v1/clock")
+		body, err := s.get(patience, "/v1/clocks")
 		received := clock.Now()
 		done()
-		var c api.Clock
-		failed := err != nil || json.Unmarshal(body, &c) != nil || c.Name == ""
+		var given api.Clocks
+		failed := err != nil || json.Unmarshal(body, &given) != nil || len(given.Clocks) == 0
 		f.mu.Lock()
 		if s.failing = failed; !failed {
-			f.witnesses.take(sent, received, c)
+			for _, c := range given.Clocks {
+				f.witnesses.take(sent, received, c)
+			}
 		}
 		f.announce()
 		f.mu.Unlock()

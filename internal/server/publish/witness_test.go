@@ -30,7 +30,8 @@ type pausable struct {
 	held atomic.Bool
 }
 
-// Each server is "up", "old" with no clock to give, "down", or "balanced": a new server after each pause, whose clock is behind by as much.
+// Each server is "down", "old" with no clocks to give, or "up" with one on the publisher's machine and one apart.
+// If it is "balanced", the second is another after each pause, and is behind by as much.
 func newPausable(t *testing.T, servers string) *pausable {
 	t.Helper()
 	p := new(pausable)
@@ -39,15 +40,16 @@ func newPausable(t *testing.T, servers string) *pausable {
 		clocks = append(clocks, func(context.Context, string) ([]byte, error) {
 			time.Sleep(time.Millisecond)
 			now, lost := clock.Now().Sub(0), time.Duration(p.lost.Load())
+			beside := api.Clock{Name: "beside", Micros: now.Microseconds()}
 			switch kind {
 			case "down":
 				return nil, errors.New("it is down")
 			case "old":
 				return nil, &api.Error{Status: http.StatusNotFound}
 			case "balanced":
-				return json.Marshal(api.Clock{Name: fmt.Sprint(i, lost), Micros: now.Microseconds()})
+				return json.Marshal(api.Clocks{Clocks: []api.Clock{beside, {Name: fmt.Sprint(i, lost), Micros: now.Microseconds()}}})
 			}
-			return json.Marshal(api.Clock{Name: fmt.Sprint(i), Micros: (now + lost).Microseconds()})
+			return json.Marshal(api.Clocks{Clocks: []api.Clock{{Name: fmt.Sprint(i), Micros: (now + lost).Microseconds()}, beside}})
 		})
 	}
 	p.status.Store(statusOf(api.StateNo, 1000, 0))

@@ -138,3 +138,39 @@ func TestRestartedServerCarriesTheWordOfAWitnessRoundACutLink(t *testing.T) {
 	r.run(5*time.Second, func() { r.want(api.StateHolds, 1, 2) })
 	r.want(api.StateHolds, 3)
 }
+
+func TestWokenServerTrailsAPeersClockForAsLongAsItShowsOldResults(t *testing.T) {
+	r := newRoom(t, 10)
+	r.reply = no
+	woken := r.schedulers[1]
+	trails := func() bool { return woken.Trails(r.clock(1), 2, r.clock(2)) }
+	r.run(5*time.Second, func() {
+		if trails() {
+			t.Fatal("it trails with no pause")
+		}
+	})
+	r.reply, r.unready[1], r.schedulers[1] = yes, true, NewScheduler(1, 1) // This one only stands in, so that the posts are kept.
+	r.cut = func(from, to int) bool { return from == 1 || to == 1 }
+	r.run(7 * time.Second)
+	r.schedulers[1], r.lost[1] = woken, 7*time.Second
+	r.want(api.StateNo, 1)
+	for _, post := range r.delayed[[2]int{2, 1}] {
+		if !trails() {
+			break
+		}
+		woken.Receive(r.clock(1), 2, post)
+	}
+	r.cut, r.unready = nil, nil
+	delete(r.delayed, [2]int{1, 2})
+	delete(r.delayed, [2]int{1, 3})
+	delete(r.delayed, [2]int{2, 1})
+	for range postEvery / TickEvery {
+		if trails() {
+			r.run(TickEvery)
+		}
+	}
+	if trails() {
+		t.Error("it still trails")
+	}
+	r.never(api.StateNo)()
+}

@@ -69,6 +69,15 @@ func (b *Scheduler) unseenStop() time.Duration {
 	return slowest + ignoredStop + TickEvery
 }
 
+// Trails reports whether a peer's clock has read more than its posts account for.
+// This server may then have stood still, and its results are older than they seem until more posts are read.
+func (b *Scheduler) Trails(now clock.Time, server int, theirs clock.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	p := b.peers[server]
+	return !p.isSilent(now) && theirs.Sub(p.clock(now)) > ignoredStop
+}
+
 // tradesWith reports whether results may pass to and from a peer.
 func (b *Scheduler) tradesWith(p *peer) bool { return p.isWitness && b.gap == nil }
 
