@@ -37,6 +37,17 @@ On the slow line 29 and 30 of 30 sums are now answered.
 **Turned down.** Trusting a float for good once two have agreed is cheaper still, but a scaling with an offset can cross its float anywhere.
 
 **Left.** A connection's first read still takes up to three times as long. On that line, queries of when-asked points with deadlines of 1 s were then refused for 12 to 17 s, until the servers had learnt the usual time. `type` avoids that.
-A value that jumps by over a quarter and comes back to the same float, just around a comparison, is still read as an integer. A value that comes back in the same way can still meet its scaled integer.
 
 **Tests.** `TestNeitherRoundingNorAFlickerPassesForAScaling`, `TestScaledNoiseNearZeroDoesNotAgreeByChance` and `TestDriftingAnalogsWithNoTypeAreSeldomReadTwice` failed before, as did dnp3-float-and-integer-differ-by-chance.case and dnp3-slow-line-with-no-type.case in known/mended. `TestScalingThatMeetsItsFloatIsStillFound` guards the wider trust.
+
+## A jump away and back
+
+**Found by** the same tester's reading, and then shown against the test outstation.
+
+**How it showed.** A value of 230.5 fell to 3 for one request. Two equal floats around a far integer proved a scaling, so 230.5 was read as 230 for the rest of the connection.
+
+**Fix.** Such an integer is taken for that reading alone. The floats are given up only when it has happened twice with no agreement between. `TestJumpAwayAndBackDropsNoLaterFraction` failed before.
+
+**Cost.** A scaled point takes three requests in its first two reads, and a noisy one needs two quiet moments.
+
+**Left.** That one reading still loses its fraction, and a scaled value that comes back can still meet its integer. In each case the replies are those of a steady value at an outstation of the other kind. More comparisons would make it rarer but not impossible, and would lengthen the first read on a slow line. `TestKnownBugJumpAwayAndBackMisleadsAComparison` shows both.

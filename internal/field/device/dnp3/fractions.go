@@ -25,6 +25,7 @@ const (
 	// A float that agrees from largeFrom on shows that any scale is within 1% of 1.
 	largeFrom = 100
 	// A value can step away and back between two floats. So an integer that is not far off shows a scaling only this often in a row.
+	// One that is far off is taken at once, but must come twice before the floats are given up.
 	enoughDoubts = 3
 )
 
@@ -94,12 +95,13 @@ func (a *analog) compare(p source.Static, float, integer number) {
 func (a *analog) trustsInteger(before, integer, after number) bool {
 	apart, moved := min(math.Abs(integer.value-before.value), math.Abs(integer.value-after.value)), math.Abs(after.value-before.value)
 	size := math.Abs(after.value)
+	farOff := false
 	if apart > farApart*moved+size/wholeFrom {
-		a.doubts++
-		a.onlyInteger = apart > size/4 || a.doubts >= enoughDoubts
+		a.doubts, farOff = a.doubts+1, apart > size/4
+		a.onlyInteger = a.doubts >= enoughDoubts || farOff && a.doubts > 1
 	}
 	a.onlyInteger = a.onlyInteger || !before.given && !after.given
-	return a.onlyInteger || before.value == math.Trunc(before.value) && after.value == math.Trunc(after.value)
+	return a.onlyInteger || farOff || before.value == math.Trunc(before.value) && after.value == math.Trunc(after.value)
 }
 
 // narrowed gives some of the places, unless one request cannot name those apart from the rest.

@@ -112,13 +112,7 @@ func TestNeitherRoundingNorAFlickerPassesForAScaling(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			values := slices.Clone(first)
-			o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
-				p := point{Flags: devicetest.Online, Value: values[0]}
-				if i == 0 && len(values) > 1 {
-					values = values[1:]
-				}
-				return p, i == 0
-			})
+			o := inTurn(t, &values)
 			site := open(t, o, devicetest.Patience, "analog/0")
 			for range 4 {
 				if r := site.Read()[0]; r.Err == nil && !slices.ContainsFunc(first, func(v float64) bool { return math.Abs(v-r.Value) < 1e-4 }) {
@@ -234,5 +228,51 @@ func TestNewConnectionLearnsAnewWhetherAnAnalogIsAFloat(t *testing.T) {
 				devicetest.Expect(t, site.Read(), map[bool]float64{true: 1.5, false: 1}[floats], 1.0)
 			}
 		})
+	}
+}
+
+// inTurn gives the values one to a request, and then keeps the last.
+func inTurn(t *testing.T, values *[]float64) *devicetest.Outstation {
+	t.Helper()
+	return devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
+		p := point{Flags: devicetest.Online, Value: (*values)[0]}
+		if i == 0 && len(*values) > 1 {
+			*values = (*values)[1:]
+		}
+		return p, i == 0
+	})
+}
+
+func TestJumpAwayAndBackDropsNoLaterFraction(t *testing.T) {
+	var values []float64
+	o := inTurn(t, &values)
+	site := open(t, o, devicetest.Patience, "analog/0")
+	for _, level := range []float64{230.5, 900.5, 4000.5} {
+		o.Do(func() { values = []float64{level, 3, level} })
+		devicetest.Expect(t, site.Read(), 3.0)
+		devicetest.Expect(t, site.Read(), level)
+	}
+}
+
+// Each gives the same replies as a steady value at an outstation of the other kind.
+func TestKnownBugJumpAwayAndBackMisleadsAComparison(t *testing.T) {
+	for options, c := range map[string]struct {
+		values []float64
+		factor float64
+		wrong  float64
+	}{"": {[]float64{230.5, 0.97, 230.5}, 1, 0}, "?scale=0.125&": {[]float64{16, 2, 16}, 8, 2}} {
+		values := c.values
+		o := inTurn(t, &values)
+		if c.factor != 1 {
+			o.Do(func() { scaledBy(c.factor, 0)(o) })
+		}
+		site := open(t, o, devicetest.Patience, "analog/0"+options)
+		r := site.Read()[0]
+		if c.factor != 1 {
+			r = site.Read()[0] // It has held 16 ever since.
+		}
+		if r.Err != nil || r.Value != c.wrong {
+			t.Errorf("with %q it read %v, %v: remove that from the known issues", options, r.Value, r.Err)
+		}
 	}
 }
