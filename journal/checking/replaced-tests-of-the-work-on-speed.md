@@ -12,7 +12,7 @@ A tester who wrote none of these changes compared each test with its successor.
 | `TestKnownBugValueThatIsLeftOutForBeingZeroLeavesTheLastStanding` | `TestMessageThatMayBeTheSensorsAndHasNoValueEndsTheLast` | Stricter. |
 | `TestWordThatAMeterIsBadCountsWithAnyValueAndStamp` | The same, with `partial_messages` for the other messages | **Weaker.** Six shapes name another tag or object, and need no fact. They still held, and `TestOtherTagsMessagesNeedNoFact` checks them again. |
 | `TestMarkBesideAnotherSensorsValueIsThatSensors`, `TestKnownBugAnotherMessagesCodeBlindsASensor` | The same, with that fact | As strict. Without it the same bytes must end the value, which is tested. |
-| `TestKnownBugRestOfAScanIsShownRepliesFromBeforeAPause`, `TestAMasterThatKeepsItsConnectionIsShownNothingFromBeforeAPause` | `TestNothingLeavesFromBeforeAPause` | Stricter where two servers are listed. It failed when stops were ignored, when one witness sufficed, and when MQTT did not wait. It leaves out a sole server beside the publisher, which [got worse](../bugs/a-woken-publisher-showed-an-old-all-clear.md#with-only-the-server-beside-it-open). |
+| `TestKnownBugRestOfAScanIsShownRepliesFromBeforeAPause`, `TestAMasterThatKeepsItsConnectionIsShownNothingFromBeforeAPause` | `TestNothingLeavesFromBeforeAPause` | Stricter where two servers are listed. It failed when stops were ignored, when one witness sufficed, and when MQTT did not wait. It leaves out a sole server beside the publisher, which [got worse](../bugs/the-server-beside-the-publisher-hid-a-pause.md). |
 | `TestAGoodMessageIsRepeatedOnlyAfterALaterPoll` | `TestNothingLeavesFromBeforeAPause` | **Weaker.** The package passed with no repeats, with endless repeats, and with a new cause left unsent. `TestMessageIsSentAtAChangeAndOtherwiseEachSecond` fails for all three. |
 | `TestAScanSharesOnePoll`, `TestAScanInAnyOrderSharesItsPollsButNotWithTheNext` | `TestReadNeedsNoPollWhileTheClockRuns` | As strict while the servers' clocks can be had. The loss without them is a recorded cost. |
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/api"
@@ -42,6 +43,7 @@ func TestOtherClockIsReadAnewForEachCall(t *testing.T) {
 		if got, err := a.Peers.OtherClocks(t.Context()); err != nil || got[0].Micros != 7000 {
 			t.Errorf("beside a server of an earlier release, it gives %v, %v", got, err)
 		}
+		synctest.Wait() // The call to the third may outlast its round.
 		a.CallPeer = func(context.Context, int, *rpc.Call) (*rpc.Outcome, error) { return nil, errors.New("away") }
 		if got, err := a.Peers.OtherClocks(t.Context()); err == nil {
 			t.Errorf("with the others away, it gives %v", got)
