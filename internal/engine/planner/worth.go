@@ -10,7 +10,7 @@ const (
 	leastWorth, memberWorth = 3000, 2
 	// One that rests on the luck of sensors that are too slow for its deadline is worth luckyShare of that,
 	// and one that would still be unlikely unlikelyShare.
-	luckyShare, unlikelyShare = 0.1, 0.03
+	luckyShare, unlikelyShare = 0.15, 0.03
 )
 
 // worthOfAnswer is in field cost.
