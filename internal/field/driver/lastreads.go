@@ -3,6 +3,7 @@ package driver
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,6 +17,7 @@ import (
 
 	"halden.example/bracket/internal/base/durable"
 	"halden.example/bracket/internal/field/station"
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 )
@@ -24,7 +26,8 @@ const (
 	// What is written outlasts a crash of the process, and what is synced a power cut. Only a sync wears a flash disk.
 	writeReadsEvery, syncReadsEvery = time.Second, 10 * time.Second
 	readsKeptFor                    = 30 * 24 * time.Hour
-	readsPattern                    = "last-reads-*.bin"
+	readsPattern, jsonReadsPattern  = "last-reads-*.bin", "last-reads-*.json"
+	readsAreLost                    = "starting without some last readings, so a jump during the restart may go unseen"
 	// A file is a list of slots, which are rewritten in place. None lies across two sectors, so a write that is torn leaves each old or new.
 	// A slot has the sensor, its low and its high, in 8 bytes each, and then 6 of Unix milliseconds and 2 of a checksum.
 	slotBytes = 32
@@ -61,7 +64,29 @@ func readsIn(path string) (all []storedRead) {
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("starting without some last readings, so a jump during the restart may go unseen", "file", path, "cause", err)
+		slog.Warn(readsAreLost, "file", path, "cause", err)
+	}
+	return all
+}
+
+// jsonReadsIn takes a file of the format before slots. That is left as it is, for a site that goes back.
+func jsonReadsIn(path string) (all []storedRead) {
+	var stored []struct {
+		breach.Key
+		breach.Rate
+		Low   float64   `json:"low"`
+		High  float64   `json:"high"`
+		Since time.Time `json:"since"`
+	}
+	content, err := os.ReadFile(filepath.Clean(path))
+	if err = errors.Join(err, json.Unmarshal(content, &stored)); err != nil {
+		slog.Warn(readsAreLost, "file", path, "cause", err)
+		return nil
+	}
+	for _, r := range stored {
+		if time.Since(r.Since) < readsKeptFor {
+			all = append(all, storedRead{station.Fingerprint(r.Key, r.Rate), interval.Interval{Lo: r.Low, Hi: r.High}, r.Since})
+		}
 	}
 	return all
 }
@@ -75,11 +100,13 @@ func loadLastReads(dir string) earlierReads {
 	if dir == "" {
 		return all
 	}
-	names, _ := fs.Glob(os.DirFS(dir), readsPattern) // The pattern is sound.
-	for _, name := range names {
-		for _, r := range readsIn(filepath.Join(dir, name)) {
-			if r.since.After(all[r.sensor].since) {
-				all[r.sensor] = r
+	for pattern, load := range map[string]func(string) []storedRead{readsPattern: readsIn, jsonReadsPattern: jsonReadsIn} {
+		names, _ := fs.Glob(os.DirFS(dir), pattern) // The pattern is sound.
+		for _, name := range names {
+			for _, r := range load(filepath.Join(dir, name)) {
+				if r.since.After(all[r.sensor].since) {
+					all[r.sensor] = r
+				}
 			}
 		}
 	}

@@ -1,12 +1,14 @@
 package driver
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"halden.example/bracket/internal/field/station"
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/testkit/testtool"
@@ -94,5 +96,15 @@ func TestReadingOfASilentSensorOutlastsOtherStartsAndADamagedSlot(t *testing.T) 
 	readEachSecond(t, openReadsFile(path), 2*time.Second)
 	if all := loadLastReads(dir); len(all) != 2 || all[2].truth != interval.Point(7) {
 		t.Errorf("the folder has %v", all)
+	}
+}
+
+func TestReadingsThatAnEarlierBuildSavedAreRecalled(t *testing.T) {
+	dir := t.TempDir()
+	content := fmt.Sprintf(`[{"id":"m","source":"modbus://meter","max_rate":1,"period_ns":500000000,"low":7,"high":8,"since":%q}]`, time.Now().Format(time.RFC3339Nano))
+	testtool.Must(t, os.WriteFile(filepath.Join(dir, "last-reads-a.json"), []byte(content), 0o600))
+	sensor := station.Fingerprint(breach.Key{ID: "m", Source: "modbus://meter"}, breach.Rate{MaxRate: 1, Period: time.Second / 2})
+	if r := onlyRead(t, dir); r.Sensor != sensor || r.Truth != (interval.Interval{Lo: 7, Hi: 8}) {
+		t.Errorf("the folder has %+v", r)
 	}
 }

@@ -22,7 +22,8 @@ type LastRead struct {
 	Since clock.Time
 }
 
-func fingerprint(key breach.Key, declared breach.Rate) uint64 {
+// Fingerprint gives the Sensor of a LastRead.
+func Fingerprint(key breach.Key, declared breach.Rate) uint64 {
 	var rate [16]byte
 	binary.LittleEndian.PutUint64(rate[:], math.Float64bits(declared.MaxRate))
 	binary.LittleEndian.PutUint64(rate[8:], uint64(declared.Period))
@@ -45,7 +46,7 @@ func (h *Host) LastReads(now clock.Time) []LastRead {
 func (all trails) begin(r *rate) *trail {
 	t := newTrail(r.declared)
 	if all.earlier != nil {
-		if was, found := all.earlier(fingerprint(r.of, r.declared)); found {
+		if was, found := all.earlier(Fingerprint(r.of, r.declared)); found {
 			t.last = read{truth: was.Truth, sample: was.Since.Sample(wire.LiveSample), length: wire.LiveSample, asked: was.Since}
 			t.floor, t.ceiling, t.begun, t.recalled = t.last, t.last, true, true
 		}

@@ -26,14 +26,24 @@ func readAt(h *Host, at clock.Time, value float64) {
 	h.Reading(at, 0, 0, at.Sample(time.Second), at, 0, value)
 }
 
+func TestEachStartSavesItsOwnRead(t *testing.T) {
+	var saved []LastRead
+	for i, at := range []clock.Time{0, clock.Time(time.Minute)} {
+		value := float64(10 + i)
+		if saved = startAndRead(saved, at, value).LastReads(at); len(saved) != 1 || !saved[0].Truth.Contains(value) {
+			t.Errorf("the start at %v saves %v", at, saved)
+		}
+	}
+}
+
 func TestOnlyTheSameSensorAndRateRecallARead(t *testing.T) {
 	key, rate := breach.Key{ID: "m", Source: "modbus://meter"}, breach.Rate{MaxRate: 1, Period: time.Second}
-	if saved := startAndRead(nil, 0, 10).LastReads(0); len(saved) != 1 || saved[0].Sensor != fingerprint(key, rate) {
+	if saved := startAndRead(nil, 0, 10).LastReads(0); len(saved) != 1 || saved[0].Sensor != Fingerprint(key, rate) {
 		t.Errorf("it saves %v", saved)
 	}
 	all := map[uint64]bool{
-		fingerprint(key, rate): true, fingerprint(breach.Key{ID: "n", Source: key.Source}, rate): true, fingerprint(breach.Key{ID: "m"}, rate): true,
-		fingerprint(key, breach.Rate{MaxRate: 2, Period: time.Second}): true, fingerprint(key, breach.Rate{MaxRate: 1}): true,
+		Fingerprint(key, rate): true, Fingerprint(breach.Key{ID: "n", Source: key.Source}, rate): true, Fingerprint(breach.Key{ID: "m"}, rate): true,
+		Fingerprint(key, breach.Rate{MaxRate: 2, Period: time.Second}): true, Fingerprint(key, breach.Rate{MaxRate: 1}): true,
 	}
 	if len(all) != 5 {
 		t.Errorf("five sensors have the fingerprints %v", all)

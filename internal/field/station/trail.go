@@ -67,7 +67,7 @@ func (all trails) of(r *rate) *trail {
 		t = all.begin(r)
 		all.byKey[r.of] = t
 	}
-	t.sensor, t.readBy = fingerprint(r.of, r.declared), ""
+	t.sensor, t.readBy = Fingerprint(r.of, r.declared), ""
 	return t
 }
 
