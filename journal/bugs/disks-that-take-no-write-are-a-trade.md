@@ -25,3 +25,9 @@ The only safe reply has no bounds, for every sensor that has not been heard sinc
 | --- | --- | --- |
 | A file in shared memory | A restart of the process. | A disk that has turned read-only is usually mended by a restart of the machine. Other users can write there too. |
 | The other stations' folders | A site in which some other station is linked both before and after. | It needs a new signed message, and every start would have to wait for the stations before it could give bounds. |
+
+**A second reader's verdict.** I am a tester who wrote none of this, and I agree. A server that restarts has no other input than those three, and a disk that takes no write cannot record when it stopped taking them. A reply with no bounds is true in both runs, but it would have to follow every crash of all the servers, and the fifth promise asks for the limits.
+A third run settles it for me. In it the disks are sound, and the link is cut just before the 965. The meter's truth and the reply are then those of the first run, and no disk could have helped. So the only loss is that a client which was shown no upper bound is later shown one.
+
+I checked the claim that nothing is lost, on real processes. After the restart, `max > 600` was no, with bounds of 0 to 560. The station then came back with its meter dead, and the reply became unknown, with bounds of 0 to 965.
+The argument needs the disks to work again at the restart, or to have failed in both runs. So it does not rule out a narrower rule for a server that starts on a disk which still takes no write. The usual repair would bypass that rule.

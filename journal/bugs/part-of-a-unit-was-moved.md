@@ -15,6 +15,6 @@
 
 **What it costs.** The part that moved is unknown until the rest follows. The part that stayed is answered throughout.
 
-**What is left.** A unit that is listed at two processes from the start, or under new ids or another address, still looks like two units. Its `sole_master` is then false, which is a known issue.
+**What is left.** A tester found [more ways to split one](a-split-unit-was-forgotten.md), which are fixed. A unit that is listed at two processes from the start, or under new ids or another address, still looks like two units. Its `sole_master` is then false, which is a known issue.
 
 **The tests.** `TestPartOfASerialUnitIsNotReadElsewhereUntilTheRestFollows`, and the case `part-of-a-unit-waits-for-the-rest`, which failed before. For sound equipment there are `TestPartOfAUnitIsReadWhereRepliesAreKeptApart` and `TestUnitThatOneProcessReadsAtTwoStationsOutlastsItsMachine`.

@@ -11,7 +11,7 @@
 //
 // A device is known by its address and, once an edit has taken it from its reader, by the ids of its sensors too.
 // Many stations may use one private address, so a station that has had a device never waits for another.
-// But a unit behind a serial server that a change has split between stations is read at both only from one place.
+// But a unit behind a serial server that a change has split between stations is read only from one place, wherever its parts go next.
 //
 // A station is shared once two live processes are known to host it. Either may then take it when the other falls silent,
 // so its holder polls only within a Lease of sending a frame that was acknowledged, and a rival waits for longer than that.

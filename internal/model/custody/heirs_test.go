@@ -106,3 +106,17 @@ func TestProcessLearnsWhoHasItsStationAlthoughItWasStoppedOrThatHasMovedOn(t *te
 		w.expect(4*time.Second, 1, "p")
 	})
 }
+
+// The new site has the same bytes as one whose first station was a slip.
+func TestKnownBugSiteThatIsRebuiltWithNoBackupForgetsAProcessThatIsAway(t *testing.T) {
+	withSite(t, func(w *world, p, q *process) {
+		p.cut(true)
+		delete(w.processes, "p") // The world would object to two readers.
+		w.run(5 * time.Second)
+		w.change(func() { w.ledger = nil })
+		w.change(func() { w.units[1] = "b" })
+		if w.run(3 * time.Second); !p.reads(1) || !q.reads(1) {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	})
+}

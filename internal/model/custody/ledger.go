@@ -35,12 +35,14 @@ type Tenure struct {
 	Cloned bool
 	// Wanted says that another start waits for the holder to let go of the station.
 	Wanted bool
-	// Departed is for those of its devices whose sensors have gone elsewhere. Amendments leave it out.
+	// Departed is for those of its devices that an edit has taken from it. Amendments leave it out.
 	Departed []Departure
 	// Heirs may have read some of its devices since the backup that it is from. One that has let go has none.
 	Heirs []Heir
 	// Forerunners has the other processes that have held the station.
 	Forerunners []string
+	// Units has the sorted ids of each serial unit that a change split while this station had it. Amendments leave it out, and never end it.
+	Units [][]string
 }
 
 // Departure has the sorted ids of such sensors. They show where the device now is, whatever its address.
@@ -86,7 +88,7 @@ func (l Ledger) Is(other Ledger) bool {
 	return len(l) == len(other) && (len(l) == 0 || &l[0] == &other[0])
 }
 
-// Amended leaves out each tenure that another server has amended first. One with no devices ends.
+// Amended leaves out each tenure that another server has amended first. One with no devices ends, and leaves only its units.
 func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	fresh := map[string]Tenure{}
 	for _, t := range a.Tenures {
@@ -96,6 +98,7 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 					t.Departed = append(t.Departed, gone)
 				}
 			}
+			t.Units = slices.Concat(t.Units, l.of(t.Station).Units)
 			fresh[t.Station] = t
 		}
 	}
@@ -106,6 +109,8 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	for _, t := range fresh {
 		if len(t.Devices) > 0 {
 			next = append(next, t)
+		} else if len(t.Units) > 0 {
+			next = append(next, Tenure{Station: t.Station, Units: t.Units})
 		}
 	}
 	slices.SortFunc(next, func(a, b Tenure) int { return strings.Compare(a.Station, b.Station) })

@@ -161,8 +161,8 @@ func (z *Departure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -211,6 +211,13 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forerunners)))
 	for za0005 := range z.Forerunners {
 		o = msgp.AppendString(o, z.Forerunners[za0005])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Units)))
+	for za0006 := range z.Units {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Units[za0006])))
+		for za0007 := range z.Units[za0006] {
+			o = msgp.AppendString(o, z.Units[za0006][za0007])
+		}
 	}
 	return
 }
@@ -435,6 +442,40 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if cap(z.Units) >= int(zb0008) {
+			z.Units = (z.Units)[:zb0008]
+		} else {
+			z.Units = make([][]string, zb0008)
+		}
+		for za0006 := range z.Units {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Units", za0006)
+				return
+			}
+			if cap(z.Units[za0006]) >= int(zb0009) {
+				z.Units[za0006] = (z.Units[za0006])[:zb0009]
+			} else {
+				z.Units[za0006] = make([]string, zb0009)
+			}
+			for za0007 := range z.Units[za0006] {
+				z.Units[za0006][za0007], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Units", za0006, za0007)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -449,7 +490,7 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tenure) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + z.Holder.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + z.Holder.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
@@ -467,6 +508,13 @@ func (z *Tenure) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.Forerunners {
 		s += msgp.StringPrefixSize + len(z.Forerunners[za0005])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Units {
+		s += msgp.ArrayHeaderSize
+		for za0007 := range z.Units[za0006] {
+			s += msgp.StringPrefixSize + len(z.Units[za0006][za0007])
+		}
 	}
 	return
 }

@@ -63,8 +63,8 @@ type View struct {
 	// stale has the tenures that are stale and reading, and left has them by their stale devices.
 	stale []*Tenure
 	left  map[Device][]*Tenure
-	// splits has the other tenures that have kept a part of a station's unit.
-	splits map[stationsDevice][]*Tenure
+	// splits has the tenure in whose place a station's part of a unit must be read.
+	splits map[stationsDevice]*Tenure
 	// heirs is by the process that is to be told of them.
 	heirs map[string][]Heir
 	// Awaited is in the order of the stations that wait.
@@ -81,7 +81,7 @@ type Wait struct {
 
 // View takes a pass over the sources of the ledger's stations, and over all if some tenure is stale.
 func (x *Index) View(r Registry) *View {
-	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, splits: map[stationsDevice][]*Tenure{}, heirs: map[string][]Heir{}}
+	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, splits: map[stationsDevice]*Tenure{}, heirs: map[string][]Heir{}}
 	waits, losses := map[Wait]bool{}, map[*Tenure][]Device{}
 	for i := range r.Ledger {
 		t := &r.Ledger[i]
@@ -135,9 +135,10 @@ func (v *View) hasMoved(t *Tenure) bool {
 }
 
 // blocker returns the tenure of another station that keeps a device from this one, or nil.
+// A station that has had the address has a device of its own, unless it had it in that tenure's place and has left.
 func (v *View) blocker(station string, d Device) *Tenure {
 	for _, t := range v.left[d] {
-		if t.Station != station && !has(v.Ledger.of(station).Devices, d) {
+		if own := v.Ledger.of(station); t.Station != station && (!has(own.Devices, d) || own.Holder.follows(t.Holder) && v.hasMoved(&own)) {
 			return t
 		}
 	}
