@@ -23,6 +23,7 @@
 //
 // A count or a sum takes the cheapest set of probes that removes enough width, which the code calls a cover. A probe that may be late
 // counts as dearer, and the plan gets a spare for it unless that costs more than the risk.
+// A sensor whose promise has lapsed is in doubt for every count, so it counts as cheaper the more of those are making plans.
 //
 // A min or a max works in steps, because one low reading can rule out many sensors. Going by their last readings, it first probes the
 // sensors that it expects to save more than they cost. It skips that step if the query has hurry.
