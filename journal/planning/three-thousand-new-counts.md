@@ -31,7 +31,7 @@ The planner's benchmark, which asks 1,000 a second, now takes 0.12 ms. It took 0
 | **New sums, minima and maxima share one memory of parts** (`subtotals.go`), and glance too. A set is laid out by whole runs of sensors. | Counted work for a sum or a max over 12,000 sensors fell from 18,100 units to under 2,000. The times are below. |
 | **A filter that leaves out a few sensors looks them up,** and a quantity's common limits are not counted one by one. | Those passes were 1.05 of the 1.57 s that the resolver took in a profile. It was timed only together with the row above. |
 
-The second row also changed what a simulation is charged. A plain part of the index counts as a quarter of a unit, since the pass fell from about 25 ns a part to 7 on the real server. Each other part, and each key that is made exact, counts as one more.
+The second row also changed what a simulation is charged. A plain part of the index counts as a quarter of a unit, since the pass fell from about 26 ns a part to 10 on the real server. Each other part, and each key that is made exact, counts as one more.
 
 ## The result
 
@@ -67,7 +67,7 @@ These are three alternating pairs of runs on a quiet machine of 32 cores, on see
 | A count over 480,000 | 3.4 | 4.0 |
 | A sum and a max over 480,000, later and on a busy machine | 40 and 41 | 27 and 26 |
 
-Replays of half-size `day`, `adhoc` and `tail` kept their cost within 2%, and their share answered within 0.2 of a point. With only the temperatures' queries of `day`, six more seeds cost the same within 0.2%, and had no refusal against one.
+Replays of half-size `day`, `adhoc` and `tail` kept their cost within 2%, and their share answered within 0.2 of a point. With only the temperatures' queries of `day`, six more seeds cost the same within 0.2%, and had no refusal against one. On the first seed it was the other way round.
 
 ## Mistakes
 
