@@ -14,7 +14,7 @@ A server stutters if that is over 1.5 ms plus twice the steadiest server's. It i
 
 - The comparison with another server keeps the caller's own stalls, and a crowd that slows every server, from counting.
 - One check counts for a twelfth, and as at most 16 ms plus eight times the lag so far. So a single pause moves nothing.
-- At least half of the ready servers stay homes. A query still leaves a home that stutters if a steady server is ready, so one steady server can get them all.
+- At least half of the ready servers stay homes. A query still leaves a home that stutters if a steady server is ready, so one steady server can get them all. [Callers now spread by load too](spreading-by-load.md).
 - If neither of two servers has sent anything 10 ms after the second was asked, a third is asked.
 
 ## What it gains
