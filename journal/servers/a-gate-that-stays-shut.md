@@ -33,7 +33,7 @@ These are single runs of `utility` on a server of four cores, from a cold start,
 | further change | gain |
 | --- | --- |
 | A known query skips the resolver's pacing, and gets no goroutine after waiting at the gate. The desk's heap holds its own times. The engine's queue no longer overflows at 4,096. | At 120,000, all were answered from the 6th second and not the 8th, on 2.8 cores and not 3.0. Not measured apart. |
-| The record keeps its encoder and its list | 1,000 of the 5,700 bytes that a query allocated fall to about 250. |
+| The record keeps its encoder and its list | They were 1,000 of the 5,700 bytes that a query allocated, and are now about 400. Its time was not measured apart. |
 | A stream that is behind sheds its long deadlines too, and the timer goes back for outcomes once a millisecond | See below. |
 | The desk's lock is never handed to a sleeper | See below. |
 
@@ -53,7 +53,7 @@ The simulation has slow cores, and 32 floods of one question. The recurring floo
 | And slow growth after a rest | 1,586; 1,462 | 0, of 96 |
 
 **The first design was not built:** that a query gives up its place when it joins a lane that already waits. With 64 places and 300 lanes, the first of each lane would hold all the places, and only a fifth would find a lane to join.
-Letting them join outside the gate leaves nothing to bound a flood of one question. **Nor is `screen` bounded by the slice.** Without the mutex it is 4% of the engine's time at 60,000 a second, and 11% at 250,000.
+Letting them join outside the gate leaves nothing to bound a flood of one question. **Nor is `screen` bounded by the slice.** Without the mutex it is 5% of the engine's time at 60,000 a second, and 11% at 250,000. So expired queries are still refused by the planner, which lets their callers try elsewhere.
 
 ### Late replies in a flood
 
@@ -75,11 +75,27 @@ So a few in ten thousand can still be late at about twice what the server can an
 
 ## Results
 
-RESULTS
+These are three alternating runs on a quiet machine of 32 cores, with `pinned.sh`, the Go client and a seed that nothing was tuned on. The new build also has the same day's changes to the planner and the counts.
+
+| | e5d2cb5c | now |
+| --- | --- | --- |
+| 60,000 a second: valid | 0 of 3 | 3 of 3, before the desk had its new lock |
+| Answered, with the cold start | 81 to 92% | 99.5 to 99.8%, and all from the 2nd second |
+| Cores | 2.4 to 2.6 | 2.0 to 2.4 |
+| 120,000 a second from the light sender: answered in the 2nd second after a stop of 1 s | 31 to 50% | 99 to 100% |
+| 120,000 a second from the Go client: valid | not run | **0 of 3** |
+| `trip` by the Go client, by plain callers, and with each query twice, once each | valid | valid |
+| New counts answered on two cores, of 5,400 and 27,000 offered | 2,886 to 3,125; 2,727 to 3,383 | 3,868 to 4,986; 4,184 to 4,647 |
+| The same in four partitions, of 2,200 and 11,000 | 1,630 to 1,772; 1,452 to 1,976 | 1,383 to 1,798; 1,697 to 2,323 |
+
+In four partitions the lower level is now 75 to 88% of the higher, so it misses the check's 90% in all three runs, where e5d2cb5c missed it in one. Other callers had 99.2% or more answered, and none late.
+
+**120,000 a second is missed.** Two runs answered 93 and 95%, with 1,659 and 1,338 late replies of 5 million, and 5,688 and 2,788 bad refusals. The third lost 48 s to its host, began late, and answered 90%.
+The server used 3.3 to 3.4 of its four cores on average, and at most 744 MB. Once warm, the light sender gets 96% or more on 3.0 to 3.2 cores, so this rate is at the limit, and any disturbance sheds queries for some seconds. We did not trace those runs.
 
 ## The floor
 
-At 80,000 a second, before the last changes, a query took 31 µs of four cores. The rounds took 6 of those, and the field's links and the scheduler about 5, neither of which grows with the rate.
+At 80,000 a second, before the last changes, a query took 31 µs of four cores. The rounds took about 8 of those, and the field's links and the scheduler about 4, neither of which grows with the rate.
 
 | for each query | µs | what it needs |
 | --- | --- | --- |
@@ -90,8 +106,8 @@ At 80,000 a second, before the last changes, a query took 31 µs of four cores. 
 | The record | 2.2 | 1 |
 | Collection | 1.1 | 0.3 |
 
-So the floor is about 6 µs, and we are at about 15: from 60,000 to 120,000 a second, the server's use grows by 0.9 cores. Most of the rest is cache misses, as a query passes through four goroutines and about 4 KB of fresh memory.
-Four cores are full at about 125,000 a second. The next step would be to take the desk's lock once for a chunk of lines, and to let a round's queries share one fallback.
+The last column is an estimate. So the floor is about 6 µs, and we are at about 19: from 60,000 to 120,000 a second, the server's use grows by about 1.15 cores. Most of the rest is cache misses, as a query passes through four goroutines and about 4 KB of fresh memory.
+Four cores are full at about 120,000 a second. The next step would be to take the desk's lock once for a chunk of lines, and to let a round's queries share one fallback.
 
 ## What was tried before
 

@@ -22,6 +22,8 @@ The time includes the scheduler, the search for sensors and the engine's queue, 
 | One count of slots for the server, as in CockroachDB | A crowd of 4,000 known queries must go in at once, to share rounds. 4,000 new sums are 20 s of work. So there is a window for each owner, and for new and known texts apart. Not built. |
 | A target of a quarter of the deadline | Built first. It gives the flood 10% more counts. But the others wait behind its 250 ms in the engine's inputs: beside a flood of one question they got 45 to 84%, against 96 to 98% at 50 ms. |
 
+A known query may now [wait longer for its round](a-gate-that-stays-shut.md).
+
 Four rules came from failures.
 
 1. **Waiting for the field is not waiting for a core.** A query with `sampled_after` is not begun for a second, on an idle server. So a place is given up once every loop of the server has rested since.
