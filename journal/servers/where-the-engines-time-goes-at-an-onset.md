@@ -40,6 +40,7 @@ These are bad refusals, each row with those above it. They vary by about a quart
 | A query is begun however late, and a plan's candidates are ordered once | 52 | 133 |
 | A machine that has stalled sends its refusal so far at 85 ms too | 28 | 95 |
 | Callers spread by load, counts use their index more, and mins are not refused early | | 14 |
+| The rules below, and the savings of field cost | | 13 |
 
 The second row mends the model and not the product. A real server already gave a caller 15 ms more after a stall, and the simulated one saw only the mean wait for a core.
 The two changes of the third row were measured only together.
@@ -58,7 +59,8 @@ In four partitions, with the queries ending at 36 s, seeds 21 and 22 had 24 and 
 A coordinator did not wait in overtime for a partition that was only absent, and a query that had not been begun had no overtime at all. With both mended, and the changes of others in between, the seeds had 5 and 6.
 
 Nine servers that each lose 20 to 50%, with eight partitions, had 59 before that with no slow sensor, and 112 with them. Their engines were a quarter and a half busy.
-A partition has three replicas, and two of three such servers are stopped together for a quarter of the time. That is what stands in the way there.
+With these two changes, and callers that keep their tightest refusal, the first run has 21 and is valid. We did not repeat the second.
+A partition has three replicas, and two of three such servers are stopped together for a quarter of the time. We take that to be what stands in the way there, but did not trace it.
 
 ## The rules for crowds
 
@@ -84,7 +86,7 @@ The refusals are those of plain callers in all six.
 
 **What failed.** We first deleted the first six, and let every query go first once it had under 250 ms left. That is the commit "Delete six rules for crowds that earn nothing". The replays and the onset liked it, and real processes did not.
 On seeds 21 to 23 with the Go client, the slowest thousandth of the queries with 200 ms took 169, 157 and 153 ms, where they had taken 135, 138 and 133. One run had 83 bad refusals, where there had been none.
-A replay has no queue in the field, and three of those rules are about that queue. We did not find out which of them matters, and brought all three back.
+A replay has no queue in the field, and three of those rules are about that queue. We did not find out which of them matters, and brought all three back. The three deletions that stand were not run on real processes by themselves.
 
 **A rule that did harm.** A stop of a busy server looks like a crowd. Short deadlines then went first without end, and queries with 500 ms were never begun. Before callers spread, seed 23 had 72 bad refusals with the rules and 42 without any.
 A longer deadline now joins the short ones in its last 150 ms.
