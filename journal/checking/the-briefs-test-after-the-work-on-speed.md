@@ -27,6 +27,10 @@ The loan used 11 core-hours.
 Five million sensors failed in the same class as the brief's test, and two thirds of their refusals were `overloaded`. The engines now do less, the desk no longer holds them up, and callers spread by load. That size does not fit on one machine.
 We take the same cluster as before: nine servers and four senders of eight cores, and 16 field hosts of four. It is one run of 80 s at 30,000 queries a second, on a new seed, with no choice among the machines.
 
+### Does covering do harm there?
+
+In that run the typical sum was won by a second try, since the client covers a short query whose home has been stalling. Does that doubling do harm at this size? We ran the same seed again on the same machines, with covering switched off and nothing else changed.
+
 ## Does the brief's own test pass now?
 
 The simulation and the run on twenty are both valid, which earns one run at full size. Only that can say whether the margin is now enough with some hundreds of field hosts, and with whichever servers we are given.
