@@ -6,7 +6,7 @@ CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 # These packages never wait for a real clock, so they need only the processor time that the others leave.
 # The tests of all the others are timed: they run real processes or sockets against real deadlines.
-SIMULATED = internal/(model|engine|server/standing|field/(feed|hub|mqtt|sensor|station)|lab/(check|estimate|workload|sim/(chaos|feeding|overload|planted|replay)))
+SIMULATED = internal/(model|engine|server/standing|field/(feed|hub|mqtt|sensor|station)|lab/(check|estimate|workload|sim/(chaos|feeding|onset|overload|planted|replay)))
 packages = $(shell go list ./... | grep $(1) -E '/$(SIMULATED)(/|$$)')
 SIMULATED_PACKAGES = $(call packages)
 TIMED_PACKAGES = $(call packages,-v)
