@@ -19,6 +19,14 @@ A peer of an earlier release gives its wall clock. The header of `/healthz`, the
 | Now, if every listed server is of the last release | about 190 | 170 to 240 |
 
 These are two or three runs each, on 32 cores with a load of 60 to 100, where each hop waits for a core.
+On a quiet machine of 32 cores, with three new servers and three runs each in turn, the second hop about doubles the time of a scan with a connection for each read, and triples it otherwise:
+
+| servers listed | bare clocks, one connection | now | bare clocks, a connection for each | now |
+| --- | --- | --- | --- | --- |
+| One | 0.29 to 0.32 | 0.76 to 0.86 | 0.43 to 0.47 | 0.94 to 0.99 |
+| Three | 0.31 to 0.33 | 1.00 to 1.03 | 0.46 to 0.49 | 1.05 to 1.11 |
+
+Each listed server asks all its peers, where one request to one peer would do. That was not tried.
 
 **Tried.** The first design had the engine pass a barrier, as for a query, and gave its clock with the losses that its witnesses had found. That is sound, but a barrier takes at least two ticks of 2 ms. It is the commit "Clear the publisher's reads by a barrier". The rounds by which a poll keeps up are 10 ms apart, so they would be no quicker.
 
