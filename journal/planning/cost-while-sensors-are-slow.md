@@ -9,9 +9,12 @@ The slow spell is a sixth of a whole run's cost, and the first second's probes l
 
 | full size, five servers, no thefts | at the onset | while slow | answered |
 | --- | --- | --- | --- |
-| seed 22 | 67,976 to 38,664 | 32,905 to 22,160 | 72.51% to 72.39% |
+| seed 36, unseen | 70,617 to 45,369 | 36,210 to 25,398 | 69.48% to 69.52% |
+| seed 37, unseen | 63,959 to 46,043 | 34,238 to 24,008 | 70.01% to 69.73% |
+| seed 22, before the last two adjustments | 67,976 to 38,664 | 32,905 to 22,160 | 72.51% to 72.39% |
 
-Seed 22 was run before the last change to the bands. With the study's thefts, seeds 23 and 27 cost 44,800 and 49,600 at the onset, and about 27,000 while slow. Both were valid.
+**The slow spell's target is met. The onset's is missed by 1 to 2% on the unseen seeds, and one of them answered 0.3 points fewer.** Four fifths of that loss is in the first second.
+These compare whole builds, so they include the other work of the same hours. With the study's thefts, and before those adjustments, seeds 23 and 27 cost 44,800 and 49,600 at the onset, and about 27,000 while slow. Both were valid.
 
 These sites were replayed at a tenth of the size on three servers, once with the build before and once with this, and with the same luck for each signal. None had been tuned on. All runs were valid, with no bad refusal.
 
@@ -50,7 +53,7 @@ Even so, about 700 at the onset, 300 while slow and 0.3 points are noise. The bu
 | **An answer that would still be unlikely is worth 3% of the usual.** | -1,300; with the row above -4,100 | -300 | -0.1 |
 | **An answer that rests on luck is worth a tenth.** | 0 | -2,000 | -0.5 |
 
-The last two rows save by answering less, at about 350 an answer. The clear bands gain more answers than that for nothing, so together they move answers from where they are dear to where they are cheap.
+That tenth became 15% after the sites were replayed. At full size this cost 700 and 1,500 more while slow, for 0.16 and 0.01 points. The last two rows save by answering less, at about 350 an answer. The clear bands gain more answers than that for nothing, so together they move answers from where they are dear to where they are cheap.
 That gain needs counts over sensors with a rate. Sites without those lose a tenth of a point at most, as the sites above show, since few of their sums rest on such luck.
 
 **An earlier rule is reversed.** [Making up](../servers/making-up-for-late-sensors.md) took no notice of whether a refusal would be excused. It still buys every likely answer at any cost, owed or not.
@@ -75,8 +78,10 @@ A trace showed that overlapping queries share the same probes, and that hurrying
 
 ## What is left
 
-- **In the first second, about 60 of 3,000 more queries are refused.** They are 200 ms sums that a probe of nearly every sensor would have saved by luck.
+- **In the first second, 36 to 83 more of 3,000 queries are refused.** At the smaller size nearly all of those were 200 ms sums, which an early probe of most sensors would have saved by luck.
+  So the onset's two targets pull against each other. A price of 10% for unlikely answers, and not 3%, brought none of them back. That points to the waiting and the fewer requests, which were not traced further.
 - The follow-ups for loads and voltages cost about 5,500 a second. Each is needed by some query.
 - Mins with 200 ms are nearly all refused while any of their sensors is slow, whatever is spent. They are over half of all refusals.
 - A coordinator's rounds across partitions still make up whenever that could give an answer. They do gain from the spared follow-ups and the clear bands.
+- With an age of 5 s, site 9704 cost 1,900 to 2,155 before and 1,918 to 2,316 after, over four seeds. That is too noisy to show a change.
 - All of this was measured in virtual time, where field cost is counted as on real processes.
