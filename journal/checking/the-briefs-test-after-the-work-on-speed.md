@@ -27,11 +27,29 @@ The loan used 11 core-hours.
 Five million sensors failed in the same class as the brief's test, and two thirds of their refusals were `overloaded`. The engines now do less, the desk no longer holds them up, and callers spread by load. That size does not fit on one machine.
 We take the same cluster as before: nine servers and four senders of eight cores, and 16 field hosts of four. It is one run of 80 s at 30,000 queries a second, on a new seed, with no choice among the machines.
 
-### Does covering do harm there?
+**It was not valid** (ba3a1994, seed 9311). No reply of 2,398,940 was wrong, stale, backwards or dropped.
+In that run the typical sum was won by a second try, since the client covers a short query whose home has been stalling. That raised a second question: does the doubling do harm at this size? We ran the same seed again on the same machines, with covering switched off and nothing else changed.
 
-In that run the typical sum was won by a second try, since the client covers a short query whose home has been stalling. Does that doubling do harm at this size? We ran the same seed again on the same machines, with covering switched off and nothing else changed.
+| | the earlier run, on other machines | now | now, with no covering |
+| --- | --- | --- | --- |
+| answered after the warm-up | 96.3% | 94.2% | 94.0% |
+| sums of 200 ms that were good, in each ten seconds | 88 to 98% | 74 to 98% | 85 to 98% |
+| late | 510 | 3,312 | 37,143 |
+| servers: percent computing, sending, stolen and idle | 32, 20, 23, 26 | 32, 19, 20, 28 | 32, 19, 22, 27 |
+| the most robbed server; sender | 53%; 28% | 51%; 43% | 66%; 41% |
+| typical query, ms | 121 | 127 | 124 |
+| of that: hearing a majority; other partitions | 19; 19 | 19; 23 | 19; 21 |
+
+**Wrong guess:** covering made no difference that shows. The late replies follow the senders' stolen time, and in the second run the senders were up to 1.5 s behind.
+**The work on speed gained nothing here that shows, and these runs are a little worse than the earlier one.** The machines differed, so we cannot say whether that is the build. We did not run e5d2cb5c on the same ones.
+
+**What stands in the way.** The servers used the same half of their cores as before, and lost another fifth to their hosts. The savings were in large counts, slow sensors and the desk's lock, and this run has no slow sensors. Its time goes on frames and system calls, as [the profile at ten million](nine-servers-under-pressure.md) showed.
+A sum of 200 ms typically takes 115, and needs two of three replicas of each of its partitions to be running at several moments. The field hosts were also over 20 ms behind for 1% of the time, which the judge does not excuse.
+In virtual time, nine servers that lose 20 to 50% have 59 bad refusals at 3,000 queries a second with their engines under half busy, so more speed alone would not cure it.
+
+The loan used 45 core-hours.
 
 ## Does the brief's own test pass now?
 
 The simulation and the run on twenty are both valid, which earns one run at full size. Only that can say whether the margin is now enough with some hundreds of field hosts, and with whichever servers we are given.
-We ask for 1,000 machines, take the most that can be had, and spend at most 300 core-hours. It is one run, on a new seed, with no choice among the machines.
+We may spend 300 core-hours. With the time that they take to start, 1,000 machines would need about 350, so we ask for 800, and take the most that can be had. It is one run, on a new seed, with no choice among the machines.
