@@ -19,7 +19,7 @@ func twoServers(stall bool, load int) (p *pool, home, other *server) {
 	for check := range 100 {
 		for _, s := range p.servers {
 			if load != untold {
-				s.noteLoad(load, false)
+				s.noteLoad(load)
 			}
 			if stall && check%3 == 1 {
 				s.noteTrip(40*time.Millisecond, quietSpell)
@@ -82,7 +82,7 @@ func TestCoverThatHasTooLittleTimeDoesNotSpoilTheReply(t *testing.T) {
 }
 
 func TestHealthCheckOnAStreamTellsTheLoad(t *testing.T) {
-	for body, want := range map[string]bool{`{"load":0}`: true, `{"load":100}`: false, `{"load":0,"divided":true}`: false, `{}`: false} {
+	for body, want := range map[string]bool{`{"load":0}`: true, `{"load":100}`: false, `{}`: false} {
 		s := newPool([]string{"a"}, func(*server) carrier { return nil }).servers[0]
 		c := &streamer{server: s}
 		c.current = &stream{streamer: c, waiting: map[uint64]func([]byte, error){}, more: newSignal()}

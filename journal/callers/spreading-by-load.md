@@ -54,11 +54,11 @@ None was valid, and only the first draw of the new build had a quiet machine. So
 It is not that the real client takes longer to find a stuttering server silent, 50 to 100 ms against 30. With that in the simulation, two seeds had 20 and 10 bad refusals, against 16 and 16.
 On twenty real machines the brief's test was valid with these rules, with 42 bad refusals.
 
-## Covers hurt a divided site
+## Covers on a divided site
 
-Five million sensors on nine robbed servers then answered 94% of queries, against 96% in an earlier run on other machines. The typical sum of 200 ms had spent 23 ms before the try that answered it, so a large part of them must have been covered.
-The guard had not held. It reads the busiest node's load, which stays low when a server has dozens of them, and both tries fall on the same partitions. So a divided site now says so in its health checks, and gets no covers.
-We kept them for other sites. Without any, the finished build had 23, 27, 52 and 31 bad refusals on seeds 21, 22, 23 and 28, and seed 23 had 13 with them.
+Five million sensors on nine robbed servers answered 94.2% of queries, against 96.3% in an earlier run on other machines. The typical sum of 200 ms had spent 23 ms before the try that answered it, so a large part of them were being covered.
+**We guessed wrongly that this was the cause,** and had a divided site turn covers off (0b235453). But the same machines with no covers answered 94.0%, with the same use of CPU, so we undid that. Covers have shown neither a gain nor a loss at that size.
+On the undivided onset, the finished build has 16, 16, 13 and 10 bad refusals on seeds 21, 22, 23 and 28. Without covers it has 23, 27, 52 and 31.
 
 ## What failed
 

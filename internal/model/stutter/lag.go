@@ -68,8 +68,6 @@ type Server struct {
 	Lag   Lag
 	Load  Load
 	Ready bool
-	// Divided is as in api.Health.
-	Divided bool
 	// Rank sets these. One that stutters is a home only when the steady ones are busy. The worst are avoided for short deadlines even then.
 	Stutters, Avoided bool
 }
