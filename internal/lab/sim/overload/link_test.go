@@ -319,12 +319,19 @@ func TestFineQuestionsAreAnsweredOverALinkThatHasSlowedForGood(t *testing.T) {
 }
 
 // Answers should fall in proportion to the shortfall. But vouches are never shed, and a queue adds requests for more.
+// On a link that is only just wide enough, one run's share moves by a tenth with any change of timing. So the mean of several is judged.
 func TestKnownBugLinkThatIsALittleTooNarrowLosesHalfTheAnswers(t *testing.T) {
 	t.Parallel()
-	j := jam{seed: 1, cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 2, squeezed: 0.3, seconds: 15}
-	enough := j.play(t)
-	j.squeezed *= 0.8
-	if short := j.play(t); enough.during < 0.85 || short.during > 0.65 {
-		t.Errorf("update docs/known-issues.md if the bug has gone: %v, and a fifth narrower %v", enough, short)
+	const seeds = 8
+	answered := func(squeezed float64) (mean float64) {
+		for seed := range uint64(seeds) {
+			j := jam{seed: 1 + seed, cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 2, squeezed: squeezed, seconds: 15}
+			mean += j.play(t).during / seeds
+		}
+		t.Logf("squeezed to %.2f, it answered %.3f", squeezed, mean)
+		return mean
+	}
+	if enough, short := answered(0.3), answered(0.3*0.8); enough < 0.85 || short > 0.65 {
+		t.Errorf("update docs/known-issues.md if the bug has gone: %.2f were answered, and %.2f on a link a fifth narrower", enough, short)
 	}
 }
