@@ -16,6 +16,7 @@ A tester who wrote none of the changes for speed compared each changed test with
 | Four planted bugs of the index | The same, at the new lines | As strict. All four were run, and caught. |
 | `TestOthersMakeUpForASpreadingFaultOnlyWhileThatMayGiveAnAnswer` | The same, with a limit on the refusals' probes in place of the dearest query's | As strict on the field's cost. It fails if probes never wait, with 214 against 175. Nothing limits one query's share any more, which rose from about 110 probes to 150 and counts against its token's budget. Neither version fails if making up ignores its price, and the new one passes without `doubtAwaited`. |
 | `TestLongDeadlineInACrowdOfShortOnesHasItsTurnOnceItIsShortToo`, as first written | The same, with half the crowd's rate and a question that has been asked before | **Easier, though it still fails without its fix.** The first form also fails on the code from before this work. So the fix is partial: a query of 500 ms is still refused unbegun if its question is new, or if short ones come faster than they can be begun. |
+| `TestKnownBugLinkThatIsALittleTooNarrowLosesHalfTheAnswers`, with one seed | The same limits, for the mean of eight | As strict, and it hides no loss. On sixteen other seeds, a link that is just wide enough answered 0.90 before this work and 0.86 after, with four runs of each under 0.85. Over all 24 that is 0.87 and 0.88. A mean of eight varies by about 0.05, so a change of timing can still take it under the limit of 0.85. |
 
 The other changed tests only follow new names and signatures. The overload search excuses late replies after a stall only in its new case that has one.
 
