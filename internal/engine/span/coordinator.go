@@ -13,6 +13,10 @@ import (
 	"halden.example/bracket/internal/model/clock"
 )
 
+// A tick makes at most mostUnhurried replies and fallbacks for queries that have over unhurried left.
+// Thousands at once would hold up the short deadlines of other callers, and let more thousands gather for the next tick.
+const mostUnhurried, unhurried = 256, time.Second
+
 // Coordinator answers queries by joining the reports of partitions. It is not safe for concurrent use.
 type Coordinator struct {
 	// Witness, unless it is nil, is told of the reports that each reply or fallback joins. A partition that stands at its limits has nil.
@@ -42,6 +46,8 @@ type Coordinator struct {
 	answered map[string]clock.Time
 	// selections lasts until the next cleanup.
 	selections *selections
+	// unhurriedMade counts against mostUnhurried.
+	unhurriedMade int
 }
 
 // New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
@@ -107,6 +113,7 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 		c.site, c.recent = site, append(c.recent, site)
 		c.recent = c.recent[slices.IndexFunc(c.recent, func(v *deal.Vantage) bool { return site.At.Sub(v.At) < datingLife && v.Catalog == site.Catalog }):]
 	}
+	c.unhurriedMade = 0
 	c.dropGone(now)
 	c.arrivals = slices.DeleteFunc(c.arrivals, func(q *Query) bool { return c.admit(now, q) })
 	transit := c.transit()
@@ -253,11 +260,12 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 	if !r.passed && passed(now, c.site, c.server, r.barrierFrom) {
 		r.passed, r.changed = true, true
 	}
-	changed := r.join(now, c.roster, c.server)
+	changed := r.join(now, c.roster, c.server) || r.putOff
+	r.putOff = false
 	if r.joined && r.passed && changed || now >= r.replyBy || !c.site.InTouch {
 		c.settle(now, r, !c.site.InTouch)
 	}
-	if len(r.waiters) > 0 && r.joined && (changed || now >= r.nextDeal) && r.lane.stage != stills.LookingBack {
+	if len(r.waiters) > 0 && r.joined && !r.putOff && (changed || now >= r.nextDeal) && r.lane.stage != stills.LookingBack {
 		moved = c.proceed(now, r)
 	}
 	if r.lane.stage.Fresh() {
@@ -308,7 +316,9 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 		case !r.passed || !r.joined:
 			c.giveUp(now, q)
 			return true
+		case spare && c.putsOff(now, r, q):
 		case over || final || r.meets(q):
+			c.made(now, q)
 			reply, instant := c.tightest(now, r, q)
 			if reply.Status == api.Answer {
 				c.noteAnswer(r)
@@ -328,15 +338,29 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 	})
 }
 
+// putsOff reports whether a waiter is left for the next tick.
+func (c *Coordinator) putsOff(now clock.Time, r *round, q *Query) bool {
+	waits := c.unhurriedMade >= mostUnhurried && q.ReplyBy.Sub(now) > unhurried
+	r.putOff = r.putOff || waits
+	return waits
+}
+
+func (c *Coordinator) made(now clock.Time, q *Query) {
+	if q.ReplyBy.Sub(now) > unhurried {
+		c.unhurriedMade++
+	}
+}
+
 // leaveFallbacks lets the server refuse from the evidence if this loop is held up past a deadline.
 func (c *Coordinator) leaveFallbacks(now clock.Time, r *round, changed bool) {
 	for _, q := range r.waiters {
 		if changed && q.earlier.Reply != nil {
 			r.dropRefuted(q)
 		}
-		if !q.fallbacks.Due(now, changed) || !r.passed || !r.joined {
+		if !q.fallbacks.Due(now, changed) || !r.passed || !r.joined || c.putsOff(now, r, q) {
 			continue
 		}
+		c.made(now, q)
 		q.fallbacks.Made(now, q.ReplyBy, r.lane.listing)
 		refusal := r.bounds(now, q, false)
 		if tally.CutShort(refusal); !q.earlier.Beats(refusal) {

@@ -194,3 +194,24 @@ func TestOnlyTheWorkThatWouldBeAheadCountsAgainstARound(t *testing.T) {
 		}
 	}
 }
+
+func TestThousandsOfLongDeadlinesAreAnsweredAFewHundredAtATime(t *testing.T) {
+	const crowd = 3000
+	m := newMill(1, time.Millisecond, 0)
+	for range crowd {
+		for caller, deadlineMs := range map[deal.Caller]int{flooder: 60_000, stranger: 500} {
+			m.next = 0 // All ask the same.
+			m.askNew(caller, deadlineMs)
+		}
+	}
+	before, most := map[deal.Caller]int{}, map[deal.Caller]int{}
+	m.pass(100*time.Millisecond, func() {
+		for caller, answers := range m.answers {
+			before[caller], most[caller] = answers, max(most[caller], answers-before[caller])
+		}
+	})
+	if m.answers[flooder] != crowd || most[flooder] > mostUnhurried || most[stranger] != crowd {
+		t.Errorf("the answers were %v, and the most in one tick %v", m.answers, most)
+	}
+	m.drain(t)
+}

@@ -52,6 +52,8 @@ type round struct {
 	// groups joins the shares, once it is joined, unless they have changed since.
 	groups          []group
 	joined, changed bool
+	// putOff says that the last tick had no time for some waiter.
+	putOff bool
 	// blame is nil, or else that of the groups as they are, in a refusal whose own were blamed.
 	blame  *tally.Blame
 	blamed []api.Group
