@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"halden.example/bracket/internal/engine/evidence"
-	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/query"
 )
@@ -68,7 +67,7 @@ func (rd *reader) keepBounds(r *round, g *group, t *partTally) {
 		!samplesTogether(rd.store.SampleGroup(part.sampleGroup)) || rd.store.HadWiderLimits(g.members[part.first:part.end]) {
 		return
 	}
-	kept := summedPart{idlePart: boundsOf(a, t), of: part.name, urgency: r.urgency(), onlyBounds: true}
+	kept := summedPart{idlePart: boundsOf(t), of: part.name, urgency: r.urgency(), onlyBounds: true}
 	if summary := &rd.sampleGroups[part.sampleGroup]; rd.isCurrent(summary, r, part) {
 		kept.sampleSpan = summary.sampleSpan
 	} else if kept.between = rd.boundaryAt(r, part); kept.between == evidence.NoSample {
@@ -77,10 +76,10 @@ func (rd *reader) keepBounds(r *round, g *group, t *partTally) {
 	*g.summed(t.part) = kept
 }
 
-func boundsOf(a tally.Arithmetic, t *partTally) idlePart {
+func boundsOf(t *partTally) idlePart {
 	read := t.partRead
 	read.changes, read.awaits = clock.Never, true
-	return idlePart{partRead: read, proven: t.Known(a), magnitude: t.Magnitude, sampledAt: t.SampledAt}
+	return idlePart{partRead: read, proven: t.inOrder, magnitude: t.Magnitude, sampledAt: t.SampledAt}
 }
 
 // boundaryAt is the sample that is just replacing a part's last at a round's instant, or else NoSample.

@@ -41,6 +41,8 @@ func (rd *reader) stillHolds(now clock.Time, l *layout, t *partRead) bool {
 type partTally struct {
 	partRead
 	tally.Tally
+	// inOrder joins the terms as a quick read does. The tally's rounding depends on which of them this round awaits.
+	inOrder interval.Interval
 	// heldUp is the members that block or are awaited.
 	heldUp memberMask
 	// probing is those whose probes are on their way.
@@ -77,6 +79,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	if a.Ranked {
 		g.ranked.settle(index, part, nil)
 	}
+	out.inOrder = plain
 	outruns := rd.outruns(r, g)
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
@@ -87,6 +90,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		}
 		oldest = min(oldest, sample)
 		term := a.Term(sensor, have)
+		out.inOrder = a.Join(out.inOrder, term)
 		if a.Ranked {
 			g.ranked.terms[int(part.first)+bits.TrailingZeros32(unread)] = term
 		}

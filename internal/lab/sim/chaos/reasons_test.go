@@ -113,6 +113,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a kept refusal is a fallback":           109125000003,
 		"a count of a range whose sides overlap": 109125000203,
 		"a divided site between centres refuses": 130024000023,
+		"a glance rounds in another order":       98,
 	} {
 		if _, err := survive(seed, nil); err != nil {
 			t.Errorf("%s: %v", name, err)
