@@ -166,25 +166,34 @@ func counting(turn *int) func(byte, int) (point, bool) {
 	}
 }
 
+// An analog with no type is asked for in two forms, and so most old replies do not fit it. One with a type has no such luck.
+var typedOrNot = []string{"?type=int32&", ""}
+
 // A new process begins with any number, so about one in 16 would repeat its forerunner's.
 func TestNewProcessIsNeverGivenARepeatedReply(t *testing.T) {
 	turn := 0
 	o := devicetest.StartOutstation(t, counting(&turn))
-	for range 100 {
-		o.Do(func() { turn++ })
-		site := open(t, o, devicetest.Patience, "analog/1")
-		devicetest.Expect(t, site.Read(), float64(turn))
-		site.Close()
+	for _, options := range typedOrNot {
+		for range 100 {
+			o.Do(func() { turn++ })
+			site := open(t, o, devicetest.Patience, "analog/1"+options)
+			devicetest.Expect(t, site.Read(), float64(turn))
+			site.Close()
+		}
 	}
 }
 
 func TestNoValueIsOldUnderLateRepliesRestartsAndASecondMaster(t *testing.T) {
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range uint64(8) {
+		seed, options := run%4, typedOrNot[run/4]
+		t.Run(fmt.Sprint(seed, options), func(t *testing.T) {
 			t.Parallel()
 			turn, values, random := 0, 0, rand.New(rand.NewPCG(seed, 0))
 			o := devicetest.StartOutstation(t, counting(&turn))
 			points, _ := analogs(8, 1)
+			for i := range points {
+				points[i] += options
+			}
 			site := open(t, o, 20*time.Millisecond, points...)
 			c := site.Readers[0].Line.Protocol.(*channel)
 			for stallFor := 0; turn < 250; stallFor-- {
