@@ -324,9 +324,18 @@ func TestKnownBugLinkThatIsALittleTooNarrowLosesHalfTheAnswers(t *testing.T) {
 	t.Parallel()
 	const seeds = 8
 	answered := func(squeezed float64) (mean float64) {
-		for seed := range uint64(seeds) {
-			j := jam{seed: 1 + seed, cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 2, squeezed: squeezed, seconds: 15}
-			mean += j.play(t).during / seeds
+		var shares [seeds]float64
+		t.Run(fmt.Sprint(squeezed), func(t *testing.T) {
+			for seed := range uint64(seeds) {
+				t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
+					t.Parallel()
+					j := jam{seed: 1 + seed, cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 2, squeezed: squeezed, seconds: 15}
+					shares[seed] = j.play(t).during
+				})
+			}
+		})
+		for _, share := range shares {
+			mean += share / seeds
 		}
 		t.Logf("squeezed to %.2f, it answered %.3f", squeezed, mean)
 		return mean
