@@ -53,3 +53,18 @@ The loan used 45 core-hours.
 
 The simulation and the run on twenty are both valid, which earns one run at full size. Only that can say whether the margin is now enough with some hundreds of field hosts, and with whichever servers we are given.
 We may spend 300 core-hours. With the time that they take to start, 1,000 machines would need about 350, so we ask for 800, and take the most that can be had. It is one run, on a new seed, with no choice among the machines.
+
+More than 500 were refused again, so the run had 500. **It was valid** (23284d98, seed 9321), which no run on 500 had been. [Where its time went](where-the-time-goes-under-thefts.md#on-500-machines) has its phases and waits.
+
+| | the last run on 500 | now |
+| --- | --- | --- |
+| wrong; late, of 1,081,000 | 0; 2 | 0; 0 |
+| bad refusals; worst class | 379; 97.5% | 67; 99.52% |
+| answered after the warm-up; p99 | 93.6%; 476 ms | 93.4%; 487 ms |
+| field cost a second: in all; at the onset; while slow; calm | 9,774; 59,000; 33,000; 7,452 | 9,142; 48,900; 24,400; 7,352 |
+| refusals after the blackout's restart; with the time that the power was off | 5.7 s; 8.1 s | 3.8 s; 8.4 s |
+| time stolen from the five servers; the sender | 8 to 55%; 7% | 7 to 16%; 13% |
+| the same, from the three most robbed servers while sensors turned slow | 20 to 57% | 17 to 28%, and 27 to 51% in the next ten seconds |
+
+**The servers were robbed less than in the run that failed,** so one valid run does not prove that the margin is enough there. The sender was robbed more, and its least time to spare was 4.5 ms. [A thread that is stolen while it runs a query](../callers/a-thread-that-is-stolen.md) can still make a reply late, and one late reply fails a run.
+The power was off for 4.6 s this time, against 2.4, which costs about 0.7 of a point of answers. The loan used 137 core-hours.
