@@ -4,15 +4,15 @@ The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs
 
 | bug | state |
 | --- | --- |
-| 1, moved meters | Fixed. So are a second start beside a process that is cut off, an address that is spelled anew, a process that has been away since before level 3, and a move of part of a unit. Still open: a clone that sees no network card, the last 5 s of a loan, and a restore past a move that the old process never heard of. |
+| 1, moved meters | Fixed, and so are a second start beside a process that is cut off, a respelled address, and a serial unit that is split among processes. Still open: a clone that looks like its twin, a restore or a rebuild that knows nothing of a move, and 5 s of overlap while no server can write its log. |
 | 2, 4 and 5, dates, ages and verdicts | Fixed. |
 | 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
 | 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed. Two askers can still give a new hold two numbers, for a moment. |
-| 12, misread files | Fixed, and a file that is ambiguous is refused by name. A DNP3 float with no `type` now keeps its fraction. |
-| 13, known losses | Fixed, except for disks that take no write. That is [a trade](disks-that-take-no-write-are-a-trade.md). |
-| 14, 27 and 33, the other admitted rows | Mostly not reached. W24 is fixed, and [W20, W28, W36 and W37 were tried](../checking/five-admitted-rows-on-real-processes.md). |
+| 12, misread files | Fixed, and a file that is ambiguous is refused by name. A DNP3 float with no `type` keeps its fraction, unless it jumps away and back during a comparison. |
+| 13, known losses | Fixed, except for disks that take no write. [That is a trade](disks-that-take-no-write-are-a-trade.md), and a second reader agrees. |
+| 14, 27 and 33, the other admitted rows | Mostly not reached. [Five rows of 14 were tried](../checking/five-admitted-rows-on-real-processes.md), and W24 is fixed. |
 | 15 to 19, crashes, holes and blind partitions | Fixed. |
-| 20, collapse under load | A data race, a restarted station and a long wait are fixed. The gate that stays shut and the narrow field link are open. |
+| 20, collapse under load | A data race, a restarted station, a long wait and the gate that stayed shut are fixed. The narrow field link is open. |
 | 21 to 25, and 28 to 30 | Fixed. |
 | 26, lost sensors and report numbers | Fixed in part. Report numbers at level 1, a retired sensor's rate, P8, P14 and P15 are open. |
 | 31, tests that hide bugs | The bench's false alarm, T7 and the named seeds are fixed. The rest is open. |

@@ -75,6 +75,6 @@ Field cost was 7,352 a second in the calm, which is 1.10 times its floor. It was
 What stands in the way of more:
 
 1. **Vouches** are 51 of a typical query's 66 ms, and are [the price of a low field cost](where-the-time-goes.md#the-largest-gap-and-what-stands-in-the-way).
-2. **The onset** costs twice its floor, [mostly for sums that cannot wait](../planning/cost-while-sensors-are-slow.md).
+2. **The onset** costs twice its floor, and [spending less there refuses more](../planning/cost-while-sensors-are-slow.md).
 3. **A blackout's return** is 3.6 times its limit. The listen for another cluster takes 0.9 s of it, and must stay.
 4. **Stopped servers on real processes** refuse more than the simulation does. With two cores each, [one quiet run had 186 bad refusals](../callers/spreading-by-load.md), where e5d2cb5c had 466 to 640. That gap is not traced.
