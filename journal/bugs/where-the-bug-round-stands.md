@@ -37,6 +37,11 @@ Nobody has shown these on real processes, unless it says so.
 - A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
 - Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read, and so it seems does 73100137, which passed at e5d2cb5c.
 - A holder with no lease whose machine restarts just as its standby first returns may wait for its own dead start.
+- Read, and not tried: a unit that moves whole and is split before its new station reads it, and stale heirs in a standby's folder after a restore.
+- Seen: going back to servers that know no split units gives such a unit two masters, until it is joined.
+- Two stalls of a station in a row might fake a burst of unstamped MQTT messages. DNP3's comparison of floats has met only mocks.
+- Seen three times: when-asked meters were read twice in a period, on divided sites that had lost a majority.
+- No tester has tried `GET /v1/clocks`, the last fixes of split units, or those of DNP3's comparison.
 
 **The registry and access**
 
@@ -49,7 +54,8 @@ Nobody has shown these on real processes, unless it says so.
 
 **Load and healing**
 
-- Seen: aged runs were sometimes twice as dear, and no aged run of `tail` was valid in either build. [The fixes are not cleared](../checking/what-the-fixes-of-the-bug-round-cost.md).
+- Seen: aged runs are sometimes twice as dear. [The burst at each still](../planning/resting-between-searches.md#what-it-did-not-cure) is the likely cause.
+- [The work on speed](../checking/where-the-work-on-speed-stands.md#leads) has left leads of its own.
 - Cancelling does not pass through `bracket proxy`, or the Go client's shared stream. The token stays charged until the deadline.
 - A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart.
 - A link that lets one beat through in each 10 s is never timed as cut.
@@ -63,4 +69,4 @@ Nobody has shown these on real processes, unless it says so.
 
 **Not yet measured on quiet cores**
 
-These are 60,000 queries a second with credentials, a cold start, a blackout, `--each` at full size, and the return of a large server now that its copy comes in smaller parts.
+These are 60,000 queries a second with credentials, `--each` at full size, and the return of a large server now that its copy comes in smaller parts.
