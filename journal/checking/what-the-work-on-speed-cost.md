@@ -1,6 +1,6 @@
 # What the work on speed cost
 
-**We found no loss that we could pin on the new code, but `trip` is not cleared.** It first looked two to ten times worse in bad refusals. That did not hold when both builds ran at the same moment, and eight commits along the way showed no step.
+**We found no loss that we could pin on the new code.** [Six last pairs](#the-last-build-in-pairs) cleared `trip` where it has enough cores. It first looked two to ten times worse in bad refusals. That did not hold when both builds ran at the same moment, and eight commits along the way showed no step.
 `trip` was valid in both builds on 16 cores of a quiet host, in one run each. It was valid in no build on 8 cores, or while the host was busy.
 
 `day` costs what it did, and its p99 was 2 to 17% higher, on a host that was busier in the new code's turns. `tail` was 14% cheaper, in one run. With an age of 5 s it had a thirteenth of the bad refusals, and is still not valid.
@@ -75,3 +75,16 @@ The odd rows ran together, and waited 6.0, 1.4 and 0.5 s. The even rows waited 4
 One commit's runs differ by up to 46 times, so three runs cannot show a loss of two times. Eight cores are too few for three servers, the field and the sender at the trip, and were a poor choice for this comparison.
 
 One lead is left. With the client library, `trip` had late replies in 8 of 26 runs of the code from 70a35cdc on, which covers a short query whose home stalls, and in 1 of 14 runs of earlier code. All were short of CPU. Many pairs on 16 quiet cores each would settle both this and the p99.
+
+## The last build, in pairs
+
+We then ran such pairs: e5d2cb5c beside a2918800 at the same moment, on 16 cores each, changing sides for each run of `trip`. The cores waited 21, 0.3, 9.3, 0.3, 11 and 0.3 s for their host. The divided `day` (seed 71301, 45 s, five servers and four partitions) followed the first, third and fifth. No reply was wrong or late.
+
+| workload | build | valid | bad refusals | field cost | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `trip` | old | not the fourth or the sixth | 1; 2; 4; 81; 1; 64 | 49,585; 49,152; 49,792; 49,411; 49,606; 49,175 | 235; 229; 261; 236; 227; 259 |
+| | new | **not the first** | 48; 0; 0; 0; 1; 1 | 50,012; 48,682; 49,507; 49,370; 49,937; 49,130 | 269; 231; 248; 233; 255; 235 |
+| divided `day` | old | all | 0 | 7,685; 7,627; 7,602 | 106; 107; 106 |
+| | new | all | 0 | 7,666; 7,636; 7,669 | 107; 107; 106 |
+
+So `trip` is no worse in cost or in refusals, and its median p99 is 241 ms against 235, which is inside the old range. Neither build is always valid on it. These pairs were not short of CPU, so they say nothing about the late replies.
