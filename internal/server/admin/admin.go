@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/standing"
+	"halden.example/bracket/internal/server/trail"
 )
 
 // Cluster is the part of cluster.Server that administration needs.
@@ -80,7 +81,7 @@ const (
 	SetGroup       = "POST /v1/groups/set"
 	RemoveGroup    = "POST /v1/groups/remove"
 	PatchGroups    = "PATCH /v1/groups"
-	Restore        = "PUT /v1/backup"
+	Restore        = trail.Restore
 	TakeOut        = "PUT /v1/out-of-service/{name}"
 	PutBack        = "DELETE /v1/out-of-service/{name}"
 	PutQuestion    = "PUT /v1/questions/{name}"

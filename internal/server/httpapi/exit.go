@@ -3,6 +3,8 @@ package httpapi
 import (
 	"errors"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"halden.example/bracket/api"
@@ -75,6 +77,15 @@ func (h *Handler) screened(r *http.Request, err error) error {
 		}
 	}
 	return err
+}
+
+// isChange reports whether a request may change the registry. The leader checks its token, and the change may end that.
+func (h *Handler) isChange(r *http.Request) bool {
+	if !h.Admin.Peers.Handles(r.Pattern) || strings.HasPrefix(r.Pattern, http.MethodGet) {
+		return false
+	}
+	dryRun, _ := strconv.ParseBool(r.URL.Query().Get("dry_run")) // The leader refuses one that cannot be read.
+	return !dryRun
 }
 
 // guardedWriter is the way out for responses other than queries'. It gives the denial in place of one, or cuts short one that has begun.

@@ -17,6 +17,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -117,6 +118,26 @@ func TestEveryRouteChecksTheTokenAsItsResponseLeaves(t *testing.T) {
 	}
 	if tried < 10 {
 		t.Errorf("only %d routes were tried", tried)
+	}
+}
+
+func TestLeadersReplyThatChangesNothingIsCheckedAsItLeaves(t *testing.T) {
+	for line, want := range map[string]int{
+		"GET /v1/level":                   http.StatusUnauthorized,
+		"PUT /v1/inventory?dry_run=true":  http.StatusUnauthorized,
+		"PUT /v1/backup?dry_run=1":        http.StatusUnauthorized,
+		"PUT /v1/backup?dry_run=false":    http.StatusOK, // It may have ended its own token, and has the only copy of new secrets.
+		"DELETE /v1/tokens/{name}":        http.StatusOK,
+		"POST /v1/inventory/set?dry_run=": http.StatusOK,
+	} {
+		h, _ := newHandler(t, nil)
+		var revoked atomic.Bool
+		h.IsSiteAdmin = func(string) bool { return !revoked.Load() }
+		operation, _, _ := strings.Cut(line, "?")
+		h.Admin.Peers.Handle(operation, func(context.Context, *rpc.Call) (any, error) { revoked.Store(true); return "the site", nil })
+		if got := exchange(t, h, strings.NewReplacer("{", "", "}", "").Replace(line), "", nil, "Authorization", "Bearer first"); got != want || !revoked.Load() {
+			t.Errorf("%s got %d", line, got)
+		}
 	}
 }
 

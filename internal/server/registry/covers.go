@@ -3,8 +3,10 @@ package registry
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/transport/creds"
 )
 
 const maxEarlierChanges = 1000
@@ -37,6 +39,8 @@ func (s *State) Covers(earlier *State) bool {
 	sameStations := reflect.DeepEqual(s.Processes.All(), earlier.Processes.All())
 	// From level 2 every change has an entry, even one that leaves nothing else behind.
 	hadEntries := len(s.Trail.Lacking(earlier.Trail)) == 0
+	now := time.Now().UnixMilli()
+	lostRevocation := slices.ContainsFunc(s.NotYetRevoked(earlier.Revoked), func(fingerprint string) bool { return !creds.HasLapsed(fingerprint, now) })
 	return sameRoles && sameGroups && sameStations && hadEntries && hadInventory &&
-		!lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
+		!lostToken && !revivedToken && !lostQuestion && !revivedQuestion && !lostRevocation
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/inventory/sheet"
@@ -58,6 +59,16 @@ func TestStateCoversOnlyWhatItIsKnownToHave(t *testing.T) {
 			if got := s.Covers(stateAfter(c.earlier)); got != c.want {
 				t.Errorf("%q covers %q: %v", c.later, c.earlier, got)
 			}
+		}
+	}
+}
+
+func TestSignOutThatHasLapsedIsNotMissed(t *testing.T) {
+	for expiresIn, want := range map[time.Duration]bool{-time.Hour: true, time.Hour: false} {
+		earlier, later := *stateAfter("t"), *stateAfter("tq")
+		earlier.Revoked, later.EarlierChanges = []string{Token{Hash: Hash{2}, ExpiresAtMs: time.Now().Add(expiresIn).UnixMilli()}.signedOut()}, nil
+		if got := later.Covers(&earlier); got != want {
+			t.Errorf("with a sign-out that lapses in %v, it is covered: %v", expiresIn, got)
 		}
 	}
 }

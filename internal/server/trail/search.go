@@ -12,6 +12,9 @@ import (
 // A result has at most MaxEntries entries. Each has at most shownChanges, and all together about maxChanges.
 const MaxEntries, shownChanges, maxChanges = 10_000, 1000, 10_000
 
+// Restore is the operation that puts entries among the older ones.
+const Restore = "PUT /v1/backup"
+
 // ErrUnknownEntry is for an id that the trail does not hold.
 var ErrUnknownEntry = errors.New("the audit trail has no entry with that id: it may have expired, or be another site's")
 
@@ -34,6 +37,8 @@ type Result struct {
 	More bool `json:"more"`
 	// ForgottenMs, unless zero, says that some entries up to that time have been dropped.
 	ForgottenMs int64 `json:"forgotten_until_ms,omitempty"`
+	// Restored, unless zero, is the last Restore that the search came past, even if it was not wanted.
+	Restored ID `json:"restored,omitzero"`
 }
 
 // Search says which entries are wanted. A zero field leaves none out.
@@ -84,6 +89,9 @@ func (t Trail) Find(s Search) (*Result, error) {
 		for _, r := range records[first:] {
 			if result.More = len(result.Entries) >= s.Limit || changes >= maxChanges; result.More {
 				return result, nil
+			}
+			if r.Head.Operation == Restore {
+				result.Restored = r.Head.ID
 			}
 			if result.Next = r.Head.ID; r.Head.AtMs < s.FromMs || s.By != "" && r.Head.By != s.By {
 				continue

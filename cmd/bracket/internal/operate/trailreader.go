@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"strconv"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/trail"
 )
 
@@ -22,6 +22,7 @@ type trailReader struct {
 	// whole asks for all the changes of each entry.
 	whole       bool
 	forgottenMs int64
+	restored    trail.ID
 	// given has the entries so far, so that the search can begin again.
 	given map[trail.ID]bool
 }
@@ -54,6 +55,7 @@ func (r *trailReader) read(ctx context.Context, take func(*trail.Entry)) error {
 				r.given[e.ID] = true
 			}
 		}
+		r.restored = cmp.Or(page.Restored, r.restored)
 		if more, r.forgottenMs = page.More, page.ForgottenMs; page.Next != 0 {
 			r.search.Set("after", page.Next.String())
 		}
@@ -80,12 +82,9 @@ func (r *trailReader) complete(ctx context.Context, e *trail.Entry) error {
 
 // readNew is read for a follower. A restore puts its entries among the older ones, so the search then begins again.
 func (r *trailReader) readNew(ctx context.Context, take func(*trail.Entry)) error {
-	restored := false
-	err := r.read(ctx, func(e *trail.Entry) {
-		restored = restored || e.Operation == admin.Restore
-		take(e)
-	})
-	if restored {
+	restored := r.restored
+	err := r.read(ctx, take)
+	if r.restored != restored {
 		r.search.Del("after")
 	}
 	return err

@@ -23,11 +23,11 @@ func withEntry(t trail.Trail, id trail.ID, operation string, changes int) trail.
 	return testtool.MustGet(t.With(d.Finish(trail.Head{ID: id, AtMs: int64(id), Operation: operation})))
 }
 
-func TestFollowerSavesEveryChangeOnce(t *testing.T) {
-	var site trail.Trail
+// followSite returns a check of what a follower of the site is given next. With a sensor, it follows only that one.
+func followSite(t *testing.T, site *trail.Trail, sensor string) (expect func(after string, want ...trail.ID)) {
 	r := &trailReader{search: url.Values{}, whole: true, given: map[trail.ID]bool{}}
 	r.call = func(_ context.Context, _, path string, _ []byte) ([]byte, error) {
-		s := trail.Search{Limit: 2}
+		s := trail.Search{Limit: 2, Sensor: sensor}
 		testtool.Must(t, rpc.Parameters{"after": &s.After, "entry": &s.Entry, "from_change": &s.FromChange}.Read(testtool.MustGet(url.Parse(path)).RawQuery))
 		found, err := site.Find(s)
 		if err != nil {
@@ -35,7 +35,7 @@ func TestFollowerSavesEveryChangeOnce(t *testing.T) {
 		}
 		return json.Marshal(found)
 	}
-	expect := func(after string, want ...trail.ID) {
+	return func(after string, want ...trail.ID) {
 		t.Helper()
 		var got []trail.ID
 		for range 2 {
@@ -49,6 +49,19 @@ func TestFollowerSavesEveryChangeOnce(t *testing.T) {
 			t.Errorf("after %s it saved %d, and not %d", after, got, want)
 		}
 	}
+}
+
+func TestFollowerOfOneSensorGetsWhatARestoreAdds(t *testing.T) {
+	site := withEntry(trail.Trail{}, 2, admin.SetCells, 1)
+	expect := followSite(t, &site, "s0")
+	expect("an edit", 2)
+	site = withEntry(testtool.MustGet(site.Joined(withEntry(trail.Trail{}, 1, admin.SetCells, 1))), 3, admin.Restore, 0)
+	expect("a restore that changes other things", 1)
+}
+
+func TestFollowerSavesEveryChangeOnce(t *testing.T) {
+	var site trail.Trail
+	expect := followSite(t, &site, "")
 	first := withEntry(trail.Trail{}, 1, admin.SetCells, 12_000)
 	site = withEntry(first, 2, admin.SetCells, 1)
 	expect("a large edit", 1, 2)
