@@ -211,8 +211,12 @@ func (c *chaos) heal() {
 		leader := c.leader()
 		return leader != nil && leader.succeeded > 8 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing && !leader.member.transferring()
 	}
-	if !c.until(10*time.Second, idleLeader) && c.forgetful && c.leader() == nil && c.chooseALog() != 0 {
-		c.until(10*time.Second, idleLeader)
+	beforeChoice := map[*host][]uint64{}
+	if !c.until(10*time.Second, idleLeader) && c.forgetful && c.leader() == nil {
+		forEach(c.world, func(h *host) { beforeChoice[h] = h.storedState() })
+		if c.chooseALog() != 0 {
+			c.until(10*time.Second, idleLeader)
+		}
 	}
 	c.expect("a leader with no change of servers in hand", 0, idleLeader)
 	whole := func() bool { return c.settled() && len(c.leader().member.seat.memberList) == len(c.hosts) }
@@ -233,4 +237,9 @@ func (c *chaos) heal() {
 	c.expect("one state everywhere", time.Second, func() bool {
 		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return !slices.Equal(h.state, leader.state) })
 	})
+	for h, state := range beforeChoice {
+		if lost := slices.IndexFunc(state, func(id uint64) bool { return !slices.Contains(h.state, id) && !h.hasKept(id) }); lost >= 0 {
+			c.fail("the choice of another log erased change %d of server %d", state[lost], h.server)
+		}
+	}
 }

@@ -72,6 +72,12 @@ func (h *host) hasKept(id uint64) bool {
 	return slices.ContainsFunc(h.disk.Kept, func(log disk.Stored) bool { return h.w.logHas(log, id) })
 }
 
+func (h *host) storedState() []uint64 {
+	replayed := &host{w: h.w}
+	disk.Replay(h.disk.Stored.Clone(), replayed)
+	return replayed.state
+}
+
 func (w *world) neverLeads(h *host, d time.Duration) {
 	w.t.Helper()
 	if w.until(d, func() bool { return h.epoch != 0 }) {
@@ -475,21 +481,16 @@ func (c *chaos) chooseALog() uint64 {
 		return 0
 	}
 	chosen := c.hosts[must(strconv.Atoi(named[c.random.IntN(len(named))]))-1]
-	stateOf := func(h *host) []uint64 {
-		replayed := &host{w: c.world}
-		disk.Replay(h.disk.Stored.Clone(), replayed)
-		return replayed.state
-	}
 	mostHave := func(lister *host, id uint64) bool {
 		voters := lister.member.knownMemberList().Voters()
-		holders := slices.DeleteFunc(slices.Clone(voters), func(server int) bool { return !slices.Contains(stateOf(c.hosts[server-1]), id) })
+		holders := slices.DeleteFunc(slices.Clone(voters), func(server int) bool { return !slices.Contains(c.hosts[server-1].storedState(), id) })
 		return isMajority(len(holders), len(voters))
 	}
-	wanted := stateOf(chosen)
+	wanted := chosen.storedState()
 	if !slices.ContainsFunc(named, func(server string) bool {
 		rival := c.hosts[must(strconv.Atoi(server))-1]
 		decides := func(id uint64) bool { return mostHave(chosen, id) && mostHave(rival, id) }
-		for i, id := range stateOf(rival) {
+		for i, id := range rival.storedState() {
 			if i < len(wanted) && id != wanted[i] {
 				return !decides(id) && !decides(wanted[i])
 			}
