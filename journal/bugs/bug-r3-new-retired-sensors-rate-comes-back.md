@@ -9,4 +9,11 @@
 **Tests.** `TestAbsentServerDoesNotBringBackTheRateOfARetiredSensor` and `TestOnlyTheLatestRetirementsAreRemembered`, which failed first.
 `TestBreachLastsUntilItsRowIsMended` had demanded that the note be dropped. It now demands just that one note.
 
-**Left.** At most 10,000 notes are kept, by whole edits, and a server of the last release drops them. A breach that comes back only widens an interval.
+## The limit on those notes
+
+At first only 10,000 notes were kept, by whole edits. The check of the admitted bugs retired 10,001 sensors at once on real processes, and all their rates came back.
+
+It proposed to remember the newest forgotten version, and to ignore the rates in any older ledger. That would also ignore another sensor's true breach on the one disk that still had it, which trades a wide interval for a wrong one.
+So the limit is gone. A note is smaller than the breach that it replaces, there is one for each sensor at most, and each takes both a broken rate and an edit. The rosters already keep every station that a site has had.
+
+`TestAbsentServerBringsBackNoRateHoweverManyAreRetired` was the expected failure. `TestOnlyRetiredSensorsThatBrokeTheirRatesAreRemembered` replaces the test of the limit. An older server still drops notes, so they are safe only once all are upgraded.

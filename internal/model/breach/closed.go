@@ -5,9 +5,6 @@ import "slices"
 // A majority of disks can lack a commit, if one of them is an old copy. A server that has it then joins them, and its own log is replaced.
 // So it compares the two ledgers. To tell a breach that was lost from one that is over, a ledger remembers what it has removed.
 
-// maxRetired keeps a site whose sensors come and go from growing its ledger for good.
-const maxRetired = 10_000
-
 // Closed is how a sensor's last breaches left the ledger.
 type Closed struct {
 	Key
@@ -43,27 +40,18 @@ func (l *Ledger) closedWith(changed []Closed) []Closed {
 	return append(merged, rest...)
 }
 
-// forgetRetired leaves out the sensors that v lacks, but for the latest whose rates were broken. Those may be added again, and no value ends a broken rate.
+// forgetRetired leaves out the sensors that v lacks, unless their rates were broken. Those may be added again, and no value ends a broken
+// rate. Nothing bounds how long a server can be away, so they are kept for good, in less room than their breaches took.
 func forgetRetired(closed []Closed, v Rows) []Closed {
-	var versions []uint64
-	for _, c := range closed {
-		if c.rowIn(v) == nil {
-			versions = append(versions, c.RateEdited)
-		}
-	}
-	if len(versions) == 0 {
+	forgotten := func(c Closed) bool { return c.RateEdited == 0 && c.rowIn(v) == nil }
+	if !slices.ContainsFunc(closed, forgotten) {
 		return closed
 	}
-	var upTo uint64
-	if excess := len(versions) - maxRetired; excess > 0 {
-		slices.Sort(versions)
-		upTo = versions[excess-1]
-	}
-	return slices.DeleteFunc(slices.Clone(closed), func(c Closed) bool { return c.RateEdited <= upTo && c.rowIn(v) == nil })
+	return slices.DeleteFunc(slices.Clone(closed), forgotten)
 }
 
 // Lacking returns what another ledger of the same cluster knows and l does not. That is nothing if l's log holds all of the other's,
-// but for breaches of retired sensors that it has forgotten.
+// but for retired sensors' readings outside their limits, which their next values end.
 func (l *Ledger) Lacking(other *Ledger) *Amendment {
 	var a Amendment
 	for _, b := range other.Breaches {

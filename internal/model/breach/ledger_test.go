@@ -87,23 +87,24 @@ func TestAbsentServerDoesNotBringBackTheRateOfARetiredSensor(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLatestRetirementsAreRemembered(t *testing.T) {
+func TestOnlyRetiredSensorsThatBrokeTheirRatesAreRemembered(t *testing.T) {
 	if ended := (&Ledger{Closed: []Closed{{InsideAt: Place{Station: "s"}}}}); len(ended.Under(rows{}, 2).Closed) > 0 {
 		t.Error("a sensor that never broke its rate is remembered")
 	}
-	many, last := manyRows(maxRetired), rows{"last": {ID: "last", MaxRate: 1}}
-	away := breakRates(breakRates(new(Ledger), many).Under(last, 2), last)
-	if l := away.Under(rows{}, 3); len(l.Closed) > maxRetired || len(l.Lacking(away).Breaches) > 0 {
-		t.Errorf("%d are remembered, and %d come back", len(l.Closed), len(l.Lacking(away).Breaches))
+	site, l := manyRows(3), new(Ledger)
+	for version := uint64(2); version < 20; version += 2 {
+		l = breakRates(l, site).Under(rows{}, version).Under(site, version+1)
+	}
+	if len(l.Closed) != len(site) {
+		t.Errorf("%d sensors have %d entries", len(site), len(l.Closed))
 	}
 }
 
-// One edit retires more such sensors than are remembered.
-func TestKnownBugAbsentServerBringsBackTheBreachOfARetiredSensor(t *testing.T) {
-	site := manyRows(maxRetired + 1)
+func TestAbsentServerBringsBackNoRateHoweverManyAreRetired(t *testing.T) {
+	site := manyRows(30_000)
 	away := breakRates(new(Ledger), site)
-	if len(away.Under(rows{}, 2).Under(site, 3).Lacking(away).Breaches) == 0 {
-		t.Error("they stay ended, so update docs/known-issues.md")
+	if back := away.Under(rows{}, 2).Under(site, 3).Lacking(away).Breaches; len(back) > 0 {
+		t.Errorf("%d come back", len(back))
 	}
 }
 
