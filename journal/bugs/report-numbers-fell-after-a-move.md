@@ -14,5 +14,16 @@ That needs no search for the sensors that moved, and covers one that leaves the 
 **Tests.** `TestSensorsFirstIncarnationRisesWhereverItGoesFromLevel2` failed at its fifth edit without the fix. `report-numbers-fall-after-a-move` held 3 runs of 3.
 The simulation's editor gives no leads, so that its seeds stay as they are. With leads patched in, it ran 40 seeds each of the searches of edits, partitions and random faults.
 
-**What is left.** At level 1 the registry must count as the last release does, so the numbers can still fall there.
-By reading, they can also fall if the inventory is emptied in between, since filling an empty one changes no roster.
+## At level 1
+
+There the registry must count as older releases do, so rosters have no leads. But an incarnation is whatever the welcoming server chooses, and the others learn it from the stream.
+So a station whose sensors have changed is now welcomed above every station that its partition has ever had. That needs no level, and older servers take such a number as they would any other.
+
+| option | why not |
+| --- | --- |
+| Begin at the inventory's version, which would cover all partitions. | An older server at level 2 would then welcome the next move lower, so an upgrade would bring the bug to sites that do not have it. |
+| Find the highest anew for each welcome. | An edit of thousands of stations would climb by one step for each, and overtake the next lead. It is found once for each inventory. |
+
+`TestStationThatGainsSensorsOutranksEveryFormerHome` fails without it, and also passes through an empty inventory. An apply refuses such an inventory anyway. `report-numbers-fall-after-a-move-at-level-1` now holds.
+
+**What is left** is a move between partitions at level 1, since a partition knows nothing of another's incarnations. `TestKnownBugReportNumbersFallBetweenPartitionsAtLevel1` shows it, and raising the level ends it.

@@ -54,6 +54,8 @@ type Gateway struct {
 	bare     uint32
 	hellos   []hello
 	ahead    claim
+	// topmost is the highest incarnation as of the first welcome that needed it from this store.
+	topmost uint64
 	// unlisted is the stations that have asked for sensors, but that the inventory does not name.
 	unlisted  map[string]*link
 	toldFacts map[int32]toldFacts
@@ -105,7 +107,7 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 	for _, l := range g.outbox.links {
 		l.orders = nil
 	}
-	g.offering, g.toldFacts = offering{}, map[int32]toldFacts{}
+	g.offering, g.toldFacts, g.topmost = offering{}, map[int32]toldFacts{}, 0
 	g.departures, g.unacknowledged = nil, map[int32]*wire.Report{}
 	g.store, g.needs, g.outbox = store, make([]vouchNeed, store.NumSampleGroups()), outbox{slots: make([]int32, store.NumStations())}
 	for sampleGroup, was := range from {

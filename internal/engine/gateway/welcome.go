@@ -93,11 +93,26 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 	} else if s.Process != nil && s.Process.Key != h.link.process {
 		return // It has lost the station since, and will hear so when it next speaks.
 	}
-	order := wire.Order{Station: h.station, Incarnation: max(s.Incarnation, h.floor, g.firstIncarnation(h.station)) + step}
+	floor := max(s.Incarnation, h.floor, g.firstIncarnation(h.station))
+	if s.Digest != s.WantedDigest {
+		floor = max(floor, g.aboveFormerHomes(h.station))
+	}
+	order := wire.Order{Station: h.station, Incarnation: floor + step}
 	if h.digest != s.WantedDigest {
 		order.SensorList = g.store.SensorList(station)
 	}
 	g.outbox.add(h.link, order)
+}
+
+// aboveFormerHomes is the floor for a station whose sensors have changed, so that their reports never seem to go backwards.
+// A roster's lead does the same between partitions, but there is none at level 1.
+func (g *Gateway) aboveFormerHomes(station string) uint64 {
+	if g.topmost == 0 { // Found anew each time, it would have each welcome of a large edit outdo the last.
+		for _, c := range g.store.Cursors {
+			g.topmost = max(g.topmost, c.Incarnation)
+		}
+	}
+	return min(g.topmost, g.firstIncarnation(station)+wire.MaxIncarnations/2) // Servers would find much more implausible.
 }
 
 // SetOriginal says whether the evidence goes back to the site's founding on empty disks.

@@ -9,6 +9,7 @@ import (
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -62,6 +63,31 @@ func TestReportNumbersBeginAgainInANewIncarnationLongBeforeTheyWrap(t *testing.T
 	s.pass(period)
 	if s.expect("a", 0, 20); state.Incarnation <= before || s.store().Sensor(0).Seq != 1 {
 		t.Errorf("incarnation %d follows %d, with report %d", state.Incarnation, before, s.store().Sensor(0).Seq)
+	}
+}
+
+// These inventories have no rosters, so nothing but the welcome orders the stations.
+func TestStationThatGainsSensorsOutranksEveryFormerHome(t *testing.T) {
+	s := newSite(t, stations{"a": 2, "b": 1})
+	s.start(10, "b", "c")
+	for range 3 {
+		s.start(10, "a") // Each start raises its incarnation.
+	}
+	highest := uint64(0)
+	for _, step := range []struct {
+		gains  string
+		listed stations
+	}{{"a", stations{"a": 3, "b": 1}}, {"b", stations{"b": 2}}, {"", stations{}}, {"c", stations{"c": 1}}} {
+		s.list(step.listed)
+		if s.pass(period); step.gains == "" {
+			continue
+		}
+		s.expect(step.gains, 0, 10)
+		_, state := s.station(step.gains)
+		if state.Incarnation <= highest {
+			t.Errorf("%s has incarnation %d, after another had %d", step.gains, state.Incarnation, highest)
+		}
+		highest = state.Incarnation
 	}
 }
 
@@ -257,5 +283,21 @@ func TestNewcomerOutranksAWelcomeThatTheHolderHasYetToRead(t *testing.T) {
 	r.arrivedAt(r.self)
 	if r.Flush(r.now, r.now); given(1) >= newcomer {
 		t.Errorf("the last holder is given %d, after the newcomer's %d", given(1), newcomer)
+	}
+}
+
+// Level 1 counts each station's changes by themselves, and a partition knows nothing of another's incarnations.
+func TestKnownBugReportNumbersFallBetweenPartitionsAtLevel1(t *testing.T) {
+	incarnationAfter := func(name string, rosters inventory.Rosters) uint64 {
+		s := newSite(t, stations{name: 1})
+		for _, one := range s.servers {
+			one.store.Inventory = one.store.Inventory.WithRosters(rosters)
+		}
+		s.start(10, name)
+		_, state := s.station(name)
+		return state.Incarnation
+	}
+	if incarnationAfter("gains", inventory.Rosters{"loses": 6, "gains": 1}) > incarnationAfter("loses", inventory.Rosters{"loses": 5}) {
+		t.Error("they rise, so update docs/known-issues.md")
 	}
 }
