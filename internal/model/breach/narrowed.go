@@ -18,6 +18,25 @@ func (s *Stretch) IsUnproven() bool {
 	return s != nil && s.At.Incarnation == 0 && s.At.Frame >= unprovenFrame
 }
 
+// UnprovenAmong has the indexes of such stretches, for a backup, which leaves out their places.
+func UnprovenAmong(all []Breach) (indexes []int) {
+	for i, b := range all {
+		if b.Stretch.IsUnproven() {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// MarkUnproven undoes that loss, in breaches that have just been read.
+func MarkUnproven(all []Breach, indexes []int) {
+	for _, i := range indexes {
+		if 0 <= i && i < len(all) && all[i].Stretch != nil {
+			all[i].Stretch.At.Frame = unprovenFrame
+		}
+	}
+}
+
 // Narrowed has the former limits of the sensors that a version narrows.
 func (l *Ledger) Narrowed(present, next *inventory.Site, version uint64) (all []Breach) {
 	for _, slice := range next.ChangedSince(present) {

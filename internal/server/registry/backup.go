@@ -48,6 +48,8 @@ type Backup struct {
 	Custody []byte `json:"custody,omitempty"`
 	// Epoch, from level 3, is one that a cluster must pass before it takes the backup, so that no reply's version falls.
 	Epoch uint64 `json:"epoch,omitempty,string"`
+	// Narrowed, from level 3, has the index of each breach whose stretch is only the limits that an edit narrowed.
+	Narrowed []int `json:"narrowed,omitempty"`
 	// Inventory is CSV, with the out-of-service marks.
 	Inventory string `json:"inventory"`
 }
@@ -70,7 +72,7 @@ func (s *State) BackupFile(from cluster.Origin) (_ *BackupFile, err error) {
 		b.Format, b.Level, b.Audit, b.Groups = levelTwoFormat, s.LevelInForce(), s.Trail.Save(), s.Site.Groups()
 	}
 	if s.LevelInForce() >= wire.Level3 {
-		b.Format, b.Epoch, b.Custody = backupFormat, from.Epoch, s.Custody.Save()
+		b.Format, b.Epoch, b.Custody, b.Narrowed = backupFormat, from.Epoch, s.Custody.Save(), breach.UnprovenAmong(b.Breaches)
 	}
 	b.Roles, b.Processes = s.Mappings, s.Processes.All()
 	f := &BackupFile{head: b, site: s.Site}
@@ -194,5 +196,6 @@ func ReadBackup(data []byte) (*Backup, error) {
 	if b.Format < 3 {
 		b.Clusters = []string{cluster.Unnamed}
 	}
+	breach.MarkUnproven(b.Breaches, b.Narrowed)
 	return &b, errors.Join(CheckTokens(b.Tokens), b.Roles.Check(), checkProcesses(b.Processes))
 }

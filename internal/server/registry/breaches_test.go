@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -89,5 +90,28 @@ func TestEditLogsTheLimitsThatItNarrows(t *testing.T) {
 	r.Restore(r.Snapshot())
 	if s := r.State().Breaches.Find(breach.KeyOf(&row)).Stretch; !s.IsUnproven() || s.High != 100 {
 		t.Errorf("the log has %+v", s)
+	}
+}
+
+func TestRestoreTellsNarrowedLimitsFromAReading(t *testing.T) {
+	row := inventory.Sensor{Station: "s", Quantity: "load", Period: time.Second, MaxRate: 1, Cost: 1}
+	put := func(r *Registry, limit float64, restore *Restore) {
+		rows := []inventory.Sensor{row, row}
+		rows[0].ID, rows[1].ID, rows[0].Limits.Hi, rows[1].Limits.Hi = "narrowed", "read", limit, 60
+		state, next := r.State(), inventory.SiteOf(testtool.MustGet(inventory.New(rows, nil)))
+		change := &Change{Base: state.Revision, Level: wire.Level3, Restore: restore}
+		testtool.Must(t, change.SetSite(state.Site, next))
+		state.KeepFormerLimits(change, next)
+		apply(t, r, change)
+	}
+	lost, rebuilt := open(t, func(err error) { t.Error(err) }), open(t, func(err error) { t.Error(err) })
+	put(lost, 100, &Restore{Breaches: []breach.Breach{{Key: breach.Key{ID: "read"}, Stretch: &breach.Stretch{Low: 90, High: 90}}}})
+	put(lost, 60, nil)
+	put(rebuilt, 60, &Restore{Breaches: testtool.MustGet(ReadBackup(testtool.MustGet(lost.State().Backup(nil)))).Breaches})
+	for id, unproven := range map[string]bool{"narrowed": true, "read": false} {
+		s := rebuilt.State().Breaches.Find(breach.Key{ID: id}).Stretch
+		if s == nil || s.IsUnproven() != unproven || !(breach.Place{Station: "s", Incarnation: 1}).Ends(s) {
+			t.Errorf("%s has %+v", id, s)
+		}
 	}
 }
