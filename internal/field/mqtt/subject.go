@@ -40,24 +40,32 @@ func (f *field) subjectOf(value trail) subject {
 	if value[at].anothers {
 		return otherValue
 	}
-	about, holder := maybeThis, value[at-1]
-	if holder.list != nil {
-		return about
-	}
-	for name, member := range holder.members {
-		isOwn := slices.ContainsFunc(f.company, func(names []string) bool {
-			_, found := slices.BinarySearch(names, name)
-			return found
-		})
-		if isOwn || detail.MatchString(plainName(name)) {
-			continue
-		} else if string(member.text) == "null" || value[0].leadsToASensor(member) {
+	about := maybeThis
+	for _, member := range f.otherFields(value[at-1].document) {
+		if string(member.text) == "null" || value[0].leadsToASensor(member) {
 			return otherValue
 		} else if _, err := decimal(member.word()); err == nil {
 			about = otherNumber
 		}
 	}
 	return about
+}
+
+// otherFields returns the members that neither come with the sensor's value nor may tell of its fault.
+func (f *field) otherFields(holder *document) (others []*document) {
+	if holder.list != nil {
+		return nil
+	}
+	for name, member := range holder.members {
+		isOwn := slices.ContainsFunc(f.company, func(names []string) bool {
+			_, found := slices.BinarySearch(names, name)
+			return found
+		})
+		if !isOwn && !detail.MatchString(plainName(name)) {
+			others = append(others, member)
+		}
+	}
+	return others
 }
 
 // mayBeAnothers is false for a mark that is the whole device's, or is named after this value.

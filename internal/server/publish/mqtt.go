@@ -87,7 +87,7 @@ func (b *Broker) session(ctx context.Context, name string, f *Follower) error {
 		SetCustomOpenConnectionFn(func(*url.URL, paho.ClientOptions) (net.Conn, error) { return conn, nil }).
 		SetUsername(b.to.User).SetPassword(password).SetKeepAlive(keepAlive).SetWriteTimeout(brokerWait).SetAutoReconnect(false).
 		SetBinaryWill(b.prefix, payload(board.Point{}, board.Unknown(board.Stopped), 0, time.Time{}), 0, false)
-	s := &session{client: paho.NewClient(options), prefix: b.prefix, points: distinct(f.rows, func(r Row) board.Point { return r.Point })}
+	s := &session{client: paho.NewClient(options), prefix: b.prefix, wallClock: time.Now, points: distinct(f.rows, func(r Row) board.Point { return r.Point })}
 	if err := await(s.client.Connect()); err != nil {
 		return err
 	}
@@ -107,10 +107,11 @@ func (b *Broker) session(ctx context.Context, name string, f *Follower) error {
 
 // session is one connection.
 type session struct {
-	client paho.Client
-	prefix string
-	points []board.Point
-	sent   map[board.Point]sending
+	client    paho.Client
+	prefix    string
+	points    []board.Point
+	sent      map[board.Point]sending
+	wallClock func() time.Time
 }
 
 type sending struct {
@@ -134,11 +135,12 @@ func (s *session) send(read func(board.Point) (board.Reading, clock.Time), await
 		if err := s.roundTrip(); err != nil {
 			return err
 		}
+		// A wall time from after the witnesses could be from after a pause that they have not seen.
+		wall, began := s.wallClock(), clock.Now()
 		awaitAwake()
 		for _, p := range batch {
-			wall := time.Now()
 			if reading, now := read(p); !s.sent[p].covers(reading, now) {
-				if err := await(s.client.Publish(topicOf(s.prefix, p), 0, false, payload(p, reading, now, wall))); err != nil {
+				if err := await(s.client.Publish(topicOf(s.prefix, p), 0, false, payload(p, reading, now, wall.Add(now.Sub(began))))); err != nil {
 					return err
 				}
 				s.sent[p] = sending{reading, now}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	paho "github.com/eclipse/paho.mqtt.golang"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/publish/board"
@@ -42,6 +44,39 @@ func TestAMasterIsShownNothingFromBeforeItsRequest(t *testing.T) {
 		reading, _ := f.Read(hot)
 		return reading.State == api.StateHolds
 	})
+}
+
+// promptBroker takes each message at once.
+type promptBroker struct {
+	paho.Client
+	take func(payload []byte)
+}
+
+func (promptBroker) Unsubscribe(...string) paho.Token { return new(paho.DummyToken) }
+
+func (b promptBroker) Publish(_ string, _ byte, _ bool, payload any) paho.Token {
+	b.take(payload.([]byte))
+	return new(paho.DummyToken)
+}
+
+// The wall clock is right on waking, and the steady one has stood still.
+func TestPauseInABatchPutsOffNoExpiry(t *testing.T) {
+	var slept time.Duration
+	sent := 0
+	s := &session{points: []board.Point{hot, {Question: "cold"}}, sent: map[board.Point]sending{}, wallClock: func() time.Time { return time.Now().Add(slept) }}
+	s.client = promptBroker{take: func(payload []byte) {
+		var m message
+		testtool.Must(t, json.Unmarshal(payload, &m))
+		if sent++; time.UnixMilli(m.ExpiresMs).After(time.Now().Add(time.Minute)) {
+			t.Errorf("after a pause of %v it sent %s", slept, payload)
+		}
+		slept = time.Hour
+	}}
+	now := clock.Now()
+	reading := board.Reading{State: api.StateNo, Instant: now, Until: now.Add(board.Lease)}
+	if testtool.Must(t, s.send(func(board.Point) (board.Reading, clock.Time) { return reading, clock.Now() }, func() {})); sent != 2 {
+		t.Errorf("it sent %d messages", sent)
+	}
 }
 
 func TestAnEarlierAnswerDoesNotReplaceARefusalThatHasNoInstant(t *testing.T) {

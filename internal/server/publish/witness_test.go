@@ -101,7 +101,7 @@ func TestNothingLeavesFromBeforeAPause(t *testing.T) {
 			}
 			p, to := newPausable(t, servers), new(broker)
 			p.pause()
-			testtool.Must(t, (&session{client: to, points: []board.Point{hot}, sent: map[board.Point]sending{}}).send(p.Read, p.awaitAwake))
+			testtool.Must(t, (&session{wallClock: time.Now, client: to, points: []board.Point{hot}, sent: map[board.Point]sending{}}).send(p.Read, p.awaitAwake))
 			if !strings.Contains(to.last, `"holds"`) {
 				t.Errorf("it sent %s", to.last)
 			}
