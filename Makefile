@@ -44,26 +44,37 @@ planted:
 invariants:
 	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -tags invariants ./internal/lab/sim/chaos -run '^TestPromisesHold' -seeds 31
 
-# These take too long under the race detector. The simulations among them have no threads to race, except in crowds.
-NOT_RACED = clients/python|cmd/bracket|packaging|server/(console|standing)|sim/(chaos|feeding|replay)|cluster|iec104|modbus|opcua|estimate
-raced = $(shell printf '%s\n' $(1) | grep -vE '/($(NOT_RACED))$$')
+# These spend their time in other programs, or are simulations.
+NOT_RACED = clients/python|packaging|server/console|sim/(chaos|feeding|onset|overload|replay)|estimate
+# These are slow under the detector, so they run a tenth of each search, and give way to the timed tests.
+RACED_SLOWLY = cmd/bracket|cluster|iec104|modbus|opcua
+raced = $(shell printf '%s\n' $(1) | grep -vE '/($(NOT_RACED)|$(RACED_SLOWLY))$$')
 # These wait for promtool, and would use up their package's time.
 ALERT_HISTORIES = ^Test(AlertRulesFollow|AlertFollows|AlertFires|KnownBugAlert|AlarmStaysEnded)
-.PHONY: race race-timed race-simulated
-race: race-timed race-simulated
+.PHONY: race race-timed race-slow race-simulated
+race: race-timed race-slow race-simulated
 
 # The detector slows these tests past their deadlines, so only a race or a broken build fails here.
+# It reports to files, so that a race counts in a process that a test has started too.
 # Its pointer checks would stop bbolt on the files that tests damage on purpose.
-race-timed:
-	@mkdir -p $(OUT)
-	@$(GO_TEST) -race -gcflags=go.etcd.io/bbolt/...=-d=checkptr=0 -skip '$(ALERT_HISTORIES)' -timeout 10m \
-		$(FEW_AT_ONCE) ./internal/server $(call raced,$(TIMED_PACKAGES)) >$(OUT)/race.log 2>&1 || true
-	@sed -nE 's/^(ok|FAIL)[[:space:]]+halden/raced halden/p' $(OUT)/race.log
-	@! grep -A 60 -E 'WARNING: DATA RACE|^# halden|\[(build|setup) failed\]' $(OUT)/race.log
+define race
+	@rm -rf $(OUT)/$@ && mkdir -p $(OUT)/$@
+	@GORACE='log_path=$(abspath $(OUT))/$@/race' $(1) $(GO_TEST) -race -gcflags=go.etcd.io/bbolt/...=-d=checkptr=0 -skip '$(ALERT_HISTORIES)' -timeout 15m \
+		$(FEW_AT_ONCE) $(2) >$(OUT)/$@/tests 2>&1 || true
+	@sed -nE 's/^(ok|FAIL)[[:space:]]+halden/raced halden/p' $(OUT)/$@/tests
+	@! grep -rh -A 60 -E 'WARNING: DATA RACE|^# halden|\[(build|setup) failed\]' $(OUT)/$@
+endef
 
+race-timed:
+	$(call race,,./internal/server $(call raced,$(TIMED_PACKAGES)))
+
+race-slow:
+	$(call race,BRACKET_SEARCH=tenth $(YIELD),$(shell go list ./... | grep -E '/($(RACED_SLOWLY))$$'))
+
+# A simulation has threads only in floods and crowds.
 race-simulated:
-	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race -skip '^TestSearchOfOverloads$$' $(call raced,$(SIMULATED_PACKAGES))
-	@BRACKET_SEARCH=full $(SIMULATE) $(GO_TEST) -race ./internal/lab/sim/overload -run '^TestSearchOfOverloads$$'
+	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race $(call raced,$(SIMULATED_PACKAGES))
+	@BRACKET_SEARCH=full $(SIMULATE) $(GO_TEST) -race ./internal/lab/sim/overload -run '^Test(SearchOfOverloads|PartitionsThatShareACoreWarmUp)$$'
 	@BRACKET_SEARCH=tenth $(SIMULATE) $(GO_TEST) -race ./internal/lab/sim/chaos -run InCrowds
 
 .PHONY: build
