@@ -101,6 +101,28 @@ func (s *server) awaitCheck(ctx context.Context, asked clock.Time, round standin
 	}
 }
 
+// checkLoneClock is for a reader of standing results what a query's own check is for its reply. Readers and queries share the round trips.
+func (s *server) checkLoneClock(ctx context.Context) bool {
+	came := clock.Now()
+	if !s.engine.Status().FieldIsWitness() {
+		return true
+	}
+	const patience = 3 * time.Second // A witness that is lost takes half of that.
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for asked := false; ; {
+		asked = asked || s.engine.Offer(func(n *node.Node, _ clock.Time) { n.CheckClockBy(came) })
+		select {
+		case <-s.engine.NextStatus():
+		case <-ctx.Done():
+			return false
+		}
+		if s.standing.NoteClocks(s.clocks); s.standing.Spans(came) {
+			return true
+		}
+	}
+}
+
 func (s *server) clocks() (clock.Time, standing.Clocks) {
 	status := s.engine.Status()
 	return clock.Now(), standing.Clocks{Watch: status.Watch, Field: status.Readings[:]}

@@ -56,3 +56,6 @@ func (n *Node) Status(now clock.Time, last *Status) *Status {
 	}
 	return s
 }
+
+// FieldIsWitness reports whether the server is alone, and has its clock checked by field processes on other machines.
+func (s *Status) FieldIsWitness() bool { return s.Alone && s.lead.remoteWitness }

@@ -3,6 +3,7 @@ package clock
 import (
 	"hash/fnv"
 	"os"
+	"strconv"
 )
 
 // Machine is the same for all processes of one running kernel, whose clocks stand still together. It is zero if the system does not tell.
@@ -14,4 +15,12 @@ func Machine() uint64 {
 	hash := fnv.New64a()
 	hash.Write(id)
 	return hash.Sum64()
+}
+
+// MachineName is Machine as text. It is empty if the system does not tell.
+func MachineName() string {
+	if id := Machine(); id != 0 {
+		return strconv.FormatUint(id, 16)
+	}
+	return ""
 }

@@ -116,12 +116,12 @@ func (p *Peers) reachesMajority(parameters string) bool {
 	defer cancel()
 	ctx = while(ctx, p.host.Ready)
 	voters := slices.DeleteFunc(slices.Clone(p.Cluster.Status().Members), func(m cluster.MemberStatus) bool { return !m.Voter })
-	revisions := make(chan uint64, len(voters))
+	revisions, asked := make(chan uint64, len(voters)), clock.Now()
 	for _, voter := range voters {
 		go func() {
 			var theirs applied
 			if p.Read(ctx, voter.Server, &rpc.Call{Operation: revisionOperation, Name: "0", Parameters: parameters}, ReadTimeout, &theirs) == nil &&
-				(parameters == settledFirst || p.hearsOfPauses(ctx, voter.Server, theirs.Clock)) {
+				(parameters == settledFirst || p.hearsOfPauses(ctx, voter.Server, asked, theirs.Clock)) {
 				revisions <- theirs.Revision
 			}
 		}()

@@ -58,8 +58,8 @@ func (p *Peers) clockOf(ctx context.Context, server int) api.Clock {
 }
 
 // hearsOfPauses waits for the posts that tell the scheduler of a pause, which a server's reply may have overtaken.
-func (p *Peers) hearsOfPauses(ctx context.Context, server int, theirs api.Clock) bool {
-	for p.Scheduler != nil && theirs.Name != "" && p.Scheduler().Trails(clock.Now(), server, clock.Time(0).Add(theirs.Elapsed())) {
+func (p *Peers) hearsOfPauses(ctx context.Context, server int, asked clock.Time, theirs api.Clock) bool {
+	for p.Scheduler != nil && server != p.Self && theirs.Name != "" && p.Scheduler().Trails(asked, clock.Now(), server, clock.Time(0).Add(theirs.Elapsed())) {
 		if !clock.Sleep(ctx, retryAfter/4) {
 			return false
 		}

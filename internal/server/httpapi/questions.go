@@ -61,7 +61,10 @@ func (h *Handler) keptUp(ctx context.Context) error {
 	if err := h.unready(); err != nil {
 		return err
 	}
-	return h.Admin.Peers.KeepUp(ctx) // Its readiness may be from before a pause.
+	if err := h.Admin.Peers.KeepUp(ctx); err != nil || len(h.Registry.State().Questions) == 0 { // Its readiness may be from before a pause.
+		return err
+	}
+	return h.checkClock(ctx)
 }
 
 // keepUp is keptUp, unless the request allows a stale list. It reads the other parameters too.

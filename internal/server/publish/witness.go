@@ -14,7 +14,8 @@ import (
 
 // The board dates each reply by this machine's clock, to which a pause of the machine can take no time. So nothing good leaves
 // until a server has given clocks, or a new poll has come. That takes one short request, where a poll can take a second.
-// Any one clock may be this machine's, whatever its address. So a server gives its own and another server's.
+// Any one clock may be this machine's, whatever its address. So a server gives its own and another server's,
+// or if it is alone and on this machine, has the field check its own.
 
 // forgetAfter is how long a clock is kept that no server gives.
 const forgetAfter = time.Minute
@@ -65,6 +66,7 @@ func (all witnesses) runningSince(came clock.Time) (since clock.Time, witnessed 
 
 // consult makes one request at a time, which serves all the readers that have waited for it.
 func (f *Follower) consult(ctx context.Context, s *server) {
+	path := "/v1/clocks?machine=" + clock.MachineName()
 	for {
 		select {
 		case <-s.wanted:
@@ -73,7 +75,7 @@ func (f *Follower) consult(ctx context.Context, s *server) {
 		}
 		patience, done := context.WithTimeout(ctx, board.Lease)
 		sent := clock.Now()
-		body, err := s.get(patience, "/v1/clocks")
+		body, err := s.get(patience, path)
 		received := clock.Now()
 		done()
 		var given api.Clocks

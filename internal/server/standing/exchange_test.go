@@ -143,7 +143,7 @@ func TestWokenServerTrailsAPeersClockForAsLongAsItShowsOldResults(t *testing.T) 
 	r := newRoom(t, 10)
 	r.reply = no
 	woken := r.schedulers[1]
-	trails := func() bool { return woken.Trails(r.clock(1), 2, r.clock(2)) }
+	trails := func() bool { return woken.Trails(r.clock(1), r.clock(1), 2, r.clock(2)) }
 	r.run(5*time.Second, func() {
 		if trails() {
 			t.Fatal("it trails with no pause")
@@ -173,4 +173,28 @@ func TestWokenServerTrailsAPeersClockForAsLongAsItShowsOldResults(t *testing.T) 
 		t.Error("it still trails")
 	}
 	r.never(api.StateNo)()
+}
+
+func TestWokenServerTrailsStrangersForAsLongAsItShowsOldResults(t *testing.T) {
+	r := newRoom(t, 10)
+	r.reply = no
+	r.run(8 * time.Second)
+	woken := r.schedulers[1]
+	delete(r.schedulers, 1)
+	r.reply = yes
+	r.run(10 * time.Second)
+	r.start(3)
+	r.schedulers[1], r.lost[1], r.lost[3] = woken, 10*time.Second, 3*time.Hour
+	r.cut = func(from, to int) bool { return from == 2 || to == 2 }
+	trails := func() bool { return woken.Trails(r.clock(1), r.clock(1), 3, r.clock(3)) }
+	check := func() {
+		if !trails() {
+			r.never(api.StateNo)()
+		}
+	}
+	delete(r.schedulers, 2)
+	check()
+	if r.run(4*time.Second, check); trails() {
+		t.Error("it still trails")
+	}
 }

@@ -70,6 +70,13 @@ func (b *Scheduler) isUnchecked(r Round) bool {
 	return b.gap == nil && len(b.servers) == 1 && !b.watch.Vacant && b.covered.At < r.asked
 }
 
+// Spans reports whether a lone server has allowed for every stop of its clock before a time that its witnesses can tell of.
+func (b *Scheduler) Spans(t clock.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.gap == nil && (b.watch.Vacant || b.watch.Until.At >= t)
+}
+
 // NeedsField reports whether a gap that began soon would end every run, for lack of a recent reading.
 func (b *Scheduler) NeedsField() bool {
 	b.mu.Lock()

@@ -69,13 +69,17 @@ func (b *Scheduler) unseenStop() time.Duration {
 	return slowest + ignoredStop + TickEvery
 }
 
-// Trails reports whether a peer's clock has read more than its posts account for.
-// This server may then have stood still, and its results are older than they seem until more posts are read.
-func (b *Scheduler) Trails(now clock.Time, server int, theirs clock.Time) bool {
+// Trails takes a peer's clock, from its reply to a request that left at asked. It reports whether this server may have stood still,
+// so that its results are older than they seem until more posts are read: that clock has read more than the posts account for,
+// or it is not the one that has been a witness.
+func (b *Scheduler) Trails(asked, now clock.Time, server int, theirs clock.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	p := b.peers[server]
-	return !p.isSilent(now) && theirs.Sub(p.clock(now)) > ignoredStop
+	if p != nil && b.tradesWith(p) && p.clock(asked).Sub(theirs) <= ignoredStop && theirs.Sub(p.clock(now)) <= ignoredStop {
+		return false
+	}
+	return !p.isSilent(now) && theirs.Sub(p.clock(now)) > ignoredStop || slices.ContainsFunc(b.entries, func(e *entry) bool { return b.current(now, e) })
 }
 
 // tradesWith reports whether results may pass to and from a peer.
