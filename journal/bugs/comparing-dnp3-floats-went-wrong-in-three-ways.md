@@ -50,4 +50,4 @@ On the slow line 29 and 30 of 30 sums are now answered.
 
 **Cost.** A scaled point takes three requests in its first two reads, and a noisy one needs two quiet moments.
 
-**Left.** That one reading still loses its fraction, and a scaled value that comes back can still meet its integer. In each case the replies are those of a steady value at an outstation of the other kind. More comparisons would make it rarer but not impossible, and would lengthen the first read on a slow line. `TestKnownBugJumpAwayAndBackMisleadsAComparison` shows both.
+That one reading still lost its fraction, and a scaled value that came back could still meet its integer. [A later fix](one-jump-misled-a-dnp3-comparison.md) ended both, and replaced that test.

@@ -59,8 +59,8 @@ func TestEachKindOfPointIsReadInOneRequest(t *testing.T) {
 		devicetest.Expect(t, site.Read(), 1.0, 0.0, 4e9, -70000.0, -300.0, 49.8, 50.8)
 	}
 	o.Do(func() {
-		if o.Reads != 22 {
-			t.Errorf("20 reads, a marker and one look at integers took %d requests", o.Reads)
+		if o.Reads != 23 {
+			t.Errorf("20 reads, a marker and two looks at integers took %d requests", o.Reads)
 		}
 	})
 }
@@ -97,6 +97,7 @@ func TestReadOf25PointsTakesAtMost360BytesWithHeaders(t *testing.T) {
 	points, values := analogs(25, 1)
 	site := open(t, o, devicetest.Patience, points...)
 	site.Read()
+	site.Read() // Each of the first two is a comparison.
 	before := site.Readers[0].Network.Traffic().Bytes
 	devicetest.Expect(t, site.Read(), values...)
 	const headers = 3 * 52 // The request, the reply and its acknowledgement.

@@ -14,6 +14,9 @@ import (
 // The float cannot simply be read in its place, since some outstations have none, and others scale only their integers.
 // So a float is used only between two that have agreed with the integer. No scaling can differ there by a whole count.
 // With no offset they agree at 0 too, so one large float that agrees stands for all up to twice its size.
+//
+// No request gives both forms of one instant, so a value that moves can look like either kind. Nothing rests on one reply, therefore:
+// floats are trusted once two have agreed, and an integer is taken for a scaled one only if the next is as far from the floats.
 
 var errUnsteady = errors.New("it moves too fast to tell whether its integer is its float; add type=float32, or type=int32 if the outstation scales its integers")
 
@@ -24,9 +27,11 @@ const (
 	farApart = 100
 	// A float that agrees from largeFrom on shows that any scale is within 1% of 1.
 	largeFrom = 100
-	// A value can step away and back between two floats. So an integer that is not far off shows a scaling only this often in a row.
-	// One that is far off is taken at once, but must come twice before the floats are given up.
+	// A value can flicker in step with the requests. So integers that are not far off show a scaling only this often in a row.
+	// Those that are far off are taken at once, but must come twice before the floats are given up.
 	enoughDoubts = 3
+	// enoughAgreements leaves out those at 0, where any scale agrees.
+	enoughAgreements = 2
 )
 
 // analog is what one connection has shown of a point with no type.
@@ -36,8 +41,8 @@ type analog struct {
 	// If agreed, the floats from low to high need no comparison.
 	agreed    bool
 	low, high float64
-	// doubts counts the signs of a scaling since a float last agreed.
-	doubts int
+	// doubts counts the signs of a scaling since a float was last taken, and agreements those of none since an integer was far off.
+	doubts, agreements int
 }
 
 // number is a point as one reply gave it. Its value is NaN if it has none, or if its flags spoil it.
@@ -70,38 +75,65 @@ func mayMeet(p source.Static, float number) bool {
 	return scale != 1 && (math.Abs(float.value) < largeFrom || 0.5 < scale && scale < 2)
 }
 
-// compare remembers a float if the integer is that, cut short or rounded. Both may have been made from a double beside it.
-func (a *analog) compare(p source.Static, float, integer number) {
+func isFarOff(integer, float number) bool {
+	return math.Abs(integer.value-float.value) > math.Abs(float.value)/4
+}
+
+// agrees reports whether the integer is the float, cut short or rounded. Both may have been made from a double beside it.
+func (a *analog) agrees(p source.Static, float, integer number) bool {
 	f := float.value
 	isMadeFrom := func(towards float32) bool {
 		v := float64(math.Nextafter32(float32(f), towards))
 		return slices.Contains([]float64{math.Trunc(v), math.Floor(v), math.Round(v)}, integer.value)
 	}
 	if math.Abs(f) >= wholeFrom || !slices.ContainsFunc([]float32{-wholeFrom, wholeFrom}, isMadeFrom) {
-		return
+		if isFarOff(integer, float) && a.agreements < enoughAgreements {
+			a.agreements = 0
+		}
+		return false
 	}
-	low, high := f, f
-	if size := math.Abs(f); p.KeepsZero() && size >= largeFrom && !mayMeet(p, float) {
+	if f != 0 {
+		a.agreements++
+	}
+	if f == 0 || a.agreements >= enoughAgreements {
+		a.remember(p, float)
+	}
+	return true
+}
+
+func (a *analog) remember(p source.Static, float number) {
+	low, high := float.value, float.value
+	if size := math.Abs(float.value); p.KeepsZero() && size >= largeFrom && !mayMeet(p, float) {
 		high = max(size, min(2*size, wholeFrom-1))
 		low = -high
 	}
 	if a.agreed {
 		low, high = min(a.low, low), max(a.high, high)
 	}
-	*a = analog{agreed: true, low: low, high: high}
+	a.agreed, a.low, a.high = true, low, high
 }
 
-// trustsInteger reports whether an integer that agrees with neither of the floats around it has lost nothing.
-func (a *analog) trustsInteger(before, integer, after number) bool {
-	apart, moved := min(math.Abs(integer.value-before.value), math.Abs(integer.value-after.value)), math.Abs(after.value-before.value)
-	size := math.Abs(after.value)
+// floats is the two around an integer.
+type floats struct{ before, after number }
+
+func (f floats) moved() float64 { return math.Abs(f.after.value - f.before.value) }
+
+// standApartFrom reports whether an integer is much further from them than they are from each other.
+func (f floats) standApartFrom(integer number) bool {
+	apart := min(math.Abs(integer.value-f.before.value), math.Abs(integer.value-f.after.value))
+	return apart > farApart*f.moved()+math.Abs(f.after.value)/wholeFrom
+}
+
+// trustsInteger reports whether the last integer of a comparison in which none agreed has lost nothing.
+// If that is the second, then the first stood apart from the floats.
+func (a *analog) trustsInteger(f floats, integer number) bool {
 	farOff := false
-	if apart > farApart*moved+size/wholeFrom {
-		a.doubts, farOff = a.doubts+1, apart > size/4
+	if f.standApartFrom(integer) {
+		a.doubts, farOff = a.doubts+1, isFarOff(integer, f.after)
 		a.onlyInteger = a.doubts >= enoughDoubts || farOff && a.doubts > 1
 	}
-	a.onlyInteger = a.onlyInteger || !before.given && !after.given
-	return a.onlyInteger || farOff || before.value == math.Trunc(before.value) && after.value == math.Trunc(after.value)
+	a.onlyInteger = a.onlyInteger || !f.before.given && !f.after.given
+	return a.onlyInteger || farOff || f.before.value == math.Trunc(f.before.value) && f.after.value == math.Trunc(f.after.value)
 }
 
 // narrowed gives some of the places, unless one request cannot name those apart from the rest.
@@ -119,7 +151,7 @@ func (t *turn) narrowed(places, some []int) []int {
 }
 
 // readUntyped is read for places of which some may have floats. It asks for those as floats, then for the integers that are needed,
-// and for the floats again that may have moved meanwhile. A slow line has no room to ask for all of them each time.
+// for the floats again that may have moved meanwhile, and for the integers again that seem scaled. A slow line has no room to ask for all of them each time.
 func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	mayBeFloats := slices.DeleteFunc(slices.Clone(places), func(i int) bool { return t.analogs[i].onlyInteger })
 	before, err := t.ask(t.narrowed(places, mayBeFloats), source.Float32)
@@ -138,10 +170,8 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 		p, a := t.points[i], &t.analogs[i]
 		if p.Untyped && !a.onlyInteger {
 			if integer := integers.number(p, source.Int32); !math.IsNaN(integer.value) {
-				if float := before.number(p, source.Float32); !mayMeet(p, float) {
-					a.compare(p, float, integer)
-				}
-				return t.takeIfSettled(before, i)
+				float := before.number(p, source.Float32)
+				return !mayMeet(p, float) && a.agrees(p, float, integer) && t.takeFloat(before, i)
 			}
 		}
 		if t.take(integers, i, p.Form) {
@@ -152,38 +182,55 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	if len(open) == 0 {
 		return refused, nil
 	}
+	return refused, t.settle(places, open, before, integers)
+}
+
+// settle takes the points whose first float and integer did not agree.
+func (t *turn) settle(places, open []int, before, integers reply) error {
 	after, err := t.ask(t.narrowed(places, open), source.Float32)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, i := range open {
+	judge := func(i int, isLast bool) (settled bool) {
 		p, a := t.points[i], &t.analogs[i]
-		first, integer, float := before.number(p, source.Float32), integers.number(p, source.Int32), after.number(p, source.Float32)
-		if !mayMeet(p, float) || farApart*math.Abs(float.value-first.value) <= math.Abs(float.value) {
-			a.compare(p, float, integer)
-		}
-		switch {
+		f, integer := floats{before.number(p, source.Float32), after.number(p, source.Float32)}, integers.number(p, source.Int32)
+		switch steady := !mayMeet(p, f.after) || farApart*f.moved() <= math.Abs(f.after.value); {
+		case steady && a.agrees(p, f.after, integer):
+			t.takeFloat(after, i)
 		case t.takeIfSettled(after, i):
-		case a.trustsInteger(first, integer, float):
+		case !isLast && f.standApartFrom(integer):
+			return false
+		case a.trustsInteger(f, integer):
 			t.take(integers, i, source.Int32)
 		default:
 			t.readings[i] = line.Unknown(errUnsteady)
 		}
+		return true
 	}
-	return refused, nil
+	if open = slices.DeleteFunc(open, func(i int) bool { return judge(i, false) }); len(open) == 0 {
+		return nil
+	}
+	if integers, err = t.ask(t.narrowed(places, open), source.Int32); err != nil {
+		return err
+	}
+	for _, i := range open {
+		judge(i, true)
+	}
+	return nil
 }
 
 // takeIfSettled takes a point from a reply of floats, unless its integer is needed. One that is marked as bad needs none.
-func (t *turn) takeIfSettled(floats reply, i int) bool {
+func (t *turn) takeIfSettled(r reply, i int) bool {
 	p, a := t.points[i], &t.analogs[i]
 	if !p.Untyped {
-		return !t.take(floats, i, p.Form)
+		return !t.take(r, i, p.Form)
 	}
-	float := floats.number(p, source.Float32)
-	if a.onlyInteger || !a.covers(float) && (!float.given || !math.IsNaN(float.value)) {
-		return false
-	}
-	t.take(floats, i, source.Float32)
-	t.readings[i].Step = p.Step() // The outstation may have made its float from an integer.
+	float := r.number(p, source.Float32)
+	return !a.onlyInteger && (a.covers(float) || float.given && math.IsNaN(float.value)) && t.takeFloat(r, i)
+}
+
+func (t *turn) takeFloat(r reply, i int) (taken bool) {
+	t.take(r, i, source.Float32)
+	t.readings[i].Step, t.analogs[i].doubts = t.points[i].Step(), 0 // The outstation may have made its float from an integer.
 	return true
 }

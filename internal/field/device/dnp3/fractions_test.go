@@ -243,35 +243,57 @@ func inTurn(t *testing.T, values *[]float64) *devicetest.Outstation {
 	})
 }
 
-func TestJumpAwayAndBackDropsNoLaterFraction(t *testing.T) {
-	var values []float64
-	o := inTurn(t, &values)
-	site := open(t, o, devicetest.Patience, "analog/0")
-	for _, level := range []float64{230.5, 900.5, 4000.5} {
-		o.Do(func() { values = []float64{level, 3, level} })
-		devicetest.Expect(t, site.Read(), 3.0)
-		devicetest.Expect(t, site.Read(), level)
+// The jump comes at each request in turn, and lasts for one or more. It goes to where an integer would meet the float, or to a fraction.
+func TestNoJumpAwayAndBackMisleadsAComparison(t *testing.T) {
+	for _, c := range []struct {
+		options            string
+		factor, rest, away float64
+	}{
+		{"", 1, 230.5, 0.97}, {"", 1, 230, 0.97}, {"", 1, 0, 3.75}, {"", 1, 230.5, 3},
+		{"?scale=0.125&", 8, 16, 2}, {"?scale=0.125&", 8, 1600, 200}, {"", 8, 1600, 200},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			unit := map[bool]float64{true: c.factor, false: 1}[c.options == ""]
+			for form := range 8 * 4 {
+				course := slices.Concat(slices.Repeat([]float64{c.rest}, form/4), slices.Repeat([]float64{c.away}, 1+form%4), []float64{c.rest})
+				values := course
+				o := inTurn(t, &values)
+				if c.factor != 1 {
+					o.Do(func() { scaledBy(c.factor, 0)(o) })
+				}
+				site := open(t, o, devicetest.Patience, "analog/0"+c.options)
+				for turn := range 16 {
+					over := false
+					o.Do(func() { over = len(values) == 1 })
+					r := site.Read()[0]
+					is := func(v float64) bool { return r.Err == nil && math.Abs(r.Value-v*unit) < 1e-4 }
+					if !is(c.rest) && (over || !is(c.away) && !errors.Is(r.Err, errUnsteady)) {
+						t.Fatalf("turn %d of %v read %v, %v", turn, course, r.Value, r.Err)
+					}
+				}
+			}
+		})
 	}
 }
 
 // Each gives the same replies as a steady value at an outstation of the other kind.
-func TestKnownBugJumpAwayAndBackMisleadsAComparison(t *testing.T) {
+func TestKnownBugFlickerInStepWithTheRequestsMisleadsAComparison(t *testing.T) {
 	for options, c := range map[string]struct {
-		values []float64
-		factor float64
-		wrong  float64
-	}{"": {[]float64{230.5, 0.97, 230.5}, 1, 0}, "?scale=0.125&": {[]float64{16, 2, 16}, 8, 2}} {
+		values        []float64
+		factor, wrong float64
+		turns         int
+	}{"": {[]float64{230.5, 0.97, 230.5, 0.97}, 1, 0, 1}, "?scale=0.125&": {[]float64{16, 2, 16, 16, 2, 16}, 8, 2, 3}} {
 		values := c.values
 		o := inTurn(t, &values)
 		if c.factor != 1 {
 			o.Do(func() { scaledBy(c.factor, 0)(o) })
 		}
 		site := open(t, o, devicetest.Patience, "analog/0"+options)
-		r := site.Read()[0]
-		if c.factor != 1 {
-			r = site.Read()[0] // It has held 16 ever since.
+		for range c.turns - 1 {
+			site.Read()
 		}
-		if r.Err != nil || r.Value != c.wrong {
+		if r := site.Read()[0]; r.Err != nil || r.Value != c.wrong {
 			t.Errorf("with %q it read %v, %v: remove that from the known issues", options, r.Value, r.Err)
 		}
 	}
