@@ -45,6 +45,6 @@ Each listed server asks all its peers, where one request to one peer would do. T
 - Each read takes a second hop. Where the servers are in different centres, that is a round trip between two of them.
 - A publisher that lists only servers of the last release waits for a poll at each read, so one of those should be upgraded first.
 - Peers of the last release give no clock with their replies, so a poll can still overtake their posts.
-- A lone server has no peer to ask. It counts the pauses that the field has told it of, so a publisher beside it shows an old `no` until then: after 9 pauses of 12, for up to three reads in a row. With a poll for each scan that was 8 of 12. The cure is a round trip to the field for each read, which a link that is billed by the byte would pay for, and was not tried. known/lone-server-wakes-with-its-publisher.case shows it.
+- A lone server has no peer to ask. It counts the pauses that the field has told it of, so a publisher beside it shows an old `no` until then: after 9 pauses of 12, for up to three reads in a row. With a poll for each scan that was 8 of 12. The cure is a round trip to the field for each read, which a link that is billed by the byte would pay for, and was [made later](a-lone-server-showed-results-from-before-its-pause.md).
 
 **Tests.** `TestServerGivesASecondMachinesClockUnlessItIsAlone` and `TestNothingLeavesFromBeforeAPause` replace the expected failure, and fail if a server gives one clock, or if names are ignored. `TestKeepingUpWaitsUntilTheSchedulerHasHeardOfAPause` fails without the second fix, and `TestWokenServerTrailsAPeersClockForAsLongAsItShowsOldResults` checks its signal. known/mended/publisher-lists-only-the-server-beside-it.case now holds.

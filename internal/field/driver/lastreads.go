@@ -31,13 +31,20 @@ const (
 	// A file is a list of slots, which are rewritten in place. None lies across two sectors, so a write that is torn leaves each old or new.
 	// A slot has the sensor, its low and its high, in 8 bytes each, and then 6 of Unix milliseconds and 2 of a checksum.
 	slotBytes = 32
+	// bootSlot stands for no sensor. Its low has the bits of the clock.Machine that wrote the file.
+	bootSlot = 0
 )
+
+// wallOutlastsBoots is replaced by a test.
+var wallOutlastsBoots = func() bool { return clock.WallOutlastsBoots(os.DirFS("/"), time.Now()) }
 
 // storedRead is dated by the wall clock, which alone outlasts a process. If that is wrong, a sound rate may be distrusted.
 type storedRead struct {
 	sensor uint64
 	truth  interval.Interval
 	since  time.Time
+	// rebooted says that the machine has been off since. It is not stored.
+	rebooted bool
 }
 
 func (r storedRead) writeTo(slot []byte) {
@@ -52,19 +59,25 @@ func checksumOfSlot(slot []byte) uint16 { return uint16(crc32.ChecksumIEEE(slot[
 // readsIn leaves out the slots that are damaged or too old.
 func readsIn(path string) (all []storedRead) {
 	content, err := os.ReadFile(filepath.Clean(path))
+	rebooted := false
 	for slot := range slices.Chunk(content, slotBytes) {
 		if len(slot) < slotBytes || binary.LittleEndian.Uint16(slot[slotBytes-2:]) != checksumOfSlot(slot) {
 			err = errors.New("a checksum is wrong")
 			continue
 		}
 		word := func(i int) uint64 { return binary.LittleEndian.Uint64(slot[8*i:]) }
-		r := storedRead{word(0), interval.Interval{Lo: math.Float64frombits(word(1)), Hi: math.Float64frombits(word(2))}, time.UnixMilli(int64(word(3) << 16 >> 16))}
-		if time.Since(r.since) < readsKeptFor {
+		r := storedRead{word(0), interval.Interval{Lo: math.Float64frombits(word(1)), Hi: math.Float64frombits(word(2))}, time.UnixMilli(int64(word(3) << 16 >> 16)), false}
+		if r.sensor == bootSlot {
+			rebooted = word(1) != clock.Machine()
+		} else if time.Since(r.since) < readsKeptFor {
 			all = append(all, r)
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn(readsAreLost, "file", path, "cause", err)
+	}
+	for i := range all {
+		all[i].rebooted = rebooted
 	}
 	return all
 }
@@ -85,7 +98,7 @@ func jsonReadsIn(path string) (all []storedRead) {
 	}
 	for _, r := range stored {
 		if time.Since(r.Since) < readsKeptFor {
-			all = append(all, storedRead{station.Fingerprint(r.Key, r.Rate), interval.Interval{Lo: r.Low, Hi: r.High}, r.Since})
+			all = append(all, storedRead{station.Fingerprint(r.Key, r.Rate), interval.Interval{Lo: r.Low, Hi: r.High}, r.Since, false})
 		}
 	}
 	return all
@@ -114,10 +127,11 @@ func loadLastReads(dir string) earlierReads {
 }
 
 // take dates a read only when a server has listed its sensor. By then a machine that has just started is more likely to know the time.
+// One that cannot tell how long it was off would take a sound sensor's movement for a jump.
 func (all earlierReads) take(sensor uint64) (station.LastRead, bool) {
 	r, found := all[sensor]
 	delete(all, sensor)
-	if age := time.Since(r.since); found && age >= 0 {
+	if age := time.Since(r.since); found && age >= 0 && (!r.rebooted || wallOutlastsBoots()) {
 		return station.LastRead{Sensor: sensor, Truth: r.truth, Since: clock.Now().Add(-age)}, true
 	}
 	return station.LastRead{}, false
@@ -126,6 +140,7 @@ func (all earlierReads) take(sensor uint64) (station.LastRead, bool) {
 // readsFile is one process's. It keeps the slots of sensors that have yet to be read again.
 type readsFile struct {
 	path    string
+	boot    uint64
 	content []byte
 	slots   map[uint64]slot
 	// exists says that the file has its slots in these places.
@@ -139,9 +154,12 @@ type slot struct {
 }
 
 func openReadsFile(path string) *readsFile {
-	f := &readsFile{path: path, slots: map[uint64]slot{}}
+	f := &readsFile{path: path, boot: clock.Machine(), slots: map[uint64]slot{}}
+	keepsAll := wallOutlastsBoots() // The next start will take them for this boot's.
 	for _, r := range readsIn(path) {
-		f.put(r, clock.Never)
+		if keepsAll || !r.rebooted {
+			f.put(r, clock.Never)
+		}
 	}
 	return f
 }
@@ -159,7 +177,7 @@ func (f *readsFile) put(r storedRead, since clock.Time) {
 func (f *readsFile) save(now clock.Time, wall time.Time, reads []station.LastRead, isLast bool) error {
 	for _, r := range reads {
 		if s, found := f.slots[r.Sensor]; !found || s.since != r.Since {
-			f.put(storedRead{r.Sensor, r.Truth, wall.Add(r.Since.Sub(now))}, r.Since)
+			f.put(storedRead{r.Sensor, r.Truth, wall.Add(r.Since.Sub(now)), false}, r.Since)
 			f.unwritten, f.unsynced = true, true
 		}
 	}
@@ -167,6 +185,7 @@ func (f *readsFile) save(now clock.Time, wall time.Time, reads []station.LastRea
 	if !f.unwritten && !syncs {
 		return nil
 	}
+	f.put(storedRead{sensor: bootSlot, truth: interval.Point(math.Float64frombits(f.boot))}, now)
 	err := f.write(syncs)
 	if f.exists, f.unwritten = err == nil || f.exists && !errors.Is(err, fs.ErrNotExist), err != nil; err == nil && syncs {
 		f.unsynced, f.syncedAt = false, now

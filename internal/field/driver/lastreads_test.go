@@ -108,3 +108,22 @@ func TestReadingsThatAnEarlierBuildSavedAreRecalled(t *testing.T) {
 		t.Errorf("the folder has %+v", r)
 	}
 }
+
+func TestReadingFromBeforeARebootIsRecalledOnlyIfTheClockCountedTheTimeOff(t *testing.T) {
+	defer func(was func() bool) { wallOutlastsBoots = was }(wallOutlastsBoots)
+	for _, c := range []struct{ rebooted, battery, want bool }{{false, false, true}, {true, true, true}, {true, false, false}} {
+		wallOutlastsBoots = func() bool { return c.battery }
+		dir := t.TempDir()
+		f := openReadsFile(filepath.Join(dir, "last-reads-a.bin"))
+		if c.rebooted {
+			f.boot++
+		}
+		testtool.Must(t, f.save(0, time.Now(), []station.LastRead{{Sensor: 2}}, true))
+		for start := range 2 {
+			if _, found := loadLastReads(dir).take(2); found != c.want {
+				t.Errorf("with %+v, start %d recalls it: %t", c, start, found)
+			}
+			readEachSecond(t, openReadsFile(f.path), time.Second)
+		}
+	}
+}
