@@ -79,23 +79,33 @@ func isFarOff(integer, float number) bool {
 	return math.Abs(integer.value-float.value) > math.Abs(float.value)/4
 }
 
-// agrees reports whether the integer is the float, cut short or rounded. Both may have been made from a double beside it.
-func (a *analog) agrees(p source.Static, float, integer number) bool {
-	f := float.value
-	isMadeFrom := func(towards float32) bool {
-		v := float64(math.Nextafter32(float32(f), towards))
-		return slices.Contains([]float64{math.Trunc(v), math.Floor(v), math.Round(v)}, integer.value)
+// isMadeOf reports whether an integer is the float, cut short or rounded. Both may have been made from a double beside it.
+func (n number) isMadeOf(float number) bool {
+	return math.Abs(float.value) < wholeFrom && slices.ContainsFunc([]float32{-wholeFrom, wholeFrom}, func(towards float32) bool {
+		v := float64(math.Nextafter32(float32(float.value), towards))
+		return slices.Contains([]float64{math.Trunc(v), math.Floor(v), math.Round(v)}, n.value)
+	})
+}
+
+func (a *analog) trustsFloats() bool { return a.agreements >= enoughAgreements }
+
+// noteMismatch keeps a jump away from counting as one agreement, and the jump back as the other.
+func (a *analog) noteMismatch(float, integer number) {
+	if isFarOff(integer, float) && !a.trustsFloats() {
+		a.agreements = 0
 	}
-	if math.Abs(f) >= wholeFrom || !slices.ContainsFunc([]float32{-wholeFrom, wholeFrom}, isMadeFrom) {
-		if isFarOff(integer, float) && a.agreements < enoughAgreements {
-			a.agreements = 0
-		}
+}
+
+// agrees counts a comparison.
+func (a *analog) agrees(p source.Static, float, integer number) bool {
+	if !integer.isMadeOf(float) {
+		a.noteMismatch(float, integer)
 		return false
 	}
-	if f != 0 {
+	if float.value != 0 {
 		a.agreements++
 	}
-	if f == 0 || a.agreements >= enoughAgreements {
+	if float.value == 0 || a.trustsFloats() {
 		a.remember(p, float)
 	}
 	return true
@@ -124,11 +134,24 @@ func (f floats) standApartFrom(integer number) bool {
 	return apart > farApart*f.moved()+math.Abs(f.after.value)/wholeFrom
 }
 
-// trustsInteger reports whether the last integer of a comparison in which none agreed has lost nothing.
-// If that is the second, then the first stood apart from the floats.
-func (a *analog) trustsInteger(f floats, integer number) bool {
+// allowAgreement rules out noise, where that could bring one about. It takes the integer that was read between them.
+func (f floats) allowAgreement(p source.Static, first number) bool {
+	return !mayMeet(p, f.after) || farApart*f.moved() <= math.Abs(f.after.value) && first.isMadeOf(f.after)
+}
+
+// needsSecond reports whether an integer points to a scaling, or to none where chance could do that.
+func (a *analog) needsSecond(p source.Static, f floats, first number) bool {
+	if first.isMadeOf(f.after) {
+		return mayMeet(p, f.after) && !a.trustsFloats() && f.allowAgreement(p, first)
+	}
+	return f.standApartFrom(first)
+}
+
+// trustsInteger reports whether the last integer of a comparison that brought no agreement has lost nothing.
+func (a *analog) trustsInteger(f floats, first, integer number) bool {
+	a.noteMismatch(f.after, integer)
 	farOff := false
-	if f.standApartFrom(integer) {
+	if f.standApartFrom(first) && f.standApartFrom(integer) && !first.isMadeOf(f.after) && !integer.isMadeOf(f.after) {
 		a.doubts, farOff = a.doubts+1, isFarOff(integer, f.after)
 		a.onlyInteger = a.doubts >= enoughDoubts || farOff && a.doubts > 1
 	}
@@ -151,7 +174,7 @@ func (t *turn) narrowed(places, some []int) []int {
 }
 
 // readUntyped is read for places of which some may have floats. It asks for those as floats, then for the integers that are needed,
-// for the floats again that may have moved meanwhile, and for the integers again that seem scaled. A slow line has no room to ask for all of them each time.
+// for the floats again that may have moved meanwhile, and for some integers again. A slow line has no room to ask for all of them each time.
 func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	mayBeFloats := slices.DeleteFunc(slices.Clone(places), func(i int) bool { return t.analogs[i].onlyInteger })
 	before, err := t.ask(t.narrowed(places, mayBeFloats), source.Float32)
@@ -191,30 +214,33 @@ func (t *turn) settle(places, open []int, before, integers reply) error {
 	if err != nil {
 		return err
 	}
-	judge := func(i int, isLast bool) (settled bool) {
-		p, a := t.points[i], &t.analogs[i]
-		f, integer := floats{before.number(p, source.Float32), after.number(p, source.Float32)}, integers.number(p, source.Int32)
-		switch steady := !mayMeet(p, f.after) || farApart*f.moved() <= math.Abs(f.after.value); {
-		case steady && a.agrees(p, f.after, integer):
+	around := func(i int) floats {
+		return floats{before.number(t.points[i], source.Float32), after.number(t.points[i], source.Float32)}
+	}
+	open = slices.DeleteFunc(open, func(i int) bool { return t.takeIfSettled(after, i) })
+	doubted := slices.DeleteFunc(slices.Clone(open), func(i int) bool {
+		return !t.analogs[i].needsSecond(t.points[i], around(i), integers.number(t.points[i], source.Int32))
+	})
+	seconds := integers
+	if len(doubted) > 0 {
+		if seconds, err = t.ask(t.narrowed(places, doubted), source.Int32); err != nil {
+			return err
+		}
+	}
+	for _, i := range open {
+		p, a, f, last := t.points[i], &t.analogs[i], around(i), integers
+		if slices.Contains(doubted, i) {
+			last = seconds
+		}
+		first, integer := integers.number(p, source.Int32), last.number(p, source.Int32)
+		switch {
+		case f.allowAgreement(p, first) && a.agrees(p, f.after, integer):
 			t.takeFloat(after, i)
-		case t.takeIfSettled(after, i):
-		case !isLast && f.standApartFrom(integer):
-			return false
-		case a.trustsInteger(f, integer):
-			t.take(integers, i, source.Int32)
+		case a.trustsInteger(f, first, integer):
+			t.take(last, i, source.Int32)
 		default:
 			t.readings[i] = line.Unknown(errUnsteady)
 		}
-		return true
-	}
-	if open = slices.DeleteFunc(open, func(i int) bool { return judge(i, false) }); len(open) == 0 {
-		return nil
-	}
-	if integers, err = t.ask(t.narrowed(places, open), source.Int32); err != nil {
-		return err
-	}
-	for _, i := range open {
-		judge(i, true)
 	}
 	return nil
 }

@@ -191,6 +191,31 @@ func TestScaledNoiseNearZeroDoesNotAgreeByChance(t *testing.T) {
 	}
 }
 
+// With few levels of noise, the floats around an integer are often equal by chance. The integer then meets them in one comparison of thirty.
+func TestCoarseNoiseIsSeldomEnoughForAnAgreement(t *testing.T) {
+	const points = 200
+	random := rand.New(rand.NewPCG(1, 2))
+	o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
+		return point{Flags: devicetest.Online, Value: float64(random.IntN(61)-30) / 10}, i < points
+	})
+	o.Do(func() { scaledBy(10, 0)(o) })
+	var listed []string
+	for i := range points {
+		listed = append(listed, fmt.Sprintf("analog/%d?scale=0.1&", i))
+	}
+	site, wrong := open(t, o, devicetest.Patience, listed...), 0
+	for range 50 {
+		for _, r := range site.Read() {
+			if r.Err == nil && math.Abs(10*r.Value-math.Round(10*r.Value)) > 1e-6 {
+				wrong++
+			}
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d readings were floats", wrong)
+	}
+}
+
 func TestScalingThatMeetsItsFloatIsStillFound(t *testing.T) {
 	for options, c := range map[string]struct {
 		setUp   func(*devicetest.Outstation)
@@ -283,7 +308,7 @@ func TestKnownBugFlickerInStepWithTheRequestsMisleadsAComparison(t *testing.T) {
 		values        []float64
 		factor, wrong float64
 		turns         int
-	}{"": {[]float64{230.5, 0.97, 230.5, 0.97}, 1, 0, 1}, "?scale=0.125&": {[]float64{16, 2, 16, 16, 2, 16}, 8, 2, 3}} {
+	}{"": {[]float64{230.5, 0.97, 230.5, 0.97}, 1, 0, 1}, "?scale=0.125&": {[]float64{16, 2, 16, 2, 16, 2, 16, 2, 16}, 8, 2, 3}} {
 		values := c.values
 		o := inTurn(t, &values)
 		if c.factor != 1 {
