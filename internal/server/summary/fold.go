@@ -66,6 +66,8 @@ type Sample struct {
 	Low, High        float64
 	Sensors          int
 	InventoryVersion uint64
+	// ReachMs is that of the question as it was then. An older release gives none.
+	ReachMs int64
 }
 
 // Add takes a reply to q, which is the question as it was then. The reply left at leftMs.
@@ -87,11 +89,11 @@ func (f *Fold) Add(s *Subject, q *api.Standing, r *api.Reply, leftMs int64) {
 	}
 	f.addUnit(r.Unit)
 	if len(r.Groups) == 0 {
-		f.Whole.add(&Sample{atMs, r.Low, r.High, r.Sensors, r.InventoryVersion}, r.Verdict)
+		f.Whole.add(&Sample{atMs, r.Low, r.High, r.Sensors, r.InventoryVersion, reachOf(q)}, r.Verdict)
 	}
 	for i := range r.Groups {
 		g := &r.Groups[i]
-		f.group(g.Value).add(&Sample{atMs, g.Low, g.High, g.Sensors, r.InventoryVersion}, g.Verdict)
+		f.group(g.Value).add(&Sample{atMs, g.Low, g.High, g.Sensors, r.InventoryVersion, reachOf(q)}, g.Verdict)
 	}
 }
 

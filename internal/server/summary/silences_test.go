@@ -99,3 +99,18 @@ func TestARecordWithNoPeriodIsJudgedByTheShortest(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeNeedsRepliesNearItsEndsByThePeriodThatTheyHad(t *testing.T) {
+	for _, c := range []struct {
+		thenMs, nowMs int
+		want          Refusal
+	}{{1000, 60_000, MissingReply}, {60_000, 1000, ""}} {
+		for _, instants := range [][]int64{{1_040_000, 1_100_000}, {1_000_000, 1_060_000}} {
+			s, then := SubjectOf(edition(query, c.nowMs, 0), 1_000_000, 1_100_000), edition(query, c.thenMs, 0)
+			sum := summarize([]asking{{then, instants[0], instants[0], 0}, {then, instants[1], instants[1], 0}}, &s)
+			if got := sum.Groups[0].ChangeRefused; got != c.want {
+				t.Errorf("with %+v and replies at %v, the refusal is %q", c, instants, got)
+			}
+		}
+	}
+}

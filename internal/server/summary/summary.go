@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -134,7 +135,7 @@ func (s *Series) ever(complete bool) api.Verdict {
 func (s *Series) change(of *Subject, group string, present *Present) (*Change, Refusal) {
 	first, last := s.First, s.Last
 	switch {
-	case first.AtMs == last.AtMs || first.AtMs-of.FromMs > of.ReachMs || of.UntilMs-last.AtMs > of.ReachMs:
+	case first.AtMs == last.AtMs || first.AtMs-of.FromMs > cmp.Or(first.ReachMs, of.ReachMs) || of.UntilMs-last.AtMs > cmp.Or(last.ReachMs, of.ReachMs):
 		return nil, MissingReply
 	case !present.hasSameSensors(group, first, last):
 		return nil, SensorsChanged
