@@ -16,7 +16,7 @@ This deleted `entry.inherited`.
 ## What is left
 
 Two servers can ask at once, as a question changes hands, just as a hold begins. Two majorities can then give it two numbers, and the greater wins at the next post. The search sees that in about one seed of a thousand, within 20 ms of the first showing. Only an acknowledgement from that moment lapses.
-A voter cannot know whether the rival round was agreed. Putting back only counted numbers failed as often, in the other direction. One number at all times needs a second exchange before each hold is shown.
+A voter cannot know whether the rival round was agreed. Putting back only counted numbers failed as often, in the other direction. One number at all times needs a second exchange before each hold is shown. [The acknowledgement has since been made to last](an-acknowledgement-lapsed-between-two-askers.md).
 
 ## Cost
 

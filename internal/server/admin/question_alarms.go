@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/server/standing/alarms"
 )
 
@@ -73,13 +74,16 @@ func (a *Admin) acknowledge(ctx context.Context, call *rpc.Call) (any, error) {
 		if !found {
 			return nil, NoSuchQuestion(call.Name)
 		}
-		if result.Alarms, err = alarmsSeen(&status, seen); err != nil {
+		if result.Alarms, err = a.alarmsSeen(&status, seen); err != nil {
 			return nil, err
 		}
 		change, now := new(registry.Change), api.Acknowledged{By: cmp.Or(call.Caller, call.Address), AtMs: time.Now().UnixMilli()}
 		for i := range result.Alarms {
 			part := &result.Alarms[i]
 			if part.Acknowledged = state.Acknowledged(call.Name, part.Name(), part.Hold); part.Acknowledged == nil {
+				if _, final := a.rivalsOf(call.Name, part); final.Transitions > part.Hold {
+					part.Hold, part.RaisedAtMs, change.Alarms = final.Transitions, final.RaisedAtMs(), append(change.Alarms, final)
+				}
 				part.Acknowledged = &now
 				change.Acknowledge = append(change.Acknowledge, registry.Acknowledgement{Question: call.Name, Part: part.Name(), Hold: part.Hold, Acknowledged: now})
 			}
@@ -97,13 +101,21 @@ func (a *Admin) awaitAlarms(ctx context.Context, name string, seen api.Acknowled
 	const tries, every = 10, 50 * time.Millisecond
 	for try := 0; try < tries && a.Registry.State().LevelInForce() >= wire.Level2; try++ {
 		status, found := a.StandingStatus(name)
-		if _, err := alarmsSeen(&status, seen); err == nil || !found || !clock.Sleep(ctx, every) {
+		if _, err := a.alarmsSeen(&status, seen); err == nil || !found || !clock.Sleep(ctx, every) {
 			return
 		}
 	}
 }
 
-func alarmsSeen(status *api.StandingStatus, seen api.Acknowledge) ([]api.Part, error) {
+// rivalsOf allows for a hold that two servers have numbered at once. final gives it the number that would win.
+func (a *Admin) rivalsOf(question string, p *api.Part) (_ standing.Rivals, final alarms.Alarm) {
+	if a.Scheduler == nil {
+		return standing.Rivals{Least: p.Hold, Greatest: p.Hold}, final
+	}
+	return a.Scheduler().RivalsOf(question, p.Name(), p.Hold)
+}
+
+func (a *Admin) alarmsSeen(status *api.StandingStatus, seen api.Acknowledge) ([]api.Part, error) {
 	switch {
 	case seen.Sensor != "" && !status.Each:
 		return nil, rpc.Mistake("bad_question", "%s was added without each, so it has no alarm for a sensor", status.Name)
@@ -122,8 +134,9 @@ func alarmsSeen(status *api.StandingStatus, seen api.Acknowledge) ([]api.Part, e
 	}
 	slices.Sort(seen.Holds)
 	on = slices.DeleteFunc(on, func(p api.Part) bool {
-		_, wasSeen := slices.BinarySearch(seen.Holds, p.Hold)
-		return !wasSeen
+		rivals, _ := a.rivalsOf(status.Name, &p)
+		i, _ := slices.BinarySearch(seen.Holds, rivals.Least)
+		return i == len(seen.Holds) || !rivals.Has(seen.Holds[i])
 	})
 	if len(on) == 0 {
 		return nil, rpc.Fail(http.StatusConflict, "other_hold", "%s is not on with the hold that you saw, but with another, so nothing was acknowledged; look at it again", status.Name)

@@ -28,12 +28,17 @@ type counting struct {
 	caughtUpAt, tellAt, forgetAt clock.Time
 	// missedAt is when some server was last silent, or lacked the latest log.
 	missedAt clock.Time
-	// removed is when each question went that this server has lately seen go.
-	removed map[string]clock.Time
+	// removed has the questions that this server has lately seen go.
+	removed map[string]removal
+}
+
+type removal struct {
+	at       clock.Time
+	revision uint64
 }
 
 func newCounting() counting {
-	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, -clock.Never, map[string]clock.Time{}}
+	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, -clock.Never, map[string]removal{}}
 }
 
 // countTransitions takes a result that is being shown. Only an agreed one changes a count, so a figure's never does.
@@ -51,6 +56,7 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 			b.book.Hold(round, group, b.numberOf(e, r, group))
 		}
 	}
+	b.forgetRivals(e)
 }
 
 // verdictsIn tells what a result says of each alarm.
@@ -98,7 +104,7 @@ func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
 	}
 	if work.Alarms = b.book.Untold(c.LogsAlarms, !c.Sure || b.lags); work.Alarms == nil && now >= b.forgetAt {
 		b.forgetAt, work.Alarms = now.Add(forgetEvery), b.book.Forget(now.Sub(b.missedAt) > allKnowAfter)
-		maps.DeleteFunc(b.removed, func(_ string, at clock.Time) bool { return now.Sub(at) > removalLasts })
+		maps.DeleteFunc(b.removed, func(_ string, r removal) bool { return now.Sub(r.at) > removalLasts })
 	}
 	if b.tellAt = now.Add(postEvery); work.Alarms != nil {
 		b.tellAt = now.Add(alarms.TellEvery)

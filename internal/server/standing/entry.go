@@ -20,6 +20,8 @@ type entry struct {
 	question api.Standing
 	// since is the revision of the registry at which this server first had it.
 	since uint64
+	// removedAt is the revision at which this server saw an earlier question of its name go, or zero.
+	removedAt uint64
 	// digest is of the whole question. hash is of the query, so that questions which differ only in accuracy are asked
 	// together and share their probes.
 	digest, hash uint64
@@ -41,6 +43,7 @@ type entry struct {
 	timesHeld map[string]int
 	counted   *result
 	prior     prior
+	rivals    map[string]Rivals
 	// raisedBy is the latest that one of its alarms can have been raised, if it has an age. wantsFresh says that the next round is to have none.
 	raisedBy   clock.Time
 	wantsFresh bool
@@ -54,7 +57,7 @@ func newEntry(q api.Standing) *entry {
 	whole, _ := json.Marshal(q)
 	return &entry{
 		question: q, digest: xxhash.Sum64(whole), hash: xxhash.Sum64String(q.Query), namedLimit: query.HasNamedLimit(q.Query),
-		newestAt: -clock.Never, raisedBy: clock.Never, timesHeld: map[string]int{}, noesShown: map[int][]int64{},
+		newestAt: -clock.Never, raisedBy: clock.Never, timesHeld: map[string]int{}, rivals: map[string]Rivals{}, noesShown: map[int][]int64{},
 	}
 }
 

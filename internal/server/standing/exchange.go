@@ -109,7 +109,7 @@ func (b *Scheduler) updates(now clock.Time, c Condition) map[int]*Update {
 	for server, p := range b.peers {
 		post := posts[server]
 		if post != nil {
-			post.YourStart, post.YourClock = p.last.Start, int64(p.clock(now))
+			post.YourStart, post.YourClock, post.List = p.last.Start, int64(p.clock(now)), b.listFor(&p.last, b.list)
 			post.YourSent, post.Heard, post.Trips = p.last.Sent, int64(p.heardAt), b.tripsFor(now, p)
 		}
 		if post != nil && b.tradesWith(p) && !p.isSilent(now) {
@@ -186,7 +186,7 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 	sameMembers := slices.Equal(post.Servers, b.servers)
 	for _, r := range post.Results {
 		e, told := b.byDigest[r.Question], &result{r.Outcome, sent.Add(-r.MaxAge), now.Add(-r.MinAge)}
-		if e == nil {
+		if e == nil || b.predates(post, e.removedAt) {
 			continue
 		}
 		if !sameMembers {
@@ -202,7 +202,7 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 			e.newestAt = max(e.newestAt, sent, clock.Time(post.YourSent)) // This orders events, which lost time cannot change.
 		}
 	}
-	if !b.briefed && sameMembers && !post.More && post.List == b.list && post.YourEdition == b.edition+p.gaps {
+	if !b.briefed && sameMembers && !post.More && p.last.List == b.list && post.YourEdition == b.edition+p.gaps {
 		b.noteBriefer(from, post)
 	}
 }
@@ -235,7 +235,7 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.T
 	}
 	p.behind = p.behind || p.last.Edition != post.Edition || b.mayHaveMissed(p.last.Hears, post.Hears)
 	p.last, p.heardAt, p.dated = *post, now, dated
-	p.last.Results = nil
+	p.last.Results, p.last.List = nil, b.listFor(post, post.List)
 	return p, sent
 }
 

@@ -9,6 +9,11 @@ import (
 // the last that it held, and then cuts it to fit that one. So it never lends its vote to a run across a no that has had its vote.
 func (b *Scheduler) take(e *entry, told *result, from int) {
 	latest, shown := e.latest, e.shown
+	for _, held := range []*result{latest, shown} {
+		if told.sameRound(held) {
+			e.noteRivals(told.Raised, held.Raised)
+		}
+	}
 	switch {
 	case told.sameRound(latest):
 		b.hold(e, latest.with(told))

@@ -34,27 +34,44 @@ func (b *Scheduler) Use(latest func() (clock.Time, Listing)) {
 
 func (b *Scheduler) useQuestions(now clock.Time, questions []api.Standing, restored bool) {
 	before := b.byName
-	b.edition, b.list, b.groups = b.edition+1, 0, 0
+	b.edition, b.list, b.groups, b.lastReadded = b.edition+1, 0, 0, 0
 	b.questions, b.entries = questions, make([]*entry, len(questions))
 	b.byName, b.byDigest = make(map[string]*entry, len(questions)), make(map[uint64]*entry, len(questions))
 	for i, q := range questions {
 		e := before[q.Name]
 		if e == nil || !e.question.Equal(q) {
 			e = newEntry(q)
-			e.since = b.revision
+			e.since, e.removedAt = b.revision, b.removed[q.Name].revision
 			e.own, e.prior = first(e.hash, b.asking) == b.self, b.priorAfter(e, before[q.Name], restored)
+			if old := before[q.Name]; old != nil && SharesAlarms(&old.question, &q) && !needsAnotherLook(&old.question, &q) {
+				e.rivals = old.rivals
+			}
 			b.book.Relearn(now, q.Name) // Another server may have asked this edition before the last round of the old one.
 			delete(b.removed, q.Name)
 		}
 		b.entries[i], b.byName[q.Name], b.byDigest[e.digest] = e, e, e
-		b.list += e.digest
+		b.list, b.lastReadded = b.list+e.digest, max(b.lastReadded, e.removedAt)
 		b.groups += e.latest.groups()
 	}
 	for name, old := range before {
 		if b.byName[name] == nil && old.isDecision() {
-			b.removed[name] = b.tickedAt
+			b.removed[name] = removal{b.tickedAt, b.revision}
 		}
 	}
+}
+
+// predates reports whether a post's sender has yet to see a removal. A question that was added again since has the same digest as
+// the one that it still has, but none of its alarms. An older release gives no revision.
+func (b *Scheduler) predates(post *Update, removedAt uint64) bool {
+	return post.Revision > 0 && post.Revision < removedAt && removedAt <= b.revision
+}
+
+// listFor gives a list's digest as it passes to or from a peer, so that both can tell such questions apart.
+func (b *Scheduler) listFor(peers *Update, list uint64) uint64 {
+	if list == b.list && b.predates(peers, b.lastReadded) {
+		return ^list
+	}
+	return list
 }
 
 // lag is what a server knows of a later revision than its own, with other questions.

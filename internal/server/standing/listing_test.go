@@ -56,3 +56,40 @@ func TestOnlyAServerThatGoesOnLackingAnEditShowsNothing(t *testing.T) {
 	r.run(time.Second)
 	r.want(api.StateNo, 1, 2, 3)
 }
+
+func TestAQuestionThatIsAddedAgainTakesNothingFromAServerThatMissedItsRemoval(t *testing.T) {
+	r := newRoom(t, 0)
+	r.run(3 * time.Second)
+	r.questions = newRoom(t, 6).questions
+	for i := range r.questions {
+		r.questions[i].ForMs, r.questions[i].ClearMargin = 0, 20
+	}
+	r.run(3 * time.Second)
+	r.reply = no
+	r.run(3 * time.Second)
+	r.want(api.StateHolds, 1, 2, 3)
+
+	same := r.questions
+	r.old, r.oldRevision = map[int][]api.Standing{3: same}, 1
+	r.cut = func(from, to int) bool { return from+to == 4 }
+	change := func(questions []api.Standing, revision uint64, servers ...int) {
+		r.questions, r.revision = questions, revision
+		for _, server := range servers {
+			for _, q := range same {
+				r.schedulers[server].HearAlarms(r.clock(server), &alarms.Amendment{Counted: r.schedulers[server].AlarmsAfter(q.Name, &q, nil, 0)})
+			}
+			r.list(server)
+		}
+	}
+	change(nil, 2, 1, 2)
+	change(same, 3, 1, 2)
+	r.run(3 * time.Second)
+	r.want(api.StateNo, 1, 2)
+	r.want(api.StateUnknown, 3)
+
+	r.old, r.cut = nil, nil
+	change(nil, 2, 3)
+	change(same, 3, 3)
+	r.run(3 * time.Second)
+	r.want(api.StateNo, 1, 2, 3)
+}

@@ -84,14 +84,18 @@ func (b *Scheduler) putNumbersBack(e *entry, r *result) {
 	if r.Agreed || len(r.Raised) == 0 {
 		return
 	}
-	r.Raised = slices.Clone(r.Raised)
+	told := r.Raised
+	r.Raised = slices.Clone(told)
 	before := e.latest
 	follows := !r.sameRound(before) && e.fresh(r.asked, before)
 	for i, hold := range r.Raised {
 		if earlier, found := findHold(cmp.Or(before, new(result)).Raised, hold.Name); follows && found && e.holds(before, hold.Name) {
 			hold = hold.or(earlier)
 		}
-		r.Raised[i] = hold.or(b.counted(e, hold.Name))
+		counted := b.counted(e, hold.Name)
+		if r.Raised[i] = hold.or(counted); r.Raised[i].Number != counted.Number {
+			e.noteRivals(told[i:i+1], r.Raised)
+		}
 	}
 }
 

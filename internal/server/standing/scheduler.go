@@ -94,6 +94,8 @@ type Scheduler struct {
 	edition, list uint64
 	// revision and groupsVersion are those of its registry.
 	revision, groupsVersion uint64
+	// lastReadded is the greatest removedAt of its entries.
+	lastReadded uint64
 	lag
 	questions []api.Standing
 	entries   []*entry // in the order of questions

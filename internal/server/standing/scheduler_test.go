@@ -29,6 +29,8 @@ type room struct {
 	lost          [4]time.Duration
 	// old has the questions of servers whose logs are behind.
 	old map[int][]api.Standing
+	// revision is that of the other servers, and oldRevision theirs.
+	revision, oldRevision uint64
 	// cut, unless it is nil, picks the links whose posts wait in delayed until it no longer does.
 	cut     func(from, to int) bool
 	delayed map[[2]int][]*Update
@@ -83,16 +85,16 @@ func (r *room) run(d time.Duration, checks ...func()) {
 func (r *room) list(server int) {
 	r.schedulers[server].Use(func() (clock.Time, Listing) {
 		if old, lags := r.old[server]; lags {
-			return r.clock(server), Listing{Questions: old}
+			return r.clock(server), Listing{Revision: r.oldRevision, Questions: old}
 		}
-		return r.clock(server), Listing{Revision: max(1, r.restoredAt), Questions: r.questions, GroupsVersion: r.groupsVersion, RestoredAt: r.restoredAt}
+		return r.clock(server), Listing{Revision: max(1, r.restoredAt, r.revision), Questions: r.questions, GroupsVersion: r.groupsVersion, RestoredAt: r.restoredAt}
 	})
 }
 
 func (r *room) tick(server int) {
 	b := r.schedulers[server]
 	r.list(server)
-	work := b.Tick(r.clock(server), Condition{Ready: !r.unready[server], Sure: true, Others: []int{server%3 + 1, (server+1)%3 + 1}})
+	work := b.Tick(r.clock(server), Condition{Ready: !r.unready[server], Sure: r.old[server] == nil || r.oldRevision == 0, Others: []int{server%3 + 1, (server+1)%3 + 1}})
 	posts := work.Posts
 	for _, round := range work.Rounds {
 		r.rounds[server]++

@@ -89,8 +89,6 @@ type office struct {
 	acknowledged map[[2]string]*seenHold
 	// mayEndAt is when each alarm last had a reply that could end it.
 	mayEndAt map[[2]string]time.Duration
-	// renumbered counts the holds that needed rivalsSettle.
-	renumbered int
 }
 
 type seenHold struct {
@@ -192,15 +190,15 @@ func (o *office) acknowledge() {
 		for _, part := range status.Parts {
 			key := [2]string{status.Name, part.Name()}
 			if seen := o.acknowledged[key]; !status.Accuracy.Given && part.State == api.StateHolds && part.Hold != 0 && part.Name() != "" && (seen == nil || part.Hold > seen.number) {
-				o.acknowledged[key] = &seenHold{number: part.Hold, since: o.w.now}
+				_, final := o.leader.RivalsOf(key[0], key[1], part.Hold)
+				if o.acknowledged[key] = (&seenHold{number: final.Transitions, since: o.w.now}); final.Transitions > part.Hold {
+					o.propose(o.leader, &alarms.Amendment{Counted: []alarms.Alarm{final}})
+					o.apply(o.leader)
+				}
 			}
 		}
 	}
 }
-
-// Two servers that ask at once as a hold begins may each give it a number. The greater wins within rivalsSettle.
-// That is a known issue.
-const rivalsSettle = 50 * time.Millisecond
 
 // judge wants an acknowledged hold to keep its number until the manual says otherwise, and not after that.
 func (o *office) judge(m *machine) {
@@ -208,10 +206,6 @@ func (o *office) judge(m *machine) {
 	for key, seen := range o.acknowledged {
 		count := m.book.Find(key[0], key[1]).Transitions
 		began := milliseconds(int(alarms.Alarm{Transitions: seen.number}.RaisedAtMs()))
-		if seen.voidFrom == 0 && count > seen.number && count%2 == 1 && w.now-seen.since < rivalsSettle {
-			seen.number = count
-			o.renumbered++
-		}
 		if seen.voidFrom == 0 && count > seen.number && o.mayEndAt[key] < began-time.Second {
 			w.fail("at %v server %d has %d for %v, whose hold %d was seen at %v and has had no cause to end", w.now, m.id, count, key, seen.number, seen.since)
 		}
@@ -283,22 +277,18 @@ func playOffice(seed uint64) *office {
 
 func TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning(t *testing.T) {
 	t.Parallel()
-	renumbered := 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		o := playOffice(seed)
-		if renumbered += o.renumbered; o.w.mistake != nil {
+		if o := playOffice(seed); o.w.mistake != nil {
 			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, o.w.lists, o.w.mistake)
 		}
 	}
-	if renumbered > 1+int(*seeds/200) {
-		t.Errorf("%d holds had two numbers, which is no longer rare", renumbered)
-	}
 }
 
-// An acknowledgement of the first number lapses.
-func TestKnownBugTwoAskersGiveANewHoldTwoNumbers(t *testing.T) {
+func TestAnAcknowledgementOutlastsTheSecondNumberOfTwoAskers(t *testing.T) {
 	t.Parallel()
-	if !slices.ContainsFunc([]uint64{503, 2188, 2703}, func(seed uint64) bool { return playOffice(seed).renumbered > 0 }) {
-		t.Error("no seed shows the bug, so find another, or remove rivalsSettle and update docs/known-issues.md")
+	for _, seed := range []uint64{503, 2188, 2703} {
+		if err := playOffice(seed).w.mistake; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
