@@ -134,22 +134,32 @@ func TestSecondTryIsBegunHoweverLateIfNothingElseWaits(t *testing.T) {
 	}
 }
 
-// The short ones come as fast as they can be begun, so there is always one to put first.
+// The short ones come as fast as they can be begun, or faster, so there is always one to put first.
 func TestLongDeadlineInACrowdOfShortOnesHasItsTurnOnceItIsShortToo(t *testing.T) {
-	b := newBench(t, within(1))
-	b.expect(2100*ms, request("sum(load)", 5, 500), api.Answer)
-	b.slowly()
-	b.crowd.size, b.replies = 4, nil
-	b.askAll(6, "", 200)
-	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 500), Left: 450 * ms}, clock.Never)
-	for range 440 {
-		b.askAll(1, "", 200)
-		if b.step(); !b.Crowded() {
-			t.Fatal("that is no crowd")
+	for _, c := range []struct{ size, first, each int }{{4, 6, 1}, {8, 20, 2}, {8, 20, 3}, {8, 100, 5}} {
+		for _, deadline := range []int{300, 500, 700, 1000} {
+			for _, known := range []bool{false, true} {
+				b := newBench(t, within(1))
+				if long := request("sum(load)", 5, deadline); known {
+					b.expect(2100*ms, long, api.Answer)
+				} else {
+					b.runUntil(2100 * ms)
+				}
+				b.slowly()
+				b.crowd.size, b.replies = c.size, nil
+				b.askAll(c.first, "", 200)
+				b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, deadline), Left: time.Duration(deadline-50) * ms}, clock.Never)
+				for range deadline - 60 {
+					b.askAll(c.each, "", 200)
+					if b.step(); !b.Crowded() && deadline <= 500 {
+						t.Fatal("that is no crowd")
+					}
+				}
+				if !b.answersSum() {
+					t.Errorf("%+v, known %t: a query of %d ms was never begun", c, known, deadline)
+				}
+			}
 		}
-	}
-	if !b.answersSum() {
-		t.Error("it was never begun")
 	}
 }
 
