@@ -1,12 +1,15 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/sheet"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -61,5 +64,42 @@ func TestDecimalSumIsWorkedOutOnce(t *testing.T) {
 	}
 	if allocations := testing.AllocsPerRun(10, func() { sum.Result(Sum, nil) }); allocations > 0 {
 		t.Errorf("asking again takes %v allocations", allocations)
+	}
+}
+
+// longLabels has a group for each sensor, by four labels of that length.
+func longLabels(sensors, length int) *inventory.Site {
+	var csv strings.Builder
+	csv.WriteString("id,station,quantity,min,max,a,b,c,d\n")
+	for i := range sensors {
+		label := fmt.Sprintf("z%0*d", length-1, i)
+		fmt.Fprintf(&csv, "m-%d,s%d,load,0,100%s\n", i, i/100, strings.Repeat(","+label, 4))
+	}
+	return inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(csv.String()))))
+}
+
+func TestGroupsWithLongLabelsArePaidForAsTheyAreMade(t *testing.T) {
+	const text = "sum(load) by (a, b, c, d)"
+	c := NewSiteCatalog(longLabels(1000, 1000), 1, nil)
+	if _, err := c.Within(text, false, new(10*time.Millisecond)); !errors.Is(err, ErrLengthy) {
+		t.Errorf("4 MB of names were made in 10 ms of counted work: %v", err)
+	}
+	if q := testtool.MustGet(c.Resolve(text, false)); len(q.Sets) != 1000 || q.Size.Work < 40*time.Millisecond || !c.Remembers(text, false) {
+		t.Errorf("with time enough it has %d groups, and took %v", len(q.Sets), q.Size.Work)
+	}
+}
+
+func TestGroupsWhoseNamesCouldNotBeKeptAreAMistakeAndCostOthersNothing(t *testing.T) {
+	whole := longLabels(7000, 1000)
+	for _, site := range []*inventory.Site{whole, whole.Split(3500)} {
+		c := NewSiteCatalog(site, 1, nil)
+		testtool.MustGet(c.Resolve("max(load)", false))
+		_, err := c.Resolve("sum(load) by (a, b, c, d)", false)
+		if bad, ok := errors.AsType[*api.Error](err); !ok || bad.Code != CodeTooManyGroups {
+			t.Errorf("got %v", err)
+		}
+		if !c.Remembers("max(load)", false) || !c.Slice(0).cache.entries.Contains(cacheKey{text: "load", isSelector: true}) {
+			t.Error("another caller's question was forgotten")
+		}
 	}
 }

@@ -56,7 +56,11 @@ func (c *cache) get(key cacheKey) *entry {
 }
 
 // add returns the entry that is kept under e's key, which is an earlier one if there was a race.
+// One that could never fit is not kept, since it would push out all the others on its way through.
 func (c *cache) add(e *entry) *entry {
+	if e.weight() > c.budget || e.base != nil && e.weight()+e.base.weight() > c.budget {
+		return e
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	kept := c.keep(e)

@@ -76,10 +76,6 @@ func combinedUnit(operands []operand, units []string) (unit string, _ error) {
 	return unit, nil
 }
 
-func tooManyCombinedGroups() error {
-	return mistake(CodeTooManyGroups, "the sums make more than %d groups; narrow their selectors", MaxGroups)
-}
-
 func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter) (*selection, error) {
 	sel := &selection{key: combinationKey(operands, parts), grouped: parts[0].grouped}
 	first, end, count := int32(math.MaxInt32), int32(0), 0
@@ -94,9 +90,15 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 		return nil, err
 	}
 	sel.weights = &Weights{first: first, masks: make([]uint8, end-first)}
-	byValue, skipped := map[string][]int32{}, map[int32]string{}
+	byValue, skipped, names := map[string][]int32{}, map[int32]string{}, 0
 	for i, part := range parts {
 		for _, set := range part.sets {
+			if err := m.spend(lengthOver(set.Value) / bytesCopiedInAStep); err != nil {
+				return nil, err
+			}
+			if byValue[set.Value] == nil {
+				names += len(set.Value)
+			}
 			byValue[set.Value] = append(byValue[set.Value], set.Members...)
 			for _, sensor := range set.Members {
 				sel.weights.masks[sensor-first] |= 1 << i
@@ -106,8 +108,8 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 			skipped[sensor] = part.skippedIDs[k]
 		}
 	}
-	if len(byValue) > MaxGroups {
-		return nil, tooManyCombinedGroups()
+	if err := checkGroups(len(byValue), names); err != nil {
+		return nil, err
 	}
 	if err := sel.weights.addFactors(operands); err != nil {
 		return nil, err
@@ -116,6 +118,9 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 		sel.skipped, sel.skippedIDs = append(sel.skipped, sensor), append(sel.skippedIDs, skipped[sensor])
 	}
 	for _, value := range slices.Sorted(maps.Keys(byValue)) {
+		if err := m.spend(lengthOver(value)); err != nil {
+			return nil, err
+		}
 		sel.addSet(f, value, byValue[value])
 	}
 	return sel, nil

@@ -18,7 +18,7 @@ type selectionPart struct {
 
 func (c *Catalog) joinedSelection(s *selector, m *meter) (*selection, error) {
 	key := s.key(s.skip)
-	sel, err := c.join(s.tooManyGroups, func(slice *Catalog) (*selection, error) {
+	sel, err := c.join(func(slice *Catalog) (*selection, error) {
 		return slice.cache.remember(key, func() (*selection, error) { return slice.selection(s, m) })
 	})
 	if err == nil {
@@ -28,7 +28,7 @@ func (c *Catalog) joinedSelection(s *selector, m *meter) (*selection, error) {
 }
 
 func (c *Catalog) joinedCombination(operands []operand, sums []*selection, m *meter) (*selection, error) {
-	sel, err := c.join(tooManyCombinedGroups, func(slice *Catalog) (*selection, error) {
+	sel, err := c.join(func(slice *Catalog) (*selection, error) {
 		own := sharesOf(sums, slice.partition)
 		return slice.cache.remember(combinationKey(operands, own), func() (*selection, error) { return slice.combination(operands, own, m) })
 	})
@@ -64,8 +64,8 @@ func (c *cache) remember(text string, find func() (*selection, error)) (*selecti
 	return e.selection, e.err
 }
 
-func (c *Catalog) join(tooManyGroups func() error, find func(slice *Catalog) (*selection, error)) (*selection, error) {
-	whole, byValue := new(selection), map[string]*Set{}
+func (c *Catalog) join(find func(slice *Catalog) (*selection, error)) (*selection, error) {
+	whole, byValue, names := new(selection), map[string]*Set{}, 0
 	for _, slice := range c.slices {
 		part, err := find(slice)
 		if err != nil {
@@ -73,12 +73,12 @@ func (c *Catalog) join(tooManyGroups func() error, find func(slice *Catalog) (*s
 		}
 		for _, set := range part.sets {
 			if byValue[set.Value] == nil {
-				byValue[set.Value] = &Set{Key: set.Key, Value: set.Value}
+				byValue[set.Value], names = &Set{Key: set.Key, Value: set.Value}, names+len(set.Value)
 			}
 			byValue[set.Value].inParts += len(set.Members)
 		}
-		if len(byValue) > MaxGroups {
-			return nil, tooManyGroups()
+		if err := checkGroups(len(byValue), names); err != nil {
+			return nil, err
 		}
 		whole.parts, whole.grouped = append(whole.parts, selectionPart{selection: part}), part.grouped
 		whole.skippedIDs, whole.steps = append(whole.skippedIDs, part.skippedIDs...), whole.steps+part.steps

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -13,6 +14,12 @@ import (
 
 // MaxGroups is the most groups that a by clause may make.
 const MaxGroups = 10_000
+
+// Their names may take maxNamesBytes, which the catalog's cache can hold. An engine gets no question in any other way.
+const maxNamesBytes = 24 << 20
+
+// Joining labels and looking the result up goes through bytesCopiedInAStep. Quoting them for a key takes a step for each.
+const bytesCopiedInAStep = 8
 
 // inService ends the key of a selector that leaves out sensors that are out of service.
 const inService = " in service"
@@ -64,7 +71,7 @@ func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error
 	if err != nil {
 		return nil, err
 	}
-	sel := &selection{grouped: s.by != nil, steps: s.stepsToPrepare + m.spent - before}
+	sel := &selection{grouped: s.by != nil}
 	if s.skip && f.outOfService != nil {
 		members = slices.DeleteFunc(slices.Clone(members), func(i int32) bool {
 			out := f.outOfService.has(uint32(i))
@@ -74,15 +81,14 @@ func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error
 			return out
 		})
 	}
-	if sel.key = s.key(len(sel.skipped) > 0); len(members) == 0 {
-		return sel, nil
-	}
-	if s.by == nil {
+	if sel.key = s.key(len(sel.skipped) > 0); s.by != nil {
+		if sel.sets, err = s.groups(members, len(sel.skipped) > 0, m); err != nil {
+			return nil, err
+		}
+	} else if len(members) > 0 {
 		sel.sets = []*Set{{Key: sel.key, Members: members}}
-	} else if sel.sets, err = s.groups(members, len(sel.skipped) > 0); err != nil {
-		return nil, err
 	}
-	sel.limits = make([]setLimits, len(sel.sets))
+	sel.steps, sel.limits = s.stepsToPrepare+m.spent-before, make([]setLimits, len(sel.sets))
 	for i, set := range sel.sets {
 		sel.limits[i] = f.summarize(s.quantity, set.Members)
 	}
@@ -91,12 +97,8 @@ func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error
 
 // groups are in the order of their values. Sensors that lack the label form a group whose value is empty.
 // A group has the key of the selector that names it outright, so the two share evidence and probes, unless that is long.
-func (s *sliceSelector) groups(members []int32, skipped bool) ([]*Set, error) {
-	byValue, keyOf := map[string]*Set{}, s.text
-	if whole := s.text(); brief(whole) != whole {
-		hash := brief(whole)
-		keyOf = func(conditions ...string) string { return hash + strings.Join(conditions, ",") }
-	}
+func (s *sliceSelector) groups(members []int32, skipped bool, m *meter) ([]*Set, error) {
+	byValue, names := map[string]*Set{}, 0
 	for len(members) > 0 {
 		run := 1 // Neighbours mostly share a value.
 		for run < len(members) && s.sameGroup(members[run], members[0]) {
@@ -105,30 +107,52 @@ func (s *sliceSelector) groups(members []int32, skipped bool) ([]*Set, error) {
 		value := s.groupOf(members[0])
 		set := byValue[value]
 		if set == nil {
-			if len(byValue) == MaxGroups {
-				return nil, s.tooManyGroups()
-			}
-			var conditions []string
-			for i, column := range s.by {
-				conditions = append(conditions, condition(s.selector.by[i].Name(), "=", column.Of(members[0])))
-			}
-			set = &Set{Key: brief(keyOf(conditions...)), Value: value}
-			if skipped {
-				set.Key += inService
-			}
+			set, names = &Set{Value: value}, names+len(value)
 			byValue[value] = set
+		}
+		if err := cmp.Or(checkGroups(len(byValue), names), m.spend(lengthOver(value)/bytesCopiedInAStep)); err != nil {
+			return nil, err
 		}
 		set.Members, members = append(set.Members, members[:run]...), members[run:]
 	}
+	keyOf := s.text
+	if whole := s.text(); brief(whole) != whole {
+		hash := brief(whole)
+		keyOf = func(conditions ...string) string { return hash + strings.Join(conditions, ",") }
+	}
 	sets := make([]*Set, 0, len(byValue))
 	for _, value := range slices.Sorted(maps.Keys(byValue)) {
-		sets = append(sets, byValue[value])
+		if err := m.spend(lengthOver(value)); err != nil {
+			return nil, err
+		}
+		set := byValue[value]
+		var conditions []string
+		for i, column := range s.by {
+			conditions = append(conditions, condition(s.selector.by[i].Name(), "=", column.Of(set.Members[0])))
+		}
+		if set.Key = brief(keyOf(conditions...)); skipped {
+			set.Key += inService
+		}
+		sets = append(sets, set)
 	}
 	return sets, nil
 }
 
-func (s *selector) tooManyGroups() error {
-	return mistake(CodeTooManyGroups, "by (%s) makes more than %d groups; narrow the selector", s.byText(), MaxGroups)
+// lengthOver is the bytes of a group's value that the steps of its sensors do not pay for.
+func lengthOver(value string) int {
+	const short = 64
+	return max(0, len(value)-short)
+}
+
+// checkGroups takes their number, and the bytes of their names.
+func checkGroups(groups, names int) error {
+	switch {
+	case groups > MaxGroups:
+		return mistake(CodeTooManyGroups, "by makes more than %d groups; narrow the selector", MaxGroups)
+	case names > maxNamesBytes:
+		return mistake(CodeTooManyGroups, "by makes groups whose names take over %d MiB; narrow the selector, or use shorter labels", maxNamesBytes>>20)
+	}
+	return nil
 }
 
 // noMatch says why a selection of this selector's has no sets.
