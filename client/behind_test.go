@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,9 +13,9 @@ type slowCarrier struct {
 	takes time.Duration
 }
 
-func (c slowCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+func (c slowCarrier) ask(caller context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
 	time.Sleep(c.takes)
-	c.carrier.ask(request, deadline, done)
+	c.carrier.ask(caller, request, deadline, done)
 }
 
 func TestRaceThatWakesAfterItsDeadlineAsksNoOtherServer(t *testing.T) {

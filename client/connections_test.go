@@ -125,7 +125,7 @@ type notingCarrier struct {
 	sent *api.Request
 }
 
-func (c notingCarrier) ask(request []byte, _ time.Time, _ func([]byte, error)) {
+func (c notingCarrier) ask(_ context.Context, request []byte, _ time.Time, _ func([]byte, error)) {
 	_ = json.Unmarshal(request, c.sent) // The test sees an empty one.
 }
 

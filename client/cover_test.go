@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -115,15 +116,15 @@ type stoppedCarrier struct {
 	server *server
 }
 
-func (c stoppedCarrier) ask([]byte, time.Time, func([]byte, error)) {
+func (c stoppedCarrier) ask(context.Context, []byte, time.Time, func([]byte, error)) {
 	time.AfterFunc(80*time.Millisecond, func() { c.server.fail(errSilent) })
 }
 
 // promptCarrier replies after a few milliseconds.
 type promptCarrier struct{ cannedCarrier }
 
-func (c promptCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
-	time.AfterFunc(5*time.Millisecond, func() { c.cannedCarrier.ask(request, deadline, done) })
+func (c promptCarrier) ask(caller context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
+	time.AfterFunc(5*time.Millisecond, func() { c.cannedCarrier.ask(caller, request, deadline, done) })
 }
 
 func TestServerThatHasFoundTheFieldTooSlowIsNotAskedAgain(t *testing.T) {

@@ -27,11 +27,11 @@ type detour struct {
 	taken  atomic.Bool
 }
 
-func (d *detour) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+func (d *detour) ask(caller context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
 	if d.taken.Load() {
-		d.posts.ask(request, deadline, done)
+		d.posts.ask(caller, request, deadline, done)
 	} else {
-		d.stream.ask(request, deadline, done)
+		d.stream.ask(caller, request, deadline, done)
 	}
 }
 

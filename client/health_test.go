@@ -26,7 +26,7 @@ const answerJSON = `{"status":"answer","low":1,"high":2}`
 // farCarrier takes a round trip over everything.
 type farCarrier struct{ roundTrip time.Duration }
 
-func (c farCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
+func (c farCarrier) ask(_ context.Context, _ []byte, _ time.Time, done func([]byte, error)) {
 	time.AfterFunc(c.roundTrip, func() { done([]byte(answerJSON), nil) })
 }
 
@@ -101,7 +101,7 @@ func TestAFirstQueryTellsWhatItsConnectionTookToOpen(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		return dial(ctx, network, address)
 	}
-	c.single.servers[0].carrier.ask(nil, time.Now().Add(time.Minute), func([]byte, error) {})
+	c.single.servers[0].carrier.ask(t.Context(), nil, time.Now().Add(time.Minute), func([]byte, error) {})
 	if ms, _ := strconv.Atoi(<-told); ms < 200 {
 		t.Errorf("it told %d ms, where the way there and back and the handshake took 200", ms)
 	}
@@ -126,7 +126,7 @@ func TestAFirstQueryThroughATunnelIsAskedAgainOnceItsLengthIsKnown(t *testing.T)
 	tunnel.Start()
 	s := connect(t, Config{Servers: []string{tunnel.URL}}).single.servers[0]
 	outcomes := make(chan error, 2)
-	s.carrier.ask(nil, time.Now().Add(time.Minute), func(_ []byte, err error) { outcomes <- err })
+	s.carrier.ask(t.Context(), nil, time.Now().Add(time.Minute), func(_ []byte, err error) { outcomes <- err })
 	<-told
 	close(spare)
 	s.trips.note(trip)

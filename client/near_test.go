@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,8 +46,8 @@ type distantCarrier struct {
 	trip time.Duration
 }
 
-func (c distantCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
-	time.AfterFunc(c.trip, func() { c.carrier.ask(request, deadline, done) })
+func (c distantCarrier) ask(caller context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
+	time.AfterFunc(c.trip, func() { c.carrier.ask(caller, request, deadline, done) })
 }
 
 func TestCentreThatIsLostAtTheLastMomentIsCoveredByAFarServer(t *testing.T) {

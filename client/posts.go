@@ -34,13 +34,14 @@ type posts struct {
 // errOverdue ends a request whose query has returned. It says nothing about the server.
 var errOverdue = errors.New("the deadline has passed")
 
-func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+func (p *posts) ask(caller context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
 	if since := p.doubtedSince.Load(); since != nil && clock.Now().Sub(*since) >= reconnectEvery && p.doubtedSince.CompareAndSwap(since, nil) {
 		p.route.replace()
 	}
 	go func() {
 		ctx, cancel := context.WithCancelCause(p.ctx)
 		defer cancel(nil)
+		defer context.AfterFunc(caller, func() { cancel(errOverdue) })()
 		// The second wait begins only once this process runs, so a query that was frozen past its deadline can still read the reply.
 		defer time.AfterFunc(time.Until(deadline), func() {
 			clock.Sleep(ctx, stutter.LongestCatchUp)

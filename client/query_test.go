@@ -415,7 +415,7 @@ type interimCarrier struct {
 	failure error
 }
 
-func (c interimCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
+func (c interimCarrier) ask(_ context.Context, _ []byte, _ time.Time, done func([]byte, error)) {
 	if done([]byte(c.cannedCarrier), errInterim); c.failure != nil {
 		done(nil, c.failure)
 	}
@@ -466,8 +466,8 @@ type lateCarrier struct {
 	early time.Duration
 }
 
-func (c lateCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
-	time.AfterFunc(time.Until(deadline)-c.early, func() { c.cannedCarrier.ask(request, deadline, done) })
+func (c lateCarrier) ask(caller context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
+	time.AfterFunc(time.Until(deadline)-c.early, func() { c.cannedCarrier.ask(caller, request, deadline, done) })
 }
 
 type countingCarrier struct {
@@ -475,9 +475,9 @@ type countingCarrier struct {
 	asked int
 }
 
-func (c *countingCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+func (c *countingCarrier) ask(caller context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
 	c.asked++
-	c.carrier.ask(request, deadline, done)
+	c.carrier.ask(caller, request, deadline, done)
 }
 
 // cannedCarrier gives its reply at once, or never if that is empty.
@@ -488,7 +488,7 @@ func (cannedCarrier) doubt()     {}
 
 func (cannedCarrier) check(context.Context) error { return nil }
 
-func (c cannedCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
+func (c cannedCarrier) ask(_ context.Context, _ []byte, _ time.Time, done func([]byte, error)) {
 	if c != "" {
 		done([]byte(c), nil)
 	}

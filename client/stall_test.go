@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,7 @@ type busyCarrier struct {
 	stopsAfter time.Duration
 }
 
-func (c busyCarrier) ask(_ []byte, deadline time.Time, done func([]byte, error)) {
+func (c busyCarrier) ask(_ context.Context, _ []byte, deadline time.Time, done func([]byte, error)) {
 	done([]byte(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`), errInterim)
 	go func() {
 		for began := time.Now(); time.Since(began) < c.stopsAfter; time.Sleep(time.Millisecond) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -97,7 +98,7 @@ func TestServerThatStuttersIsAvoidedUntilItIsSteady(t *testing.T) {
 // muteCarrier is a server that has stalled.
 type muteCarrier struct{ cannedCarrier }
 
-func (muteCarrier) ask([]byte, time.Time, func([]byte, error)) {}
+func (muteCarrier) ask(context.Context, []byte, time.Time, func([]byte, error)) {}
 
 func TestThirdServerIsAskedIfTwoStallTogether(t *testing.T) {
 	p := newPool([]string{"a", "b", "c"}, func(*server) carrier { return muteCarrier{} })

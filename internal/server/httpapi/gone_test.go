@@ -1,13 +1,17 @@
 package httpapi
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/client"
 	"halden.example/bracket/internal/engine/node"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -92,4 +96,51 @@ func TestCallerThatOnlyEndsItsSendingSideIsAnswered(t *testing.T) {
 			t.Errorf("by %s, it got %s", way, got)
 		}
 	}
+}
+
+// A proxy asks in this way, with the context of its script's request.
+func TestQueryThatIsCancelledInTheGoClientReachesTheEngineAlone(t *testing.T) {
+	for _, noStream := range []bool{false, true} {
+		h, asks := heedfulHandler(t)
+		web := httptest.NewServer(h)
+		t.Cleanup(web.Close)
+		c := testtool.MustGet(client.New(client.Config{Servers: []string{web.URL}, NoStream: noStream}))
+		t.Cleanup(c.Close)
+		request, ended := api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 60_000}, make(chan error, 2)
+		ask := func(ctx context.Context) heededAsk {
+			go func() {
+				_, err := c.Query(ctx, request)
+				ended <- err
+			}()
+			return <-asks
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		cancelled, kept := ask(ctx), ask(t.Context())
+		if cancel(); !errors.Is(<-ended, context.Canceled) {
+			t.Error("the query did not end with its context")
+		}
+		testtool.Within(t, 30*time.Second, "the engine can tell", cancelled.Gone.Closed)
+		if h.Queries.Reply(cancelled.ticket, nil); kept.Gone.Closed() {
+			t.Error("another query was cancelled with it")
+		}
+		h.Queries.Reply(kept.ticket, &api.Reply{Status: api.Answer, Version: 1})
+		if err := <-ended; err != nil {
+			t.Errorf("the other query got %v", err)
+		}
+	}
+}
+
+func TestLineThatCancelsNothingIsHarmless(t *testing.T) {
+	h, asks := heedfulHandler(t)
+	c := converse(t, h, false, "1 0 "+patientQuery+"\n"+`2 0 {"cancel":9}`, "")
+	asked := <-asks
+	c.expect(t, "2 200 ", "")
+	fmt.Fprintln(c, `3 0 {"cancel":1,"query":"sum(load)"}`)
+	if c.expect(t, "3 400 ", "cancel"); asked.Gone.Closed() {
+		t.Error("the query was cancelled")
+	}
+	h.Queries.Reply(asked.ticket, &api.Reply{Status: api.Answer, Version: 1})
+	c.expect(t, "1 200 ", "answer")
+	fmt.Fprintln(c, `4 0 {"cancel":1}`)
+	c.expect(t, "4 200 ", "")
 }
