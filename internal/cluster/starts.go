@@ -28,18 +28,22 @@ type Seated struct {
 }
 
 // Applied is the cluster as of the last entry that the state machine has been given.
-// Apart from Self, Newcomer and TimesAlone, it is the same on every server that has the same Ballot and Index. It is never changed in place.
+// Apart from Self, Newcomer, BeganEmpty and TimesAlone, it is the same on every server that has the same Ballot and Index. It is never changed in place.
 type Applied struct {
 	Cluster string // its identity. Ballots of two clusters cannot be compared
 	Group   uint64 // drawn at its founding. Old disks can repeat a ballot or an epoch, but not this
 	Ballot  uint64
 	Index   uint64
 	Renewal disk.Renewal
-	Servers []Seated // in the order of their numbers
+	// RolledBack is as in the history. It never falls.
+	RolledBack uint64
+	Servers    []Seated // in the order of their numbers
 	// Self is this process's own start. It is zero unless Servers has it as this server's latest.
 	Self Start
 	// Newcomer says that no earlier start of this server has had a vote.
 	Newcomer bool
+	// BeganEmpty says that its disk had no log when this process started.
+	BeganEmpty bool
 	// TimesAlone counts the member lists, of those that it has applied, in which only this server had one.
 	TimesAlone int
 }
@@ -51,6 +55,7 @@ func (m *Member) Applied() Applied { return m.applied }
 func (m *Member) noteApplied(identity string) {
 	s := m.seat
 	applied := Applied{Cluster: identity, Group: s.group, Ballot: s.ballot, Index: s.applied, Renewal: s.renewal, Newcomer: s.newcomer, TimesAlone: s.timesAlone}
+	applied.RolledBack, applied.BeganEmpty = s.history.RolledBack, m.epochAtStart == 0
 	for _, server := range s.memberList.Servers() {
 		p := s.memberList[server]
 		if p.Latest() == 0 {

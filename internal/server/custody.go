@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/model/clock"
@@ -34,10 +36,32 @@ func (c *claims) Hear(link uint64, told *custody.Claims, speaksFor func(string) 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keeper.Hear(clock.Now(), link, told, speaksFor)
+	c.wake()
+}
+
+func (c *claims) wake() {
 	select {
 	case c.heard <- struct{}{}:
 	default:
 	}
+}
+
+func (c *claims) overhear(server int, told *custody.Hearsay) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.keeper.Overhear(clock.Now(), server, told) {
+		c.wake()
+	}
+}
+
+// hearsay is nil unless it is time to tell the others. isNew says that no server can have lent a device yet.
+func (c *claims) hearsay(others int, isNew bool) *custody.Hearsay {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if isNew {
+		c.keeper.MissedNothing(clock.Now())
+	}
+	return c.keeper.Tell(clock.Now(), others)
 }
 
 func (c *claims) Drop(link uint64) {
@@ -46,10 +70,11 @@ func (c *claims) Drop(link uint64) {
 	c.keeper.Drop(clock.Now(), link)
 }
 
-func (c *claims) review(v *custody.View, standing custody.Standing) *custody.Work {
+func (c *claims) review(v *custody.View, standing custody.Standing, applied *cluster.Applied) *custody.Work {
 	c.view.Store(v)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.keeper.Era, c.keeper.RolledBack = xxhash.Sum64String(applied.Cluster)+applied.RolledBack, applied.RolledBack
 	return c.keeper.Review(clock.Now(), v, standing)
 }
 
@@ -93,7 +118,7 @@ func (s *server) custodyProposer() func(a *custody.Amendment, isRepeat bool) {
 
 // keepCustody answers the field's claims of devices, until ctx ends.
 func (s *server) keepCustody(ctx context.Context, g security) {
-	propose := s.custodyProposer()
+	propose, gossip := s.custodyProposer(), peer.Typed(s.mesh, "custody-hearsay", s.claims.overhear)
 	var view *custody.View
 	var standing custody.Standing
 	var reviewedAt time.Time
@@ -112,14 +137,21 @@ func (s *server) keepCustody(ctx context.Context, g security) {
 			continue
 		}
 		began := time.Now()
+		applied, others := s.cluster.Applied(), s.others() // The registry has applied all that this shows.
 		state, present := s.custodyState()
+		isNew := view == nil && applied.BeganEmpty && len(state.Custody) == 0
+		if told := s.claims.hearsay(len(others), isNew || present == custody.Unkept); told != nil {
+			for _, server := range others {
+				gossip(server, told)
+			}
+		}
 		changed := view == nil || view.Revision != state.Revision || view.Site != state.Site || !view.Ledger.Is(state.Custody)
 		if changed {
 			view = s.registry.CustodyIn(state, g.identity != nil)
 		}
 		if isNews := changed || heard || present != standing; isNews || work.Pending && began.Sub(reviewedAt) >= proposeAgain {
 			standing, heard, reviewedAt = present, false, began
-			work = s.claims.review(view, standing)
+			work = s.claims.review(view, standing, &applied)
 			for link, grants := range work.Grants {
 				s.hub.Grant(link, grants)
 			}

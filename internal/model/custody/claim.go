@@ -16,7 +16,7 @@ import (
 // The ledger stores them, so the way that they are computed is a stored format.
 type Device uint64
 
-// DeviceOf reports false for a source that any number of processes may read, as an OPC UA server keeps its clients apart.
+// DeviceOf gives zero and false for a source that any number of processes may read, as an OPC UA server keeps its clients apart.
 func DeviceOf(s source.Source) (Device, bool) {
 	var name string
 	switch s := s.(type) {
@@ -27,12 +27,19 @@ func DeviceOf(s source.Source) (Device, bool) {
 	case source.Static:
 		name = source.PlainAddress(s.Channel.Address)
 	}
-	return Device(xxhash.Sum64String(name)), name != ""
+	if name == "" {
+		return 0, false
+	}
+	return Device(xxhash.Sum64String(name)), true
 }
 
 func has(devices []Device, d Device) bool {
 	_, found := slices.BinarySearch(devices, d)
 	return found
+}
+
+func isSubset(some, all []Device) bool {
+	return !slices.ContainsFunc(some, func(d Device) bool { return !has(all, d) })
 }
 
 func those(devices []Device, keep func(Device) bool) (kept []Device) {
@@ -48,7 +55,7 @@ func those(devices []Device, keep func(Device) bool) (kept []Device) {
 type Claimant struct {
 	// Process is the name in its certificate, or without one that of its first station.
 	Process string
-	// Place is the same for each start with one device folder. Start is random.
+	// Place is the same for each start with one device folder. Start is never the same twice.
 	Place, Start uint64
 	// Machine is the same for starts that can see each other run, until their machine restarts. Zero is none.
 	Machine uint64
@@ -71,6 +78,8 @@ type Claim struct {
 	Borrows bool
 	// Heirs is as the process was told, for the devices that it has not been granted since.
 	Heirs []Heir
+	// Lent says that a server has let it borrow.
+	Lent bool
 }
 
 // Heir says that some devices of one station have gone to another, or with it to another process.
@@ -79,6 +88,8 @@ type Heir struct {
 	// Process is the station's name if its process is not known.
 	Process string
 	Devices []Device
+	// Era is that of the keeper which told of it.
+	Era uint64
 }
 
 // Claims is a process's message. It leaves out the stations that have no news.
@@ -89,6 +100,8 @@ type Claims struct {
 	Outlives []uint64
 	// Ended has those of them that do not run on the process's machine. One that does is told of when it ends.
 	Ended []uint64
+	// Strangers has those that did not run with its device folder, whatever their place.
+	Strangers []uint64
 }
 
 // Grant answers a claim.

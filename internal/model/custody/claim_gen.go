@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
@@ -27,6 +27,7 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Lent)
 	return
 }
 
@@ -117,6 +118,14 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -135,6 +144,7 @@ func (z *Claim) Msgsize() (s int) {
 	for za0002 := range z.Heirs {
 		s += z.Heirs[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -212,8 +222,8 @@ func (z *Claimant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Claims) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Claimant.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Claimant")
@@ -234,6 +244,10 @@ func (z *Claims) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ended)))
 	for za0003 := range z.Ended {
 		o = msgp.AppendUint64(o, z.Ended[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Strangers)))
+	for za0004 := range z.Strangers {
+		o = msgp.AppendUint64(o, z.Strangers[za0004])
 	}
 	return
 }
@@ -318,6 +332,27 @@ func (z *Claims) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Strangers")
+			return
+		}
+		if cap(z.Strangers) >= int(zb0005) {
+			z.Strangers = (z.Strangers)[:zb0005]
+		} else {
+			z.Strangers = make([]uint64, zb0005)
+		}
+		for za0004 := range z.Strangers {
+			z.Strangers[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strangers", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -336,7 +371,7 @@ func (z *Claims) Msgsize() (s int) {
 	for za0001 := range z.List {
 		s += z.List[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Outlives) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Ended) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Outlives) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Ended) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Strangers) * (msgp.Uint64Size))
 	return
 }
 
@@ -634,8 +669,8 @@ func (z *Grants) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heir) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.From)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendString(o, z.Process)
@@ -643,6 +678,7 @@ func (z *Heir) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Devices {
 		o = msgp.AppendUint64(o, uint64(z.Devices[za0001]))
 	}
+	o = msgp.AppendUint64(o, z.Era)
 	return
 }
 
@@ -704,6 +740,14 @@ func (z *Heir) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Era, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -718,6 +762,6 @@ func (z *Heir) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heir) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.Station) + msgp.StringPrefixSize + len(z.Process) + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size))
+	s = 1 + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.Station) + msgp.StringPrefixSize + len(z.Process) + msgp.ArrayHeaderSize + (len(z.Devices) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }

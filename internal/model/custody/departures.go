@@ -1,78 +1,155 @@
 package custody
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"halden.example/bracket/internal/model/inventory"
 )
 
-// An address does not say whether two stations have one device. A change that takes sensors from their reader does, so the ledger notes it.
+// An address does not say whether two stations have one device. A change that takes sensors from a station does, so the ledger notes it
+// until they are back. Any older backup may be restored, and give the device to that station again.
 
-// departures has ids by the index of a tenure, and by device.
-type departures map[int]map[Device][]string
-
-func (all departures) add(tenure int, d Device, id string) {
-	if all[tenure] == nil {
-		all[tenure] = map[Device][]string{}
-	}
-	all[tenure][d] = append(all[tenure][d], strings.Clone(id))
-}
-
-func (l Ledger) with(all departures) Ledger {
-	if len(all) == 0 {
+// Changed notes what a change of the inventory or of its assignments takes from each station, and from its process.
+func (l Ledger) Changed(before, after *inventory.Site, was, is func(station string) string) Ledger {
+	l = l.covering(before, after, was, is).joined(before, func(t *Tenure) bool { return was(t.Station) != is(t.Station) })
+	if before == after {
 		return l
 	}
+	return l.edited(before, after)
+}
+
+func sorted[T cmp.Ordered](list []T) []T { return slices.Compact(slices.Sorted(slices.Values(list))) }
+
+// covering notes the process that loses a station or its devices, even if it has never read them.
+func (l Ledger) covering(before, after *inventory.Site, was, is func(station string) string) Ledger {
 	next := slices.Clone(l)
-	for i, ids := range all {
-		for _, earlier := range l[i].Departed {
-			ids[earlier.Device] = append(ids[earlier.Device], earlier.Sensors...)
-		}
-		next[i].Departed = nil
-		for _, d := range l[i].Devices {
-			if slices.Sort(ids[d]); len(ids[d]) > 0 {
-				next[i].Departed = append(next[i].Departed, Departure{d, slices.Compact(ids[d])})
+	for partition, slice := range before.Slices() {
+		for _, station := range slice.Stations {
+			name := station.Name
+			i, found := l.find(name)
+			if found && was(name) != is(name) {
+				next[i].Forerunners = l[i].forerunnersOf(l[i].Holder.Process, was(name))
+			}
+			if found || before.Shares(after, uint64(partition)) && was(name) == is(name) {
+				continue
+			}
+			had, kept := sourcesOf(before, name), sourcesOf(after, name)
+			if was(name) != is(name) {
+				kept = nil
+			}
+			if !slices.Equal(had, kept) && len(devicesIn(had)) > 0 {
+				next = append(next, Tenure{Station: name, Forerunners: []string{cmp.Or(was(name), name)}})
 			}
 		}
+	}
+	if len(next) > len(l) {
+		next.sort()
 	}
 	return next
 }
 
-// Edited notes the sensors of each device that an edit takes from a station that reads it, and the serial units that it splits.
-func (l Ledger) Edited(before, after *inventory.Site) Ledger {
-	all, left := departures{}, []heldDevice{}
-	for i := range l {
-		t := &l[i]
-		if partition, listed := before.PartitionOf(t.Station); !listed || before.Shares(after, partition) {
+// edited notes what an edit takes from each station, and the Modbus units that it splits.
+func (l Ledger) edited(before, after *inventory.Site) Ledger {
+	next, wasRead := slices.Clone(l), sync.OnceValue(l.readElsewhere)
+	for i := range next {
+		t := &next[i]
+		if partition, listed := before.PartitionOf(t.Station); listed && before.Shares(after, partition) {
 			continue
 		}
-		sources := sourcesOf(after, t.Station)
-		if slices.Equal(sources, sourcesOf(before, t.Station)) {
-			continue
-		}
-		given := devicesIn(sources)
-		for id, text := range sensorsOf(before, t.Station) {
-			d, isSerial := serialUnitAt(text)
-			if t.Reading && has(t.Devices, d) && !has(given, d) {
-				all.add(i, d, id)
-			}
-			if now := after.Sensor(id); isSerial && has(t.Devices, d) && (now == nil || now.Station != t.Station) {
-				left = append(left, heldDevice{i, d})
-			}
+		if !slices.Equal(sourcesOf(after, t.Station), sourcesOf(before, t.Station)) {
+			t.noteDepartures(before, after, wasRead)
 		}
 	}
-	return l.with(all).withUnits(left, before, after)
+	next.followRenamed(before, after)
+	return next.withUnits(nil, after)
 }
 
-// followDeparted counts a lost device under the addresses that its sensors now have.
-func (v *View) followDeparted(t *Tenure, lost []Device) {
+func (t *Tenure) noteDepartures(before, after *inventory.Site, wasRead func() map[string]bool) {
+	given, gone := devicesIn(sourcesOf(after, t.Station)), t.stillDeparted(after)
+	units, isSplit := map[Device][]string{}, map[Device]bool{}
+	for id, text := range sensorsOf(before, t.Station) {
+		d, isModbus := modbusUnitAt(text)
+		now := after.Sensor(id)
+		id, leaves := strings.Clone(id), isModbus && (now == nil || now.Station != t.Station)
+		if units[d] = append(units[d], id); d == 0 || !leaves && has(given, d) {
+			continue
+		}
+		lost := Departure{d, append(gone[d].Sensors, id), gone[d].WasRead || has(t.Devices, d) || wasRead()[id], gone[d].Retired}
+		if now == nil {
+			lost.Retired = append(lost.Retired, registerAt(text))
+		}
+		gone[d], isSplit[d] = lost, isSplit[d] || leaves && lost.WasRead
+	}
+	t.Departed = nil
+	for _, d := range slices.Sorted(maps.Keys(gone)) {
+		if t.Departed = append(t.Departed, Departure{d, sorted(gone[d].Sensors), gone[d].WasRead, sorted(gone[d].Retired)}); isSplit[d] {
+			t.Units = append(slices.Clip(t.Units), units[d])
+		}
+	}
+}
+
+// readElsewhere has the ids of the sensors that were read before they came to their present stations.
+func (l Ledger) readElsewhere() map[string]bool {
+	all := map[string]bool{}
+	for _, t := range l {
+		for _, id := range slices.Concat(t.departedUnits()...) {
+			all[id] = true
+		}
+	}
+	return all
+}
+
+// stillDeparted leaves out the sensors that are back where they were.
+func (t *Tenure) stillDeparted(site *inventory.Site) map[Device]Departure {
+	still := map[Device]Departure{}
 	for _, gone := range t.Departed {
-		for i := 0; i < len(gone.Sensors) && has(lost, gone.Device); i++ {
-			if sensor := v.Site.Sensor(gone.Sensors[i]); sensor != nil {
-				if d, single := deviceAt(sensor.Source); single && !slices.Contains(v.left[d], t) {
-					v.left[d] = append(v.left[d], t)
+		isBack := func(id string) bool {
+			sensor := site.Sensor(id)
+			if sensor == nil || sensor.Station != t.Station {
+				return false
+			}
+			d, _ := deviceAt(sensor.Source)
+			return d == gone.Device
+		}
+		if gone.Sensors = slices.DeleteFunc(slices.Clone(gone.Sensors), isBack); len(gone.Sensors) > 0 {
+			gone.Retired = slices.Clip(gone.Retired)
+			still[gone.Device] = gone
+		}
+	}
+	return still
+}
+
+// followDeparted counts a lost device under the addresses that its sensors, and the rest of their unit, now have.
+func (v *View) followDeparted(t *Tenure, lost []Device, unitOf func() map[string][]string) {
+	for _, gone := range t.Departed {
+		if !has(lost, gone.Device) {
+			continue
+		}
+		for _, id := range slices.Concat(gone.Sensors, unitOf()[gone.Sensors[0]]) {
+			if sensor := v.Site.Sensor(id); sensor != nil && sensor.Station != t.Station {
+				if d, single := deviceAt(sensor.Source); single {
+					v.inherited[stationsDevice{sensor.Station, d}] = t
+					if !slices.Contains(v.left[d], t) {
+						v.left[d] = append(v.left[d], t)
+					}
 				}
 			}
 		}
 	}
+}
+
+func (l Ledger) unitsByID() map[string][]string {
+	all := map[string][]string{}
+	for _, t := range l {
+		for _, ids := range t.Units {
+			for _, id := range ids {
+				all[id] = ids
+			}
+		}
+	}
+	return all
 }

@@ -3,7 +3,6 @@ package custody
 import (
 	"iter"
 	"slices"
-	"strings"
 
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/source"
@@ -62,6 +61,6 @@ func Presumed(site *inventory.Site, owner func(station string) string) (l Ledger
 			}
 		}
 	}
-	slices.SortFunc(l, func(a, b Tenure) int { return strings.Compare(a.Station, b.Station) })
-	return l
+	l.sort()
+	return l.joined(site, func(*Tenure) bool { return true })
 }

@@ -6,28 +6,78 @@ import (
 	"slices"
 )
 
-// Once every disk is lost, only the field knows of the moves since the backup. An heir may be cut off and still polling, so the
+// After a restore or a rollback, only the field knows of the moves since the backup. An heir may be cut off and still polling, so the
 // process that gets its devices back names it.
 
-func (h Heir) isLike(other Heir) bool {
-	return h.From == other.From && h.Station == other.Station && h.Process == other.Process && slices.Equal(h.Devices, other.Devices)
+func (h Heir) isSame(other Heir) bool {
+	return h.From == other.From && h.Station == other.Station && h.Process == other.Process && h.Era == other.Era
 }
 
-func (t *Tenure) forerunnersOf(process string) []string {
-	all := slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(t.Forerunners), t.Holder.Process))))
+func (h Heir) isLike(other Heir) bool {
+	return h.isSame(other) && slices.Equal(h.Devices, other.Devices)
+}
+
+// forerunnersOf gives the other processes that have had the station, with some more.
+func (t *Tenure) forerunnersOf(process string, more ...string) []string {
+	all := sorted(slices.Concat(t.Forerunners, []string{t.Holder.Process}, more))
 	return slices.DeleteFunc(all, func(name string) bool { return name == "" || name == process })
 }
 
-// noteHeir takes the station that has, or waits for, devices which a process has lost.
-func (v *View) noteHeir(loser string, t *Tenure, station string, lost []Device) {
-	process := v.Owner(station)
-	if station != t.Station {
-		process = cmp.Or(process, v.Ledger.of(station).Holder.Process, station)
+// bequest says that some devices which a tenure has had are now another station's, or another process's.
+type bequest struct {
+	from    *Tenure
+	station string
+	devices []Device
+}
+
+// findHeirs tells each process that has had a station where all its devices are now.
+func (v *View) findHeirs() map[string][]Heir {
+	bequests := slices.CompactFunc(slices.Clone(v.bequests), func(a, b bequest) bool { return a.from == b.from && a.station == b.station })
+	for i := range v.Ledger {
+		t := &v.Ledger[i]
+		at := map[string][]Device{t.Station: slices.Concat(t.Devices, v.devicesOf(t.Station))}
+		for _, gone := range t.Departed {
+			for station := range stationsOf(gone.Sensors, v.Site) {
+				at[station] = append(at[station], gone.Device)
+			}
+		}
+		for _, station := range slices.Sorted(maps.Keys(at)) {
+			if station != "" && len(at[station]) > 0 {
+				bequests = append(bequests, bequest{t, station, sorted(at[station])})
+			}
+		}
 	}
-	heir, all := Heir{t.Station, station, process, lost}, v.heirs[loser]
-	if process != "" && process != loser && (len(all) == 0 || !all[len(all)-1].isLike(heir)) {
-		v.heirs[loser] = append(all, heir)
+	all := map[string][]Heir{}
+	for _, b := range bequests {
+		process := v.Owner(b.station)
+		if b.station != b.from.Station {
+			process = cmp.Or(process, v.Ledger.of(b.station).Holder.Process, b.station)
+		}
+		for _, loser := range b.from.forerunnersOf(process, v.Owner(b.from.Station)) {
+			if process != "" {
+				all[loser] = append(all[loser], Heir{From: b.from.Station, Station: b.station, Process: process, Devices: b.devices})
+			}
+		}
 	}
+	return all
+}
+
+func (k *Keeper) heirsFor(l *link, v *View) []Heir {
+	all := slices.Clone(v.heirs()[l.Process])
+	for i := range all {
+		all[i].Era = k.Era
+	}
+	return all
+}
+
+// adoptHeirs gives a tenure those of a claim that the ledger cannot know of, and reports whether there were any.
+func (k *Keeper) adoptHeirs(c *heard, t *Tenure) (adopted bool) {
+	for _, h := range c.Heirs {
+		if isUnread := t.Restored || !isSubset(h.Devices, t.Devices); isUnread && h.Era != k.Era && !slices.ContainsFunc(t.Heirs, h.isSame) {
+			t.Heirs, adopted = append(slices.Clip(t.Heirs), h), true
+		}
+	}
+	return adopted
 }
 
 // heirs is what a holder has been told. Claims share its lists, so none is changed in place.
@@ -46,24 +96,29 @@ func (h *Holder) KeepHeirs(earlier []Heir, keep func([]Heir)) {
 func (h *Holder) noteHeirs(told []Heir) {
 	for _, heir := range told {
 		all := slices.Clone(h.heirs.from[heir.From])
-		if i := slices.IndexFunc(all, func(known Heir) bool { return known.Station == heir.Station && known.Process == heir.Process }); i < 0 {
+		if i := slices.IndexFunc(all, heir.isSame); i < 0 {
 			all = append(all, heir)
 		} else {
-			all[i].Devices = slices.Compact(slices.Sorted(slices.Values(slices.Concat(all[i].Devices, heir.Devices))))
+			all[i].Devices = sorted(slices.Concat(all[i].Devices, heir.Devices))
 		}
 		h.setHeirs(heir.From, all)
 	}
 }
 
-func (h *Holder) forgetHeirs(station string, regained Device) {
-	var all []Heir
-	for _, heir := range h.heirs.from[station] {
-		if heir.Devices = those(heir.Devices, func(d Device) bool { return d != regained }); len(heir.Devices) > 0 {
+func (h *heirs) of(station string, keep func(Device) bool) (all []Heir) {
+	for _, heir := range h.from[station] {
+		if heir.Devices = those(heir.Devices, keep); len(heir.Devices) > 0 {
 			all = append(all, heir)
 		}
 	}
-	h.setHeirs(station, all)
+	return all
 }
+
+func (h *Holder) forgetHeirs(station string, regained Device) {
+	h.setHeirs(station, h.heirs.of(station, func(d Device) bool { return d != regained }))
+}
+
+func (s *holding) lacks(d Device) bool { return s.devices[d] == nil || !s.devices[d].isGranted }
 
 // setHeirs renews the station's claim, since a restored site is sent that first.
 func (h *Holder) setHeirs(station string, all []Heir) {
@@ -71,7 +126,7 @@ func (h *Holder) setHeirs(station string, all []Heir) {
 		return
 	}
 	h.heirs.from[station], h.heirs.changed = all, true
-	if s := h.stations[station]; s != nil {
+	if s := h.stations[station]; s != nil && !slices.EqualFunc(s.claim.Heirs, h.heirs.of(station, s.lacks), Heir.isLike) {
 		s.outdated = true
 		signal(h.changed)
 	}

@@ -1,8 +1,13 @@
 package custody
 
 import (
+	"fmt"
+	"log/slog"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/internal/testkit/testtool"
@@ -10,23 +15,39 @@ import (
 
 // backUp returns a function that restores the site as it now is, on empty disks.
 func (w *world) backUp() (restore func()) {
-	saved, units, owners := w.ledger.Save(), maps.Clone(w.units), maps.Clone(w.owners)
+	saved := w.ledger.Save()
+	return w.wayBack(func() { w.ledger, w.rolledBack = testtool.MustGet(Load(saved)), 0 })
+}
+
+// copyDisks returns a function that rolls the site back to how it now is.
+func (w *world) copyDisks() (rollBack func()) {
+	copied := w.ledger
+	return w.wayBack(func() { w.ledger, w.rolledBack = copied, w.era })
+}
+
+func (w *world) wayBack(putBack func()) func() {
+	units, spellings, owners, site := maps.Clone(w.units), maps.Clone(w.spellings), maps.Clone(w.owners), w.latest.Registry
 	return func() {
 		var linked []*process
-		for _, p := range w.processes {
-			if p.running && !p.isCut {
+		for _, name := range slices.Sorted(maps.Keys(w.processes)) {
+			if p := w.processes[name]; p.running && !p.isCut {
 				linked = append(linked, p)
 				p.cut(true)
 			}
 		}
 		w.run(5 * time.Second)
-		w.change(func() { w.ledger, w.units, w.owners = testtool.MustGet(Load(saved)), units, owners })
+		w.era++
+		putBack()
+		site.Revision, w.units, w.spellings, w.owners = w.latest.Revision+1, maps.Clone(units), maps.Clone(spellings), maps.Clone(owners)
+		w.publish(site)
 		w.run(time.Second)
 		for _, p := range linked {
 			p.cut(false)
 		}
 	}
 }
+
+var waysBack = map[string]func(*world) func(){"restore": (*world).backUp, "rollback": (*world).copyDisks}
 
 func TestRestoreWaitsForAProcessThatWasGivenDevicesSinceTheBackup(t *testing.T) {
 	for wait, move := range map[Wait]func(*world){
@@ -70,19 +91,103 @@ func TestRestoreWaitsForNoHeirThatHasGivenItsDevicesBack(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestoreDoesNotWaitForAnHeirThatItsForerunnerNeverHeardOf(t *testing.T) {
-	withSite(t, func(w *world, p, q *process) {
+func TestProcessLearnsWhereItsDevicesWentWheneverItIsLinked(t *testing.T) {
+	type edit func(*world)
+	toB, toC := func(w *world) { w.units[1] = "b" }, func(w *world) { w.units[1], w.owners["c"] = "c", "r" }
+	respell := func(w *world) { w.spellings[1]++ }
+	for name, c := range map[string]struct {
+		edits []edit
+		heir  Wait
+	}{
+		"edited":              {[]edit{toB}, Wait{"a", "q", "b"}},
+		"edited twice":        {[]edit{toB, toC}, Wait{"a", "r", "c"}},
+		"edited and assigned": {[]edit{toB, func(w *world) { w.owners["b"] = "r" }}, Wait{"a", "r", "b"}},
+		"retired and added":   {[]edit{func(w *world) { w.units[1] = "" }, respell, toB}, Wait{"a", "q", "b"}},
+		"spelled and edited":  {[]edit{respell, toB}, Wait{"a", "q", "b"}},
+		"spelled, assigned":   {[]edit{respell, func(w *world) { w.owners["a"] = "q" }}, Wait{"a", "q", "a"}},
+		"assigned":            {[]edit{func(w *world) { w.owners["a"] = "q" }}, Wait{"a", "q", "a"}},
+	} {
+		for way, save := range waysBack {
+			for _, hasRead := range []bool{true, false} {
+				t.Run(fmt.Sprint(name, ", ", way, ", read ", hasRead), func(t *testing.T) {
+					withSite(t, func(w *world, p, _ *process) {
+						w.start("r", 1)
+						p.end(true)
+						if w.run(5 * time.Second); !hasRead {
+							w.change(func() { w.ledger = w.ledger[1:] })
+						}
+						goBack := save(w)
+						for _, edit := range c.edits {
+							w.change(func() { edit(w) })
+							w.run(3 * time.Second)
+						}
+						w.start("p", 1)
+						w.run(time.Second)
+						w.processes[c.heir.Process].cut(true)
+						goBack()
+						if w.run(time.Minute); w.readerOf(1) != c.heir.Process || !slices.Contains(w.latest.Awaited, c.heir) {
+							t.Errorf("it is read by %q with %v", w.readerOf(1), w.latest.Awaited)
+						}
+						w.processes[c.heir.Process].cut(false)
+						w.expect(5*time.Second, 1, "p")
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestProcessThatHasStartedSinceTheLedgerWasSavedIsWaitedFor(t *testing.T) {
+	for way, save := range waysBack {
+		t.Run(way, func(t *testing.T) {
+			withSite(t, func(w *world, p, _ *process) {
+				p.end(true)
+				w.run(5 * time.Second)
+				goBack := save(w)
+				p = w.start("p", 1)
+				w.expect(3*time.Second, 1, "p")
+				p.cut(true)
+				goBack()
+				w.change(func() { w.units[1] = "b" })
+				w.expect(time.Minute, 1, "p", Wait{"b", "p", "a"})
+				p.cut(false)
+				w.expect(4*time.Second, 1, "q")
+			})
+		})
+	}
+}
+
+func TestMeterThatComesBackLeavesNothingInTheLedger(t *testing.T) {
+	withSite(t, func(w *world, _, q *process) {
+		for _, station := range []string{"b", "a"} {
+			w.change(func() { w.units[1] = station })
+			w.expect(3*time.Second, 1, w.owners[station])
+		}
+		if gone := w.ledger.of("a").Departed; len(gone) > 0 {
+			t.Errorf("it has %v", gone)
+		}
+		q.end(false)
+		w.processes["p"].end(false)
+		w.copyDisks()()
+		w.start("p", 1)
+		w.expect(3*time.Second, 1, "p")
+	})
+}
+
+// The servers, and the process that returns, have the same bytes as if nothing had moved.
+func TestKnownBugRestoreForgetsAMoveFromAProcessThatHasBeenAwayEverSince(t *testing.T) {
+	withSite(t, func(w *world, p, _ *process) {
 		restore := w.backUp()
 		p.end(true)
 		w.run(5 * time.Second)
-		w.change(func() { w.units[1] = "b" })
-		w.expect(3*time.Second, 1, "q")
-		p = w.start("p", 1)
-		w.run(time.Second)
-		q.cut(true)
-		delete(w.processes, "q") // The world would object to two readers.
+		heir := w.start("r", 1)
+		w.change(func() { w.owners["a"] = "r" })
+		w.expect(3*time.Second, 1, "r")
+		heir.cut(true)
+		delete(w.processes, "r") // The world would object to two readers.
 		restore()
-		if w.run(time.Minute); !p.reads(1) || !q.reads(1) {
+		p = w.start("p", 1)
+		if w.run(time.Minute); !p.reads(1) || !heir.reads(1) {
 			t.Error("the bug is fixed: remove this test and its known issue")
 		}
 	})
@@ -119,4 +224,58 @@ func TestKnownBugSiteThatIsRebuiltWithNoBackupForgetsAProcessThatIsAway(t *testi
 			t.Error("the bug is fixed: remove this test and its known issue")
 		}
 	})
+}
+
+// Meters move among three processes, which stop, crash and are cut off. The site goes back to any earlier state, once each process has been heard.
+func TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	names, stations := []string{"p", "q", "r"}, []string{"a", "b", "c", "d"}
+	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			w, random := newWorld(t, seed), rand.New(rand.NewPCG(seed, 4))
+			oneOf := func(of []string) string { return of[random.IntN(len(of))] }
+			gather := func() {
+				for i, name := range names {
+					if p := w.processes[name]; p == nil || p.cut(false) && !p.running {
+						w.start(name, uint64(1+i))
+					}
+				}
+				w.run(8 * time.Second)
+			}
+			w.change(func() {
+				for i, station := range stations {
+					w.units[1+i], w.owners[station] = station, oneOf(names)
+				}
+			})
+			gather()
+			var saved []func()
+			for range 12 {
+				switch p, unit := w.processes[oneOf(names)], 1+random.IntN(4); random.IntN(6) {
+				case 0:
+					w.change(func() { w.owners[oneOf(stations)] = oneOf(names) })
+				case 1, 2:
+					w.change(func() {
+						w.units[unit], w.spellings[unit] = oneOf(append(stations, "")), w.spellings[unit]+random.IntN(2)
+					})
+				case 3:
+					p.end(random.IntN(4) > 0)
+				case 4:
+					gather()
+				}
+				w.run(2 * time.Second)
+				saved = append(saved, waysBack[oneOf([]string{"restore", "rollback"})](w))
+			}
+			gather()
+			w.processes[oneOf(names)].cut(true)
+			saved[random.IntN(len(saved))]()
+			w.run(10 * time.Second)
+			gather()
+			for unit, station := range w.units {
+				if w.readerOf(unit) != w.owners[station] || t.Failed() {
+					t.Fatalf("seed %d: unit %d of %q is read by %q: %+v", seed, unit, station, w.readerOf(unit), w.ledger)
+				}
+			}
+		})
+	}
 }

@@ -10,9 +10,11 @@ import (
 // judge returns nil while there is nothing to say.
 func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Standing, w *Work) *Grant {
 	held := v.Ledger.of(c.Station)
-	if held.Restored && len(held.Heirs) == 0 && len(c.Heirs) > 0 && l.Process == held.Holder.Process {
-		held.Heirs = c.Heirs
-		w.put(held)
+	if c.Lent && !c.recorded && len(c.Devices) > 0 && (held.Holder != l.Claimant || held.Serial < c.Serial) && l.isHeard(now) {
+		k.noteLoan(now, l, c)
+		w.Pending = true
+	}
+	if held.predates(k.RolledBack) {
 		return nil
 	}
 	recorded := held
@@ -29,15 +31,19 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 			return answer
 		}
 	}
-	next, grant := l.tenureFor(c, &held, v)
+	if withHeirs := recorded; l.isRightful(c.Station, v) && k.adoptHeirs(c, &withHeirs) {
+		w.put(withHeirs)
+		return nil
+	}
+	next, grant := l.tenureFor(c, &held, v, func(d Device) string { return k.otherMaster(now, l, &held, d, v, w) })
 	if held.Holder != l.Claimant {
 		next.Forerunners = held.forerunnersOf(l.Process)
 		inherits := held.isPaired() && l.Process == held.Holder.Process // The standby may only be away.
-		next.Shared = inherits || (held.isPaired() || held.Version > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
+		next.Shared = inherits || (held.isPaired() || held.Version > 0 && len(held.Devices) > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
 		next.Standby, next.Cloned = false, inherits && held.Cloned || l.follows(held.Holder) && k.isTwin(held.Holder, l)
 	}
-	next.Shared, next.Restored = next.Shared || c.Shared, false
-	next.Heirs = slices.DeleteFunc(slices.Clone(held.Heirs), func(h Heir) bool { return len(h.Devices) == 0 })
+	next.Shared, next.Restored, next.RolledBack = next.Shared || c.Shared, held.Restored && !next.Reading, max(held.RolledBack, k.RolledBack)
+	next.Heirs = slices.DeleteFunc(slices.Clone(held.Heirs), func(h Heir) bool { return len(h.Devices) == 0 && !slices.ContainsFunc(c.Heirs, h.isSame) })
 	next.Wanted = held.Wanted && next.Reading && held.Holder == l.Claimant && held.Serial == c.Serial
 	if grant.Shared = next.isPaired(); next.Shared && !c.Shared {
 		grant.Withheld = c.Devices // A lease that began with the grant would last for however long that was on its way.
@@ -46,15 +52,20 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 		c.recorded = c.recorded || next.isLike(&recorded)
 		return grant
 	}
-	if isHolder := held.Reading && held.Holder == l.Claimant; next.Reading && (!isHolder || !next.isWithin(&held)) {
-		if k.loans.holdUp(now, l, c, &held, &next) {
-			w.Pending = true
+	if next.Reading {
+		if (!held.Reading || held.Holder != l.Claimant) && !l.isHeard(now) {
 			return nil
-		} else if !isHolder && !l.isHeard(now) {
+		}
+		if k.awaitsLoans(now, l, c, &held, &next) {
+			w.Pending = true
 			return nil
 		}
 	}
-	if w.put(next); standing == Behind {
+	isLed := true
+	if next.Reading && (!held.Reading || !l.isRestart(&held, &next)) {
+		next.Beside, isLed = v.partsBeside(&next)
+	}
+	if w.put(next); standing == Behind || !isLed { // Two places could borrow a part each.
 		return nil
 	}
 	return k.lend(now, l, c, &held, &next, grant)
@@ -78,8 +89,9 @@ func (k *Keeper) passRival(now clock.Time, l *link, c *heard, held *Tenure, v *V
 		return nil, false
 	case beside && l.ended[held.Holder.Start]:
 		return nil, true
-	case follows && !beside && !held.Cloned && !c.Shared && !k.isTwin(held.Holder, l):
-		mayAnswer := k.linked[held.Holder] > 0 && now.Sub(l.openedAt) < twinWait
+	// The rival that it has met may be the holder, unless that had a standby of which it never heard.
+	case follows && !beside && !held.Cloned && (!c.Shared || held.Standby && !held.Shared) && !k.isClone(held.Holder, l):
+		mayAnswer := k.awaitsTwin(now, held.Holder, l)
 		w.Pending = w.Pending || mayAnswer
 		return nil, !mayAnswer
 	case c.recorded:
@@ -107,12 +119,12 @@ func (l *link) isPresumedHolder(t *Tenure, v *View) bool {
 }
 
 // tenureFor returns what a claim comes to, if no rival stands in its way.
-func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
+func (l *link) tenureFor(c *heard, held *Tenure, v *View, otherMaster func(Device) string) (Tenure, *Grant) {
 	next, grant, given := *held, new(Grant), v.devicesOf(c.Station)
 	reads, rightful := held.Reading && held.Holder == l.Claimant, l.isRightful(c.Station, v)
 	granted := those(c.Devices, func(d Device) bool {
 		heir := held.heirOf(d)
-		waitsFor := cmp.Or(heir, v.sharerOf(held, d, l.Claimant))
+		waitsFor := cmp.Or(heir, v.sharerOf(held, d, l.Claimant), otherMaster(d))
 		if blocker := v.blocker(c.Station, d); blocker != nil {
 			waitsFor = blocker.Holder.Process
 		}
@@ -133,15 +145,15 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View) (Tenure, *Grant) {
 }
 
 // endEarlierStarts is for a process that was stopped when its devices were moved, and has started again.
-func (k *Keeper) endEarlierStarts(l *link, v *View, w *Work) {
+func (k *Keeper) endEarlierStarts(now clock.Time, l *link, v *View, w *Work) {
 	for _, t := range v.stale {
-		if k.hasEnded(t, l, v) {
+		if k.hasEnded(now, t, l, v, w) {
 			w.end(*t)
 		}
 	}
 }
 
-func (k *Keeper) hasEnded(t *Tenure, l *link, v *View) bool {
+func (k *Keeper) hasEnded(now clock.Time, t *Tenure, l *link, v *View, w *Work) bool {
 	switch {
 	case l.isPresumedHolder(t, v):
 		c := l.claims[t.Station]
@@ -150,6 +162,10 @@ func (k *Keeper) hasEnded(t *Tenure, l *link, v *View) bool {
 		return false
 	case l.isBeside(t.Holder):
 		return l.outlives(t.Holder) && l.ended[t.Holder.Start]
+	case !l.follows(t.Holder) || k.linked[t.Holder] > 0 || !l.outlives(t.Holder) || k.isClone(t.Holder, l):
+		return false
 	}
-	return l.follows(t.Holder) && k.linked[t.Holder] == 0 && l.outlives(t.Holder)
+	mayAnswer := k.awaitsTwin(now, t.Holder, l)
+	w.Pending = w.Pending || mayAnswer
+	return !mayAnswer
 }

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file ledger.go -o ledger_gen.go -io=false -tests=false
-//msgp:vartuple Tenure Amendment Departure
+//msgp:vartuple Tenure Amendment Departure Stamp
 //msgp:ignore Ledger
 
 // Tenure says who reads a station's devices, or read them last.
@@ -29,26 +29,45 @@ type Tenure struct {
 	Shared bool
 	// Standby says that a server has heard from such a process, which the holder may not know yet.
 	Standby bool
-	// Restored says that it is from a backup, and so may be long out of date.
+	// Restored says that it is from a backup or from disks that were rolled back, and so may be long out of date.
 	Restored bool
 	// Cloned says that the standby has the holder's place, so that a later start there may be either's.
 	Cloned bool
 	// Wanted says that another start waits for the holder to let go of the station.
 	Wanted bool
-	// Departed is for those of its devices that an edit has taken from it. Amendments leave it out.
+	// Departed is for the devices that edits have taken from the station. Amendments leave it out, and never end it.
 	Departed []Departure
-	// Heirs may have read some of its devices since the backup that it is from. One that has let go has none.
+	// Heirs may have read some of its devices since the backup or the disks that the ledger is from. One that has let go has none.
 	Heirs []Heir
-	// Forerunners has the other processes that have held the station.
+	// Forerunners has the other processes that have had the station.
 	Forerunners []string
-	// Units has the sorted ids of each serial unit that a change split while this station had it. Amendments leave it out, and never end it.
+	// Units has the sorted ids of each Modbus unit that this station has had, while its sensors are at several. Amendments leave it out, and never end it.
 	Units [][]string
+	// RolledBack is the site's last rollback, as far as the tenure allows for it.
+	RolledBack uint64
+	// Beside is only in an amendment, which counts only if no other start has since had those tenures amended. They have parts of its units.
+	Beside []Stamp
 }
 
-// Departure has the sorted ids of such sensors. They show where the device now is, whatever its address.
+// Stamp names a version of a tenure.
+type Stamp struct {
+	Station string
+	Version uint64
+}
+
+// Departure has the ids of such sensors. They show where the device now is, whatever its address.
 type Departure struct {
 	Device  Device
 	Sensors []string
+	// WasRead says that some process had been granted it.
+	WasRead bool
+	// Retired has the registers of those that have been retired, until another sensor takes them up.
+	Retired []uint64
+}
+
+// isEmpty reports whether the ledger can forget it.
+func (t *Tenure) isEmpty() bool {
+	return len(t.Devices)+len(t.Units)+len(t.Departed)+len(t.Heirs)+len(t.Forerunners) == 0
 }
 
 // isPresumed reports whether the tenure stands for whoever read the station before the site had a ledger.
@@ -88,17 +107,17 @@ func (l Ledger) Is(other Ledger) bool {
 	return len(l) == len(other) && (len(l) == 0 || &l[0] == &other[0])
 }
 
-// Amended leaves out each tenure that another server has amended first. One with no devices ends, and leaves only its units.
+// Amended leaves out each tenure that another server has amended first. One with no devices ends, and leaves only what is known of its past.
 func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	fresh := map[string]Tenure{}
 	for _, t := range a.Tenures {
-		if _, twice := fresh[t.Station]; !twice && a.Revision == revision && t.Version == l.of(t.Station).Version+1 {
-			for _, gone := range l.of(t.Station).Departed {
-				if has(t.Devices, gone.Device) {
-					t.Departed = append(t.Departed, gone)
-				}
-			}
-			t.Units = slices.Concat(t.Units, l.of(t.Station).Units)
+		isOvertaken := func(s Stamp) bool {
+			other, isFresh := fresh[s.Station]
+			return s.Version != l.of(s.Station).Version || isFresh && other.Holder != t.Holder
+		}
+		if _, twice := fresh[t.Station]; !twice && a.Revision == revision && t.Version == l.of(t.Station).Version+1 && !slices.ContainsFunc(t.Beside, isOvertaken) {
+			t.Beside = nil
+			t.Departed, t.Units = slices.Concat(t.Departed, l.of(t.Station).Departed), slices.Concat(t.Units, l.of(t.Station).Units)
 			fresh[t.Station] = t
 		}
 	}
@@ -107,14 +126,19 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	}
 	next := slices.DeleteFunc(slices.Clone(l), func(t Tenure) bool { _, replaced := fresh[t.Station]; return replaced })
 	for _, t := range fresh {
-		if len(t.Devices) > 0 {
+		if len(t.Devices) == 0 {
+			t = Tenure{Station: t.Station, Version: t.Version, Units: t.Units, Departed: t.Departed, Heirs: t.Heirs, Forerunners: t.forerunnersOf("")}
+		}
+		if !t.isEmpty() {
 			next = append(next, t)
-		} else if len(t.Units) > 0 {
-			next = append(next, Tenure{Station: t.Station, Units: t.Units})
 		}
 	}
-	slices.SortFunc(next, func(a, b Tenure) int { return strings.Compare(a.Station, b.Station) })
+	next.sort()
 	return next
+}
+
+func (l Ledger) sort() {
+	slices.SortFunc(l, func(a, b Tenure) int { return strings.Compare(a.Station, b.Station) })
 }
 
 // Save gives what a backup keeps, or nil.
@@ -126,7 +150,7 @@ func (l Ledger) Save() []byte {
 	return saved
 }
 
-// Load takes every holder to be reading, since it may have begun again since the backup.
+// Load takes what Save gave.
 func Load(saved []byte) (Ledger, error) {
 	var a Amendment
 	if len(saved) == 0 {
@@ -136,10 +160,18 @@ func Load(saved []byte) (Ledger, error) {
 	}
 	_, err := a.UnmarshalMsg(saved)
 	for i := range a.Tenures {
-		a.Tenures[i].Version, a.Tenures[i].Reading, a.Tenures[i].Restored = 1, true, true
-		a.Tenures[i].Wanted = false
+		a.Tenures[i].Version = 1
+		a.Tenures[i].outdate(0)
 	}
 	return Ledger{}.Amended(&a, a.Revision), err
+}
+
+// predates reports whether it has a holder from before a rollback.
+func (t *Tenure) predates(rollback uint64) bool { return len(t.Devices) > 0 && t.RolledBack < rollback }
+
+// outdate takes the holder to be reading, since it may have begun again in the time that has been lost.
+func (t *Tenure) outdate(rollback uint64) {
+	t.Reading, t.Restored, t.Wanted, t.RolledBack = true, true, false, rollback
 }
 
 // Digest tells ledgers apart.

@@ -85,8 +85,8 @@ func (z *Amendment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Departure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Device.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Device")
@@ -95,6 +95,11 @@ func (z *Departure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sensors)))
 	for za0001 := range z.Sensors {
 		o = msgp.AppendString(o, z.Sensors[za0001])
+	}
+	o = msgp.AppendBool(o, z.WasRead)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
+	for za0002 := range z.Retired {
+		o = msgp.AppendUint64(o, z.Retired[za0002])
 	}
 	return
 }
@@ -137,6 +142,35 @@ func (z *Departure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasRead, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasRead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retired")
+			return
+		}
+		if cap(z.Retired) >= int(zb0003) {
+			z.Retired = (z.Retired)[:zb0003]
+		} else {
+			z.Retired = make([]uint64, zb0003)
+		}
+		for za0002 := range z.Retired {
+			z.Retired[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retired", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -155,14 +189,68 @@ func (z *Departure) Msgsize() (s int) {
 	for za0001 := range z.Sensors {
 		s += msgp.StringPrefixSize + len(z.Sensors[za0001])
 	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Retired) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Stamp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Station)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Station, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Station")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Stamp) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -188,36 +276,38 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Wanted)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Departed)))
 	for za0002 := range z.Departed {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Departed[za0002].Device.MarshalMsg(o)
+		o, err = z.Departed[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Departed", za0002, "Device")
+			err = msgp.WrapError(err, "Departed", za0002)
 			return
-		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Departed[za0002].Sensors)))
-		for za0003 := range z.Departed[za0002].Sensors {
-			o = msgp.AppendString(o, z.Departed[za0002].Sensors[za0003])
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Heirs)))
-	for za0004 := range z.Heirs {
-		o, err = z.Heirs[za0004].MarshalMsg(o)
+	for za0003 := range z.Heirs {
+		o, err = z.Heirs[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Heirs", za0004)
+			err = msgp.WrapError(err, "Heirs", za0003)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forerunners)))
-	for za0005 := range z.Forerunners {
-		o = msgp.AppendString(o, z.Forerunners[za0005])
+	for za0004 := range z.Forerunners {
+		o = msgp.AppendString(o, z.Forerunners[za0004])
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Units)))
-	for za0006 := range z.Units {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Units[za0006])))
-		for za0007 := range z.Units[za0006] {
-			o = msgp.AppendString(o, z.Units[za0006][za0007])
+	for za0005 := range z.Units {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Units[za0005])))
+		for za0006 := range z.Units[za0005] {
+			o = msgp.AppendString(o, z.Units[za0005][za0006])
 		}
+	}
+	o = msgp.AppendUint64(o, z.RolledBack)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Beside)))
+	for za0007 := range z.Beside {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Beside[za0007].Station)
+		o = msgp.AppendUint64(o, z.Beside[za0007].Version)
 	}
 	return
 }
@@ -352,49 +442,52 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Departed = make([]Departure, zb0003)
 		}
 		for za0002 := range z.Departed {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Departed[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Departed", za0002)
 				return
 			}
-			for zb0004 > 0 {
-				bts, err = z.Departed[za0002].Device.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Departed", za0002, "Device")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Departed", za0002, "Sensors")
-					return
-				}
-				if cap(z.Departed[za0002].Sensors) >= int(zb0005) {
-					z.Departed[za0002].Sensors = (z.Departed[za0002].Sensors)[:zb0005]
-				} else {
-					z.Departed[za0002].Sensors = make([]string, zb0005)
-				}
-				for za0003 := range z.Departed[za0002].Sensors {
-					z.Departed[za0002].Sensors[za0003], bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Departed", za0002, "Sensors", za0003)
-						return
-					}
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs")
+			return
+		}
+		if cap(z.Heirs) >= int(zb0004) {
+			z.Heirs = (z.Heirs)[:zb0004]
+		} else {
+			z.Heirs = make([]Heir, zb0004)
+		}
+		for za0003 := range z.Heirs {
+			bts, err = z.Heirs[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heirs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forerunners")
+			return
+		}
+		if cap(z.Forerunners) >= int(zb0005) {
+			z.Forerunners = (z.Forerunners)[:zb0005]
+		} else {
+			z.Forerunners = make([]string, zb0005)
+		}
+		for za0004 := range z.Forerunners {
+			z.Forerunners[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forerunners", za0004)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -403,41 +496,41 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0006 uint32
 		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Heirs")
+			err = msgp.WrapError(err, "Units")
 			return
 		}
-		if cap(z.Heirs) >= int(zb0006) {
-			z.Heirs = (z.Heirs)[:zb0006]
+		if cap(z.Units) >= int(zb0006) {
+			z.Units = (z.Units)[:zb0006]
 		} else {
-			z.Heirs = make([]Heir, zb0006)
+			z.Units = make([][]string, zb0006)
 		}
-		for za0004 := range z.Heirs {
-			bts, err = z.Heirs[za0004].UnmarshalMsg(bts)
+		for za0005 := range z.Units {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heirs", za0004)
+				err = msgp.WrapError(err, "Units", za0005)
 				return
+			}
+			if cap(z.Units[za0005]) >= int(zb0007) {
+				z.Units[za0005] = (z.Units[za0005])[:zb0007]
+			} else {
+				z.Units[za0005] = make([]string, zb0007)
+			}
+			for za0006 := range z.Units[za0005] {
+				z.Units[za0005][za0006], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Units", za0005, za0006)
+					return
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.RolledBack, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Forerunners")
+			err = msgp.WrapError(err, "RolledBack")
 			return
-		}
-		if cap(z.Forerunners) >= int(zb0007) {
-			z.Forerunners = (z.Forerunners)[:zb0007]
-		} else {
-			z.Forerunners = make([]string, zb0007)
-		}
-		for za0005 := range z.Forerunners {
-			z.Forerunners[za0005], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Forerunners", za0005)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -445,31 +538,44 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0008 uint32
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Units")
+			err = msgp.WrapError(err, "Beside")
 			return
 		}
-		if cap(z.Units) >= int(zb0008) {
-			z.Units = (z.Units)[:zb0008]
+		if cap(z.Beside) >= int(zb0008) {
+			z.Beside = (z.Beside)[:zb0008]
 		} else {
-			z.Units = make([][]string, zb0008)
+			z.Beside = make([]Stamp, zb0008)
 		}
-		for za0006 := range z.Units {
+		for za0007 := range z.Beside {
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Units", za0006)
+				err = msgp.WrapError(err, "Beside", za0007)
 				return
 			}
-			if cap(z.Units[za0006]) >= int(zb0009) {
-				z.Units[za0006] = (z.Units[za0006])[:zb0009]
-			} else {
-				z.Units[za0006] = make([]string, zb0009)
-			}
-			for za0007 := range z.Units[za0006] {
-				z.Units[za0006][za0007], bts, err = msgp.ReadStringBytes(bts)
+			for zb0009 > 0 {
+				z.Beside[za0007].Station, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Units", za0006, za0007)
+					err = msgp.WrapError(err, "Beside", za0007, "Station")
 					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Beside[za0007].Version, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Beside", za0007, "Version")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
 				}
 			}
 		}
@@ -496,25 +602,26 @@ func (z *Tenure) Msgsize() (s int) {
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Departed {
-		s += 1 + z.Departed[za0002].Device.Msgsize() + msgp.ArrayHeaderSize
-		for za0003 := range z.Departed[za0002].Sensors {
-			s += msgp.StringPrefixSize + len(z.Departed[za0002].Sensors[za0003])
-		}
+		s += z.Departed[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Heirs {
-		s += z.Heirs[za0004].Msgsize()
+	for za0003 := range z.Heirs {
+		s += z.Heirs[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Forerunners {
-		s += msgp.StringPrefixSize + len(z.Forerunners[za0005])
+	for za0004 := range z.Forerunners {
+		s += msgp.StringPrefixSize + len(z.Forerunners[za0004])
 	}
 	s += msgp.ArrayHeaderSize
-	for za0006 := range z.Units {
+	for za0005 := range z.Units {
 		s += msgp.ArrayHeaderSize
-		for za0007 := range z.Units[za0006] {
-			s += msgp.StringPrefixSize + len(z.Units[za0006][za0007])
+		for za0006 := range z.Units[za0005] {
+			s += msgp.StringPrefixSize + len(z.Units[za0005][za0006])
 		}
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0007 := range z.Beside {
+		s += 1 + msgp.StringPrefixSize + len(z.Beside[za0007].Station) + msgp.Uint64Size
 	}
 	return
 }

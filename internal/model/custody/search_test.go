@@ -22,7 +22,7 @@ var (
 )
 
 func TestMessagesPassBetweenReleases(t *testing.T) {
-	linktest.Check(t, new(Claims), new(Grants), new(Amendment))
+	linktest.Check(t, new(Claims), new(Grants), new(Amendment), new(Hearsay))
 }
 
 // Units and stations move among three processes, which are cut off, killed, stopped and, in odd seeds, started elsewhere. The operator states only what is true.
@@ -157,10 +157,17 @@ func (f *fleet) named(name string) []*process {
 }
 
 func (f *fleet) launch(name string, machine, folder uint64) {
-	f.all = append(f.all, f.startOn(1+machine+10*f.boots[machine], name, 2*machine+folder))
+	var unlisted []int
+	if f.forgetful {
+		unlisted = f.choose.Perm(servers)[:f.choose.IntN(servers)]
+	}
+	f.all = append(f.all, f.startOn(1+machine+10*f.boots[machine], name, 2*machine+folder, unlisted...))
 }
 
 func (f *fleet) misbehave() {
+	if f.forgetful && f.choose.IntN(4) == 0 {
+		f.restart(f.choose.Perm(servers)[:1+f.choose.IntN(servers)]...)
+	}
 	p, name, machine := f.all[len(f.all)-1-f.choose.IntN(min(len(f.all), 4))], f.oneOf(fleetNames...), f.choose.Uint64N(3)
 	switch step := f.choose.IntN(14); {
 	case step < 3:
@@ -194,10 +201,14 @@ func (f *fleet) misbehave() {
 
 // Processes start beside others of their name, and lose stations to them and to their leases. Addresses are spelled anew, the log sticks,
 // and in every fourth seed it begins while a process is away. In the end the operator leaves one process of each name, and says so if any station waits.
-func TestNoUnitHasTwoReadersWhateverStartsOrMoves(t *testing.T) {
+func TestNoUnitHasTwoReadersWhateverStartsOrMoves(t *testing.T) { searchFleets(t, *seeds, false) }
+
+func TestNoUnitHasTwoReadersWhateverTheServersMiss(t *testing.T) { searchFleets(t, *seeds/2, true) }
+
+func searchFleets(t *testing.T, count uint64, forgetful bool) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		synctest.Test(t, func(t *testing.T) {
 			f := &fleet{world: newWorld(t, seed), choose: rand.New(rand.NewPCG(seed, 3))}
 			if f.speakers = map[string]*process{}; seed%4 == 0 {
@@ -217,6 +228,7 @@ func TestNoUnitHasTwoReadersWhateverStartsOrMoves(t *testing.T) {
 				f.all[1].cut(false)
 				f.run(3 * time.Second)
 			}
+			f.forgetful = forgetful
 			for step := range 30 {
 				f.misbehave()
 				if f.run(time.Duration(f.choose.Float64() * []float64{0.3, 3, 12}[f.choose.IntN(3)] * float64(time.Second))); t.Failed() {

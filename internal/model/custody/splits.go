@@ -5,19 +5,21 @@ import (
 	"slices"
 	"strings"
 
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/inventory/source"
 )
 
-// Sensors that one place has read at one address are on one unit. Once a change parts them, the ledger keeps their ids,
-// wherever they go next. Of the stations that have them at one address, one leads, and the others read only in its place.
+// Sensors that one place has read at one address are on one unit. While they are at several stations, the ledger keeps their ids,
+// wherever they go next. No part of the unit is granted while another place reads one. And so that a restart does not lose the unit to
+// a part that waits, one of the stations that have them at one address leads.
 
-// serialUnitAt reports false unless a source is behind a serial server. Only that is sure not to keep two masters' replies apart.
-func serialUnitAt(text string) (Device, bool) {
+// modbusUnitAt reports false for an RTU, which may keep its masters apart. A Modbus gateway gives a late reply to whoever asks next.
+func modbusUnitAt(text string) (Device, bool) {
 	parsed, _ := source.Parse(text)
-	register, isModbus := parsed.(source.Register)
+	_, isModbus := parsed.(source.Register)
 	d, _ := DeviceOf(parsed)
-	return d, isModbus && register.Gateway.RTU
+	return d, isModbus
 }
 
 // heldDevice has the index of a tenure.
@@ -26,26 +28,52 @@ type heldDevice struct {
 	Device
 }
 
-// Reassigned notes the serial units that a station takes to another process, if its holder has them at others too.
-func (l Ledger) Reassigned(site *inventory.Site, before, after func(station string) string) Ledger {
-	var left []heldDevice
-	for i, t := range l {
-		for j := 0; j < len(t.Devices) && before(t.Station) != after(t.Station); j++ {
-			left = append(left, heldDevice{i, t.Devices[j]})
-		}
-	}
-	return l.withUnits(left, site, site)
+// placed is a device as one place knows it.
+type placed struct {
+	Claimant
+	Device
 }
 
-// unitsAt gives all the ids that a place has on each of the serial units, by the first tenure that it is asked for.
+func placeOf(t *Tenure, d Device) placed {
+	return placed{Claimant{Process: t.Holder.Process, Place: t.Holder.Place}, d}
+}
+
+// Recorded is the ledger after an amendment, with the units that a place has now been granted at several stations.
+func (l Ledger) Recorded(a *Amendment, revision uint64, site *inventory.Site) Ledger {
+	next := l.Amended(a, revision)
+	if next.Is(l) {
+		return l
+	}
+	gains := map[string]bool{}
+	for _, t := range a.Tenures {
+		old := l.of(t.Station)
+		gains[t.Station] = gains[t.Station] || !t.Holder.follows(old.Holder) || !isSubset(t.Devices, old.Devices)
+	}
+	return next.joined(site, func(t *Tenure) bool { return gains[t.Station] })
+}
+
+// joined notes the units that some tenures have in common with others of their place.
+func (l Ledger) joined(site *inventory.Site, some func(*Tenure) bool) Ledger {
+	var shared []heldDevice
+	tenures := map[placed]int{}
+	for i := range l {
+		for j := 0; j < len(l[i].Devices) && some(&l[i]); j++ {
+			shared = append(shared, heldDevice{i, l[i].Devices[j]})
+		}
+	}
+	for i := 0; i < len(l) && len(shared) > 0; i++ {
+		for _, d := range l[i].Devices {
+			tenures[placeOf(&l[i], d)]++
+		}
+	}
+	if shared = slices.DeleteFunc(shared, func(at heldDevice) bool { return tenures[placeOf(&l[at.tenure], at.Device)] < 2 }); len(shared) == 0 {
+		return l
+	}
+	return l.withUnits(l.unitsAt(shared, site), site)
+}
+
+// unitsAt gives all the ids that a place has on each of the units, by the first tenure that it is asked for.
 func (l Ledger) unitsAt(left []heldDevice, site *inventory.Site) map[int][][]string {
-	type placed struct {
-		Claimant
-		Device
-	}
-	placeOf := func(t *Tenure, d Device) placed {
-		return placed{Claimant{Process: t.Holder.Process, Place: t.Holder.Place}, d}
-	}
 	ids := map[placed][]string{}
 	for _, at := range left {
 		ids[placeOf(&l[at.tenure], at.Device)] = nil
@@ -57,7 +85,7 @@ func (l Ledger) unitsAt(left []heldDevice, site *inventory.Site) map[int][][]str
 			continue
 		}
 		for id, text := range sensorsOf(site, t.Station) {
-			if d, isSerial := serialUnitAt(text); isSerial && isLeft(d) {
+			if d, isModbus := modbusUnitAt(text); isModbus && isLeft(d) {
 				ids[placeOf(t, d)] = append(ids[placeOf(t, d)], strings.Clone(id))
 			}
 		}
@@ -71,9 +99,9 @@ func (l Ledger) unitsAt(left []heldDevice, site *inventory.Site) map[int][][]str
 	return units
 }
 
-// withUnits adds those that sensors have left. It joins units that have a sensor in common, and forgets each that is whole again or gone.
-func (l Ledger) withUnits(left []heldDevice, before, after *inventory.Site) Ledger {
-	if len(left) == 0 && !slices.ContainsFunc(l, func(t Tenure) bool { return len(t.Units) > 0 }) {
+// withUnits adds some, by the index of a tenure. It joins units that have a sensor in common, and forgets each that is whole again or gone.
+func (l Ledger) withUnits(added map[int][][]string, site *inventory.Site) Ledger {
+	if len(added) == 0 && !slices.ContainsFunc(l, func(t Tenure) bool { return len(t.Units)+len(t.Departed) > 0 }) {
 		return l
 	}
 	type unit struct {
@@ -81,9 +109,9 @@ func (l Ledger) withUnits(left []heldDevice, before, after *inventory.Site) Ledg
 		ids    []string
 	}
 	var all []*unit
-	unitOf, added := map[string]*unit{}, l.unitsAt(left, before)
+	unitOf := map[string]*unit{}
 	for i := range l {
-		for _, ids := range slices.Concat(l[i].Units, added[i]) {
+		for _, ids := range slices.Concat(l[i].Units, added[i], l[i].departedUnits()) {
 			u := &unit{i, slices.Clone(ids)}
 			for _, id := range ids {
 				if other := unitOf[id]; other != nil && other.ids != nil {
@@ -101,11 +129,21 @@ func (l Ledger) withUnits(left []heldDevice, before, after *inventory.Site) Ledg
 		next[i].Units = nil
 	}
 	for _, u := range all {
-		if slices.Sort(u.ids); len(stationsOf(u.ids, after)) > 1 {
+		if slices.Sort(u.ids); len(stationsOf(u.ids, site)) > 1 {
 			next[u.tenure].Units = append(next[u.tenure].Units, slices.Compact(u.ids))
 		}
 	}
-	return slices.DeleteFunc(next, func(t Tenure) bool { return len(t.Devices)+len(t.Units) == 0 })
+	return slices.DeleteFunc(next, func(t Tenure) bool { return t.isEmpty() })
+}
+
+// departedUnits has those that have been read, with the sensors that have succeeded theirs.
+func (t *Tenure) departedUnits() (units [][]string) {
+	for _, gone := range t.Departed {
+		if gone.WasRead {
+			units = append(units, gone.Sensors)
+		}
+	}
+	return units
 }
 
 // stationsOf has an empty name if some of the sensors are retired, since those may come back anywhere.
@@ -126,36 +164,47 @@ type stationsDevice struct {
 	Device
 }
 
-// noteSplits finds the stations that must follow another, for the units that a tenure keeps.
+// split is the tenures of the stations that have a unit at one address. The first leads.
+type split []Tenure
+
+// noteSplits finds those of the units that a tenure keeps.
 func (v *View) noteSplits(keeper *Tenure, waits map[Wait]bool) {
 	for _, ids := range keeper.Units {
-		for d, stations := range v.partsOf(ids) {
-			leader := v.Ledger.of(slices.MinFunc(stations, func(a, b string) int {
-				return cmp.Or(v.rank(a, d, keeper)-v.rank(b, d, keeper), strings.Compare(a, b))
-			}))
-			for _, station := range stations {
-				if station == leader.Station {
-					continue
-				}
-				v.splits[stationsDevice{station, d}] = &leader
-				if own := v.Ledger.of(station); !has(own.Devices, d) || v.hasMoved(&own) && v.Owner(station) != v.readerOf(&leader) {
-					waits[Wait{station, v.readerOf(&leader), leader.Station}] = true
+		for d, stations := range partsOf(ids, v.Site) {
+			slices.SortFunc(stations, func(a, b string) int { return cmp.Or(v.rank(a, d, keeper)-v.rank(b, d, keeper), strings.Compare(a, b)) })
+			parts := make(split, len(stations))
+			for i, station := range stations {
+				parts[i], v.splits[stationsDevice{station, d}] = v.Ledger.of(station), parts
+			}
+			for i := 1; i < len(parts); i++ {
+				if own, leader := &parts[i], &parts[0]; v.waitsFor(leader, own, d) {
+					waits[Wait{own.Station, v.readerOf(leader), leader.Station}] = true
 				}
 			}
 		}
 	}
 }
 
+func (v *View) waitsFor(leader, own *Tenure, d Device) bool {
+	if !has(own.Devices, d) || v.hasMoved(own) {
+		return !has(own.Devices, d) || v.Owner(own.Station) != v.readerOf(leader)
+	}
+	isTheirs := own.Holder.Place == leader.Holder.Place && own.Holder.Process != leader.Holder.Process // That process is only stopped.
+	return !own.Reading && leader.reads(d) && !isTheirs
+}
+
+func (t *Tenure) reads(d Device) bool { return t.Reading && has(t.Devices, d) }
+
 // partsOf gives the stations that have some of a unit's sensors, by the address at which they have them.
-func (v *View) partsOf(ids []string) map[Device][]string {
-	stations := stationsOf(ids, v.Site)
+func partsOf(ids []string, site *inventory.Site) map[Device][]string {
+	stations := stationsOf(ids, site)
 	if delete(stations, ""); len(stations) < 2 {
 		return nil
 	}
 	seen, parts := map[stationsDevice]bool{}, map[Device][]string{}
 	for _, id := range ids {
-		if sensor := v.Site.Sensor(id); sensor != nil {
-			if d, isSerial := serialUnitAt(sensor.Source); isSerial {
+		if sensor := site.Sensor(id); sensor != nil {
+			if d, isModbus := modbusUnitAt(sensor.Source); isModbus {
 				seen[stationsDevice{sensor.Station, d}] = true
 			}
 		}
@@ -171,6 +220,8 @@ func (v *View) rank(station string, d Device, keeper *Tenure) int {
 	switch t := v.Ledger.of(station); {
 	case t.Assigned && !t.Reading && v.hasMoved(&t) && v.Owner(station) == "":
 		return 4 // No process may come to read it.
+	case t.reads(d) && !v.hasMoved(&t):
+		return -1
 	case has(t.Devices, d) && !v.hasMoved(&t):
 		return 0
 	case has(t.Devices, d):
@@ -189,14 +240,51 @@ func (v *View) readerOf(t *Tenure) string {
 	return cmp.Or(t.Holder.Process, t.Station)
 }
 
-// sharerOf names a process that has another part of a station's unit, and so keeps it from a claimant. Those in one place take turns.
+// sharerOf names the process that leads a station's unit, if that keeps it from a claimant. Those in one place take turns.
 func (v *View) sharerOf(held *Tenure, d Device, c Claimant) string {
-	leader := v.splits[stationsDevice{held.Station, d}]
-	if leader == nil || has(held.Devices, d) && held.Holder.Process == c.Process {
+	parts := v.splits[stationsDevice{held.Station, d}]
+	if parts == nil || parts[0].Station == held.Station || has(held.Devices, d) && held.Holder.Process == c.Process {
 		return ""
 	}
+	leader := &parts[0]
 	if moved := v.hasMoved(leader); !moved && leader.Holder.Place == c.Place || moved && v.readerOf(leader) == c.Process {
 		return ""
 	}
 	return v.readerOf(leader)
+}
+
+// otherMaster names a process that may be reading another part of a station's unit, in another place.
+// A start that takes all the parts over from one that has ended does not wait for itself.
+func (k *Keeper) otherMaster(now clock.Time, l *link, held *Tenure, d Device, v *View, w *Work) string {
+	if held.reads(d) && l.follows(held.Holder) {
+		return ""
+	}
+	for _, part := range v.splits[stationsDevice{held.Station, d}] {
+		if part.Station == held.Station || !part.reads(d) || part.Holder.Place == l.Place || l.isPresumedHolder(&part, v) {
+			continue
+		}
+		if c := l.claims[part.Station]; c != nil && len(c.Devices) > 0 {
+			if _, passes := k.passRival(now, l, c, &part, v, w); passes {
+				continue
+			}
+		}
+		return part.Holder.Process
+	}
+	return ""
+}
+
+// partsBeside gives the other tenures of a tenure's units, and reports whether it is in the place of each that leads.
+func (v *View) partsBeside(t *Tenure) (others []Stamp, isLed bool) {
+	isLed = true
+	for _, d := range t.Devices {
+		for i, part := range v.splits[stationsDevice{t.Station, d}] {
+			if part.Station != t.Station {
+				isLed = isLed && (i > 0 || part.Holder.Place == t.Holder.Place)
+				if part.Holder.Place != t.Holder.Place || !part.Reading {
+					others = append(others, Stamp{part.Station, part.Version})
+				}
+			}
+		}
+	}
+	return others, isLed
 }

@@ -2,11 +2,15 @@ package custody
 
 import (
 	"cmp"
+	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -62,10 +66,6 @@ func TestPartOfASerialUnitIsNotReadElsewhereUntilTheRestFollows(t *testing.T) {
 }
 
 func TestPartOfAUnitIsReadWhereRepliesAreKeptApart(t *testing.T) {
-	withUnit(t, false, func(w *world, _ *process) {
-		w.change(func() { w.units[101] = "b" })
-		w.expect(3*time.Second, 101, "q")
-	})
 	withUnit(t, true, func(w *world, _ *process) {
 		delete(w.processes, "p") // The world does not know that those in one place take turns.
 		w.start("r", 1)
@@ -132,7 +132,7 @@ func TestSplitUnitHasOneMasterWhereverItsPartsGo(t *testing.T) {
 				w.change(func() { w.units[1], w.units[101] = "d", "d" })
 				w.expect(4*time.Second, 1, "r")
 				w.expect(0, 101, "r")
-				if i := slices.IndexFunc(w.ledger, func(t Tenure) bool { return len(t.Units) > 0 || len(t.Devices) == 0 }); i >= 0 {
+				if i := slices.IndexFunc(w.ledger, func(t Tenure) bool { return len(t.Units) > 0 || t.isEmpty() }); i >= 0 {
 					t.Errorf("the ledger still has %+v", w.ledger[i])
 				}
 			})
@@ -234,4 +234,202 @@ func TestStationThatHasLeftItsTwinWaitsForTheRestOfTheUnit(t *testing.T) {
 		p.cut(false)
 		w.expect(4*time.Second, 101, "q")
 	})
+}
+
+func TestUnitThatMovesWholeAndIsSplitBeforeItIsReadHasOneMaster(t *testing.T) {
+	withUnit(t, true, func(w *world, _ *process) {
+		w.change(func() { w.units[1], w.units[101], w.owners["d"] = "d", "d", "r" })
+		w.run(4 * time.Second)
+		w.change(func() { w.units[101] = "b" })
+		w.start("r", 3)
+		w.expectOneMaster(time.Minute, "q")
+	})
+}
+
+// They may be meters of two substations, which have one private address.
+func TestSensorsThatNobodyHasReadTogetherAreNoUnit(t *testing.T) {
+	withUnit(t, true, func(w *world, _ *process) {
+		w.change(func() { w.units[3], w.units[103] = "slip", "slip" })
+		w.change(func() { w.units[3], w.units[103] = "a", "b" })
+		w.expect(4*time.Second, 3, "p")
+		w.expect(0, 103, "q")
+	})
+}
+
+func TestPartOfAUnitBehindAGatewayWaitsForTheRest(t *testing.T) {
+	withUnit(t, false, func(w *world, _ *process) {
+		w.change(func() { w.units[101] = "b" })
+		w.expect(time.Minute, 101, "", Wait{"b", "p", "a"})
+		w.change(func() { w.units[1] = "b" })
+		w.expect(4*time.Second, 101, "q")
+	})
+}
+
+func TestPartOfAUnitWaitsUnderANewID(t *testing.T) {
+	rename := func(w *world) { w.units[101], w.suffixes[101] = "b", "new" }
+	for name, c := range map[string]struct {
+		edits  []func(*world)
+		master string
+	}{
+		"at once":       {[]func(*world){rename}, "p"},
+		"retired first": {[]func(*world){func(w *world) { w.units[101] = "" }, rename}, "p"},
+		"both parts":    {[]func(*world){func(w *world) { rename(w); w.units[1], w.suffixes[1] = "c", "new" }}, "q"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withUnit(t, true, func(w *world, _ *process) {
+				for _, edit := range c.edits {
+					w.change(func() { edit(w) })
+					w.run(3 * time.Second)
+				}
+				w.expectOneMaster(time.Minute, c.master)
+			})
+		})
+	}
+}
+
+func TestSubstationThatIsBuiltLikeAnotherSucceedsNoneOfItsSensors(t *testing.T) {
+	siteOf := func(registers map[string][]int) *inventory.Site {
+		var sensors []inventory.Sensor
+		for station, all := range registers {
+			for _, n := range all {
+				sensors = append(sensors, inventory.Sensor{
+					ID: fmt.Sprint(station, n), Station: station, Quantity: "load", Limits: interval.Interval{Hi: 1}, Period: time.Second, Cost: 1, Source: new(world).sourceOf(n, 0),
+				})
+			}
+		}
+		return inventory.SiteOf(testtool.MustGet(inventory.New(sensors, nil)))
+	}
+	owner := func(station string) string { return station }
+	before := siteOf(map[string][]int{"a": {1, 101}})
+	for _, after := range []*inventory.Site{siteOf(map[string][]int{"a": {1}, "b": {1, 101}}), siteOf(map[string][]int{"a": {1}, "b": {101}, "c": {101}})} {
+		ledger := Presumed(before, owner).Changed(before, after, owner, owner)
+		if waits := new(Index).View(Registry{Site: after, Owner: owner, Ledger: ledger}).Awaited; len(waits) > 0 {
+			t.Errorf("it gave %v", waits)
+		}
+	}
+}
+
+// withTwoStations has p read a unit at a and at c, as it has from the start.
+func withTwoStations(t *testing.T, test func(w *world, p *process)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.change(func() { w.units, w.owners = map[int]string{1: "a", 101: "c"}, map[string]string{"a": "p", "c": "p"} })
+		p := w.start("p", 1)
+		w.expect(3*time.Second, 101, "p")
+		test(w, p)
+	})
+}
+
+func TestSecondStartThatTakesOneStationOfAUnitWaits(t *testing.T) {
+	for taken, kept := range map[int]int{1: 101, 101: 1} {
+		withTwoStations(t, func(w *world, first *process) {
+			second := w.start("p", 2)
+			first.leavesOut, second.leavesOut = w.units[taken], w.units[kept]
+			clear(w.queues)
+			second.connect()
+			first.learn()
+			w.expect(time.Minute, taken, "", Wait{w.units[taken], "p", w.units[kept]})
+			first.end(true)
+			w.expect(3*time.Second, taken, "p", Wait{w.units[kept], "p", w.units[taken]})
+		})
+	}
+}
+
+func TestStandbyTakesAllTheStationsOfAUnitFromADeadHolder(t *testing.T) {
+	withTwoStations(t, func(w *world, first *process) {
+		first.holder.Share("a")
+		first.holder.Share("c")
+		w.run(2 * time.Second)
+		first.end(false)
+		w.start("p", 2)
+		w.expect(sharedWait+4*time.Second, 1, "p")
+		w.expect(0, 101, "p")
+	})
+}
+
+func TestPartThatIsAssignedBackWaitsForTheRest(t *testing.T) {
+	for waiting, leading := range map[string]string{"a": "c", "c": "a"} {
+		withTwoStations(t, func(w *world, _ *process) {
+			w.start("q", 2)
+			w.start("r", 3)
+			w.change(func() { w.owners[waiting] = "away" })
+			w.run(3 * time.Second)
+			w.change(func() { w.owners[leading] = "q" })
+			w.run(3 * time.Second)
+			w.change(func() { w.owners[waiting] = "p" })
+			w.run(5 * time.Second)
+			w.expectOneMaster(time.Minute, cmp.Or(w.readerOf(1), w.readerOf(101), "anybody"))
+		})
+	}
+}
+
+func TestTwoPlacesAreNotGrantedAPartEachAtOnce(t *testing.T) {
+	part := func(station, other string, place uint64) Tenure {
+		return Tenure{Station: station, Version: 1, Holder: Claimant{Place: place}, Devices: []Device{1}, Reading: true, Beside: []Stamp{{other, 0}}}
+	}
+	a, b := part("a", "b", 1), part("b", "a", 2)
+	together := Ledger{}.Amended(&Amendment{Tenures: []Tenure{a, b}}, 0)
+	inTurn := Ledger{}.Amended(&Amendment{Tenures: []Tenure{a}}, 0).Amended(&Amendment{Tenures: []Tenure{b}}, 0)
+	if len(together) != 1 || len(inTurn) != 1 {
+		t.Errorf("together they gave %v, and in turn %v", together, inTurn)
+	}
+}
+
+// No wait is given to settle, ids change, and a process may be away. The world looks at every tick.
+func TestUnitNeverHasTwoMastersHoweverQuicklyItIsParted(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	stations, names, parts := []string{"a", "b", "c", "d"}, []string{"p", "q", "r"}, []int{1, 101, 201}
+	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed)
+			w.change(func() {
+				w.units, w.owners = map[int]string{1: "a", 101: "a", 201: "c"}, map[string]string{"a": "p", "b": "q", "c": "p", "d": "r"}
+			})
+			for i, name := range names {
+				w.start(name, uint64(1+i))
+			}
+			w.run(3 * time.Second)
+			hasOneMaster := func() bool {
+				masters := map[string]bool{}
+				for _, part := range parts {
+					masters[w.readerOf(part)] = true
+				}
+				if delete(masters, ""); len(masters) > 1 || t.Failed() {
+					t.Fatalf("seed %d at %v: %v of %v is read by %v: %+v", seed, time.Duration(w.now), w.units, w.owners, masters, w.ledger)
+				}
+				return len(masters) == 1
+			}
+			for step := range 20 {
+				switch i, part := w.random.IntN(len(names)), parts[w.random.IntN(len(parts))]; w.random.IntN(6) {
+				case 0, 1:
+					w.change(func() { w.owners[stations[w.random.IntN(len(stations))]] = names[i] })
+				case 2:
+					if p := w.processes[names[i]]; p.running {
+						p.end(w.random.IntN(2) == 0)
+					} else {
+						w.start(names[i], uint64(1+i))
+					}
+				default:
+					w.change(func() {
+						if to := stations[w.random.IntN(len(stations))]; to != w.units[part] {
+							w.units[part], w.suffixes[part] = to, []string{w.suffixes[part], fmt.Sprint("-", step)}[w.random.IntN(2)]
+						}
+					})
+				}
+				for range []int{1, 20, 120}[w.random.IntN(3)] {
+					w.run(tick)
+					hasOneMaster()
+				}
+			}
+			for i, name := range names {
+				if !w.processes[name].running {
+					w.start(name, uint64(1+i))
+				}
+			}
+			if w.run(10 * time.Second); !hasOneMaster() {
+				t.Fatalf("seed %d: %v of %v is unread: %+v", seed, w.units, w.owners, w.ledger)
+			}
+		})
+	}
 }

@@ -1,5 +1,11 @@
 package custody
 
+import (
+	"slices"
+
+	"halden.example/bracket/internal/model/clock"
+)
+
 // hasStandby reports whether a linked process in another place hosts the station too.
 func (k *Keeper) hasStandby(l *link, station string) bool {
 	for _, other := range k.links {
@@ -10,10 +16,30 @@ func (k *Keeper) hasStandby(l *link, station string) bool {
 	return false
 }
 
-// isTwin reports whether a linked start in a link's place has shown that it runs beside it.
+// askTwinsOf asks the other starts in a place whether they still run, and reports whether there are any. One that answers is no earlier start.
+func (k *Keeper) askTwinsOf(c Claimant) (asks bool) {
+	for _, other := range k.links {
+		if other.follows(c) && other.Start != c.Start && !other.outlives(c) {
+			asks = true
+		}
+	}
+	return asks
+}
+
+// isTwin reports whether a start in a link's place has shown that it runs beside it.
 func (k *Keeper) isTwin(start Claimant, l *link) bool {
 	other := k.links[k.linked[start]]
-	return other != nil && other.outlives(l.Claimant)
+	return slices.Contains(l.twins, start.Start) || other != nil && other.outlives(l.Claimant)
+}
+
+// isClone reports whether a start in a link's place is known to be no earlier one of its machine.
+func (k *Keeper) isClone(start Claimant, l *link) bool {
+	return l.strangers[start.Start] || k.isTwin(start, l)
+}
+
+// awaitsTwin reports whether a start in a link's place may yet show that it runs.
+func (k *Keeper) awaitsTwin(now clock.Time, start Claimant, l *link) bool {
+	return (k.hasPeers || k.linked[start] > 0) && now.Sub(l.openedAt) < twinWait
 }
 
 // noteStandby tells a holder of its standby through the ledger, since they may have no server in common.

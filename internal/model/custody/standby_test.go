@@ -126,3 +126,71 @@ func TestReplacementReadsAfterABackupOfItsForerunnerIsRestored(t *testing.T) {
 		w.expect(sharedWait, 1, "p")
 	})
 }
+
+func TestCloneOfAnEarlierDiskWaitsForItsTwinThatIsCutOff(t *testing.T) {
+	for wait, move := range map[Wait]func(*world){waitsForItsName: func(*world) {}, {"b", "p", "a"}: func(w *world) { w.units[1] = "b" }} {
+		withSite(t, func(w *world, p, _ *process) {
+			folder := Claimant{Process: "p", Place: 1}
+			copied := w.starts[folder]
+			p.end(true)
+			twin := w.start("p", 1)
+			w.expect(3*time.Second, 1, "p")
+			twin.cut(true)
+			w.change(func() { move(w) })
+			w.run(5 * time.Second)
+			w.starts[folder] = copied
+			clone := w.start("p", 1)
+			w.expect(time.Minute, 1, "p", wait)
+			twin.end(false)
+			w.stopped("p")
+			w.expect(3*time.Second, 1, w.owners[wait.Station])
+			clone.end(false)
+			w.start("p", 1)
+			w.expect(3*time.Second, 1, w.owners[wait.Station])
+		})
+	}
+}
+
+func TestCloneWaitsForItsTwinThatOnlyAnotherServerHears(t *testing.T) {
+	withSite(t, func(w *world, twin, _ *process) {
+		twin.cut(true)
+		twin.unlisted = []int{1, 2}
+		twin.cut(false)
+		w.run(5 * time.Second)
+		clone := w.startOn(0, "p", 1, 0)
+		w.run(10 * time.Second)
+		twin.standBy()
+		if w.run(3 * time.Second); !clone.reads(1) {
+			t.Error("the clone does not read, although its twin has let go")
+		}
+	})
+}
+
+func TestHolderThatRestartsAsItsStandbyFirstReturnsDoesNotWaitForItself(t *testing.T) {
+	withSite(t, func(w *world, first, _ *process) {
+		first.cut(true)
+		first.standBy()
+		w.run(5 * time.Second)
+		w.stopped("p")
+		second := w.start("p", 2)
+		w.expect(4*time.Second, 1, "p")
+		second.end(false)
+		first.cut(false)
+		second = w.start("p", 2)
+		second.holder.Hold("a", w.latest.devicesOf("a")[0])
+		second.holder.Share("a")
+		w.expect(4*time.Second, 1, "p")
+	})
+}
+
+// The servers and the clone have the same bytes as after a loss of power.
+func TestKnownBugCloneOfARunningDiskPassesForARestartWhileItsTwinIsCutOff(t *testing.T) {
+	withSite(t, func(w *world, twin, _ *process) {
+		twin.cut(true)
+		delete(w.processes, "p") // The world would object to two readers.
+		clone := w.start("p", 1)
+		if w.run(time.Minute); !twin.reads(1) || !clone.reads(1) {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	})
+}

@@ -63,10 +63,12 @@ type View struct {
 	// stale has the tenures that are stale and reading, and left has them by their stale devices.
 	stale []*Tenure
 	left  map[Device][]*Tenure
-	// splits has the tenure in whose place a station's part of a unit must be read.
-	splits map[stationsDevice]*Tenure
-	// heirs is by the process that is to be told of them.
-	heirs map[string][]Heir
+	// inherited has one whose device a station is known to have, and not just its address.
+	inherited map[stationsDevice]*Tenure
+	splits    map[stationsDevice]split
+	// bequests has the stations that wait for stale tenures. heirs is by the process that is to be told of them.
+	bequests []bequest
+	heirs    func() map[string][]Heir
 	// Awaited is in the order of the stations that wait.
 	Awaited []Wait
 }
@@ -81,13 +83,11 @@ type Wait struct {
 
 // View takes a pass over the sources of the ledger's stations, and over all if some tenure is stale.
 func (x *Index) View(r Registry) *View {
-	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, splits: map[stationsDevice]*Tenure{}, heirs: map[string][]Heir{}}
-	waits, losses := map[Wait]bool{}, map[*Tenure][]Device{}
+	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, inherited: map[stationsDevice]*Tenure{}, splits: map[stationsDevice]split{}}
+	v.heirs = sync.OnceValue(v.findHeirs)
+	waits, losses, unitOf := map[Wait]bool{}, map[*Tenure][]Device{}, sync.OnceValue(r.Ledger.unitsByID)
 	for i := range r.Ledger {
 		t := &r.Ledger[i]
-		for _, process := range t.Forerunners {
-			v.noteHeir(process, t, t.Station, t.Devices)
-		}
 		for _, h := range t.Heirs {
 			if slices.ContainsFunc(h.Devices, func(d Device) bool { return has(v.devicesOf(t.Station), d) }) {
 				waits[Wait{t.Station, h.Process, h.Station}] = true
@@ -104,11 +104,8 @@ func (x *Index) View(r Registry) *View {
 		if len(lost) > 0 {
 			v.stale = append(v.stale, t)
 		}
-		v.followDeparted(t, lost)
-		if losses[t] = lost; moved {
-			v.noteHeir(t.Holder.Process, t, t.Station, lost)
-		}
-		if (moved || t.Wanted) && len(given) > 0 {
+		v.followDeparted(t, lost, unitOf)
+		if losses[t] = lost; (moved || t.Wanted) && len(given) > 0 {
 			waits[Wait{t.Station, t.Holder.Process, t.Station}] = true
 		}
 	}
@@ -117,7 +114,7 @@ func (x *Index) View(r Registry) *View {
 			for _, d := range v.devicesOf(station.Name) {
 				if t := v.blocker(station.Name, d); t != nil {
 					waits[Wait{station.Name, t.Holder.Process, t.Station}] = true
-					v.noteHeir(t.Holder.Process, t, station.Name, losses[t])
+					v.bequests = append(v.bequests, bequest{t, station.Name, losses[t]})
 				}
 			}
 		}
@@ -135,8 +132,11 @@ func (v *View) hasMoved(t *Tenure) bool {
 }
 
 // blocker returns the tenure of another station that keeps a device from this one, or nil.
-// A station that has had the address has a device of its own, unless it had it in that tenure's place and has left.
+// A station that has had the address has a device of its own, unless it has that tenure's sensors, or had it in that place and has left.
 func (v *View) blocker(station string, d Device) *Tenure {
+	if t := v.inherited[stationsDevice{station, d}]; t != nil {
+		return t
+	}
 	for _, t := range v.left[d] {
 		if own := v.Ledger.of(station); t.Station != station && (!has(own.Devices, d) || own.Holder.follows(t.Holder) && v.hasMoved(&own)) {
 			return t

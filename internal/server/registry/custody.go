@@ -18,7 +18,7 @@ func (s *State) handedOver(data []byte) (State, error) {
 	next := *s
 	var a custody.Amendment
 	_, err := a.UnmarshalMsg(data)
-	next.Custody = s.Custody.Amended(&a, s.Revision)
+	next.Custody = s.Custody.Recorded(&a, s.Revision, s.Site)
 	return next, err
 }
 

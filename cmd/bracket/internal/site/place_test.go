@@ -41,12 +41,6 @@ func TestClonedDiskIsAnotherPlaceButAChangeOfCardsIsNot(t *testing.T) {
 	}
 }
 
-func TestKnownBugCloneThatSeesNoNetworkCardPassesForARestart(t *testing.T) {
-	if dir := t.TempDir(); placeOf(dir, []string{"a"}) != placeOf(dir, nil) {
-		t.Error("the bug is fixed: remove this test and its known issue")
-	}
-}
-
 func TestOnlyLastingAddressesCountAsCards(t *testing.T) {
 	sys := fstest.MapFS{}
 	for name, card := range map[string][3]string{

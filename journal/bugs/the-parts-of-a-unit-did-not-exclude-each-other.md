@@ -1,0 +1,26 @@
+# The parts of a unit did not exclude each other
+
+**Who found it.** The check of the connectors, on real processes. None of these needs a fault.
+
+| how the unit was split | wrong before | after |
+| --- | --- | --- |
+| It moved whole, and was shared out before its new station had read it. | 4 to 14 of 18 | 0, and 9 wait |
+| Half of it moved under new ids. | in 5 runs of 8 | 0, and 9 wait |
+| A second machine with the same certificate took one of its two stations. | both polled | 0, and 9 wait |
+| Its two stations went to two processes, and the one that waited was given back. | both polled | 0, and 9 wait |
+| It was behind a Modbus TCP gateway, and 5% of its replies were late. | 5 or 6 of 6 | 0, and 3 wait |
+
+**The causes.** The only rule was that the other parts follow a leader, with exceptions for those that had had the unit. Nothing asked who was reading now. And a unit was noted only as sensors left a station that had been granted it, under their old ids, behind a serial server.
+
+**The fix.** No part is granted while another place reads one, whatever led to that. An amendment names the versions of the other parts, so two cannot be granted at once. The leader now only decides who has the unit after a restart.
+A unit is noted whenever one place is granted an address at two stations, or a sensor that has ever been read leaves the rest. A new sensor succeeds a retired one that had its register, unless another could, or its station repeats a register of the old one, as a substation that is built alike would. All this now covers every Modbus unit, since a station cannot see whether there is a gateway.
+
+**What I decided against.** The present inventory alone cannot say which stations have one unit, since substations reuse private addresses. Taking disjoint registers for one unit would blind two substations with different meters, at an upgrade.
+An RTU is still read from two processes, since each machine must be approved for it, and may have a redundancy group or an address of its own.
+
+**What the new search found.** A part that was waiting was not followed when it moved on. A station that had once had the address did not wait for the last reader of its own sensors. And a unit was forgotten once it was whole at a station that had yet to read it.
+
+**What it costs.** The registers of one Modbus TCP unit can no longer be shared out among processes with different device folders, even if it is a meter on the network itself. New ids for the part that waits, in a later edit, make it another unit.
+
+**The tests.** `TestUnitThatMovesWholeAndIsSplitBeforeItIsReadHasOneMaster`, `TestPartOfAUnitWaitsUnderANewID`, `TestSecondStartThatTakesOneStationOfAUnitWaits`, `TestPartThatIsAssignedBackWaitsForTheRest`, `TestPartOfAUnitBehindAGatewayWaitsForTheRest` and the five cases. The search `TestUnitNeverHasTwoMastersHoweverQuicklyItIsParted` looks at every tick, where the earlier one let each edit settle.
+For sound equipment there are `TestSubstationThatIsBuiltLikeAnotherSucceedsNoneOfItsSensors`, `TestSensorsThatNobodyHasReadTogetherAreNoUnit` and `TestStandbyTakesAllTheStationsOfAUnitFromADeadHolder`.
