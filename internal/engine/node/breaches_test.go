@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/breach"
 )
 
@@ -38,6 +39,23 @@ func TestStormOfReadingsOutsideTheLimitsIsLoggedInFewEntries(t *testing.T) {
 	g.pass(3 * time.Second)
 	if g.expectShown(stations*perStation, 0); g.amendments > stations*perStation/1000 {
 		t.Errorf("the log took %d entries", g.amendments)
+	}
+}
+
+func TestQueryWaitsForTheCommitThatBoundsAReading(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		g := rigReading(t, 1, 150, func(g *rig) { g.full = true })
+		g.pass(time.Second)
+		s := g.servers[0]
+		s.Ask(g.now, 0, Ask{Request: api.Request{Query: "max(load) > 200", DeadlineMs: 2000}, Left: 2 * time.Second})
+		g.pass(100 * time.Millisecond)
+		g.full = !commits
+		if g.pass(1900 * time.Millisecond); len(s.replies) != 1 {
+			t.Fatalf("there were %d replies by the deadline", len(s.replies))
+		}
+		if r := s.replies[0]; (r.Verdict == api.No) != commits || (r.High == 150) != commits {
+			t.Errorf("the log takes the reading: %t, and the reply is %+v", commits, r)
+		}
 	}
 }
 

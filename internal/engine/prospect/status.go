@@ -127,6 +127,8 @@ func (s *Setting) judge(sensor int32, have interval.Interval, basis evidence.Bas
 		return o
 	case state.SilentSince != clock.Never:
 		return s.silentSensor(state, last)
+	case state.Bad && state.Unlogged && !s.badReadIsOver(sensor): // The commit that closes its limits is on its way.
+		return Status{Prospect: Doubtful, Why: api.WhyBadReading, SilentSince: clock.Never, Changes: s.SilentAt}
 	case state.Bad && !s.badReadIsOver(sensor):
 		return s.hoping(blocked(Hopeless, api.WhyBadReading), state, last) // The push that told of its recovery may have been lost.
 	case state.JumpWithheld: // The verdict and the commit are on their way, and no probe could add to them.
