@@ -37,8 +37,8 @@ func (w *World) demandAnswers(tickets []uint64) (err error) {
 func (w *World) onlyBoundariesBlock(r *check.Record) bool {
 	straddling := 0
 	for _, x := range r.Reply.Explain {
-		sensor, _ := w.Inventory.Find(x.Sensor)
-		row := &w.Inventory.List()[sensor]
+		sensor, _ := w.whole.Find(x.Sensor)
+		row := &w.whole.List()[sensor]
 		values, takenAt, straddles := w.deviceOf(row).Values, w.sampleTimes(row), false
 		for k := 1; k < len(values) && takenAt(int64(k-1)) <= r.Received; k++ {
 			both := interval.Point(values[k-1]).Hull(interval.Point(values[k]))
@@ -55,8 +55,8 @@ func (w *World) onlyBoundariesBlock(r *check.Record) bool {
 func (w *World) longestCalm(r *check.Record) (longest time.Duration) {
 	times := []time.Duration{r.Sent, r.Received}
 	for _, x := range r.Reply.Explain {
-		sensor, _ := w.Inventory.Find(x.Sensor)
-		for k, takenAt := int64(0), w.sampleTimes(&w.Inventory.List()[sensor]); takenAt(k) < r.Received; k++ {
+		sensor, _ := w.whole.Find(x.Sensor)
+		for k, takenAt := int64(0), w.sampleTimes(&w.whole.List()[sensor]); takenAt(k) < r.Received; k++ {
 			times = append(times, max(r.Sent, takenAt(k)))
 		}
 	}

@@ -106,14 +106,15 @@ func TestManySmallQuestionsShapeNoMoreThanOneBudgetPaysFor(t *testing.T) {
 // Each of these seeds once failed, far outside the default runs.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for name, seed := range map[string]uint64{
-		"a delayed frame restarts a silence":     1031000200,
-		"an exact query between centres":         30025000022,
-		"another exact query between centres":    30025000068,
-		"a refusal between centres is too wide":  30042000007,
-		"a kept refusal is a fallback":           109125000003,
-		"a count of a range whose sides overlap": 109125000203,
-		"a divided site between centres refuses": 130024000023,
-		"a glance rounds in another order":       98,
+		"a delayed frame restarts a silence":               1031000200,
+		"an exact query between centres":                   30025000022,
+		"another exact query between centres":              30025000068,
+		"a refusal between centres is too wide":            30042000007,
+		"a kept refusal is a fallback":                     109125000003,
+		"a count of a range whose sides overlap":           109125000203,
+		"a divided site between centres refuses":           130024000023,
+		"the exam timed a moved sensor by its old station": 10000100777000216,
+		"a glance rounds in another order":                 98,
 	} {
 		if _, err := survive(seed, nil); err != nil {
 			t.Errorf("%s: %v", name, err)
