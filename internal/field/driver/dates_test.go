@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/wire"
+	"halden.example/bracket/internal/transport/fieldlink"
 )
 
 // longPeriod lets no reading lapse during a test.
@@ -91,4 +92,24 @@ func TestPointThatIsAddedToAWhenAskedMeterIsReadAndItsNeighboursReadingStands(t 
 	if last := probe(0, 10); again.Sample != first.Sample || last.Sample != first.Sample {
 		t.Errorf("within one period it gave %+v, %+v and %+v", first, again, last)
 	}
+}
+
+// Another process may have read the meter meanwhile, so its reading cannot be offered again. To wait instead would blind it for a period.
+func TestKnownBugWhenAskedMeterIsReadAgainAfterALossOfTheMajority(t *testing.T) {
+	t.Parallel()
+	address, sources := twoPoints["Modbus"](t)
+	l := startStation(t, address)
+	l.enrolLike(whenAsked, sources[0])
+	l.order(wire.Order{Commands: []wire.Command{{Probe: true}}})
+	first := l.await(0, 10, nil)
+	time.Sleep(2 * wire.LiveSample)
+	l.inbox <- fieldlink.Incoming{Down: &wire.Down{Generation: 2, Server: 1, Serving: true}}
+	for f := range l.frames {
+		if f.Snapshot && f.Incarnation >= wire.FirstIncarnation(2, 0) {
+			break
+		}
+	}
+	probe := wire.Order{Station: "yard", Commands: []wire.Command{{Probe: true}}}
+	l.inbox <- fieldlink.Incoming{Down: &wire.Down{Generation: 2, Server: 1, Serving: true, Orders: []wire.Order{probe}}}
+	l.awaitReport("a second read, so update docs/known-issues.md", func(r wire.Report) bool { return r.Sample > first.Sample })
 }
