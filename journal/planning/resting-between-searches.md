@@ -28,5 +28,7 @@ With free work, three unseen sites of 10,000 sensors replayed exactly as before,
 
 ## What it did not cure
 
+[Later work](../bugs/an-age-overloaded-the-planner.md) found that the rest itself made the burst worse, and made aged `tail` valid.
+
 We had hoped that the same waste explained why an aged run now and then costs twice the usual. It does not seem to. With prices of 2.5 times and no fault, both builds lost the saving (7,635 and 6,421 a second, where 2,800 is usual), and neither was valid.
 All the recurring questions gather at once at each still, and that filled two of three engines for a whole second. Callers then miss the still, and their fresh rounds spoil the next. **That burst is what stands in the way** on slow or robbed servers. Spreading it needs a longer lead, and so more stills, which we did not try.
