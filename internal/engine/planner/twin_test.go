@@ -209,10 +209,19 @@ func TestFieldsOnWhichTheReaderIsExpectedToDifferFromItsTwin(t *testing.T) {
 }
 
 func compareOnField(seed uint64, someQuestion func(*plant) string) error {
+	var taken shortCuts
+	err := onField(seed, someQuestion, func(p *plant, told toldNeeds, text string) error { return compareWithTwin(p, told, &taken, text) })
+	if err == nil && (taken.indexed == 0 || taken.recalled == 0 || taken.all <= taken.indexed+taken.recalled) {
+		return fmt.Errorf("of %d short cuts, %d came from the index and %d were recalled", taken.all, taken.indexed, taken.recalled)
+	}
+	return err
+}
+
+// onField checks many questions while a field is disturbed, until one fails.
+func onField(seed uint64, someQuestion func(*plant) string, check func(p *plant, told toldNeeds, text string) error) error {
 	random := rand.New(rand.NewPCG(seed, 7))
 	p, told := newPlant(random, motley(random, 20), Config{}), toldNeeds{}
 	p.ticked = func() { told.add(p.Requests) }
-	var taken shortCuts
 	// Where questions are rare, few stations are asked to vouch for every sample.
 	gap := 2 << (seed % 4 * 2)
 	for range 1500 {
@@ -222,12 +231,9 @@ func compareOnField(seed uint64, someQuestion func(*plant) string) error {
 		if random.IntN(150) == 0 {
 			p.ask(request(someQuestion(p), float64(random.IntN(100)), 1000))
 		}
-		if err := compareWithTwin(p, told, &taken, someQuestion(p)); err != nil {
+		if err := check(p, told, someQuestion(p)); err != nil {
 			return err
 		}
-	}
-	if taken.indexed == 0 || taken.recalled == 0 || taken.all <= taken.indexed+taken.recalled {
-		return fmt.Errorf("of %d short cuts, %d came from the index and %d were recalled", taken.all, taken.indexed, taken.recalled)
 	}
 	return nil
 }
