@@ -24,12 +24,17 @@ const keepInstant = 100 * time.Millisecond
 // read all its sensors several times in every round.
 const searchRest = 25
 
+// Large questions whose next stage is fresh look back, all together, for one part in lookBackShare of the time.
+const lookBackShare = 16
+
 // lookingBack is what such a lane keeps between its rounds.
 type lookingBack struct {
 	// answering is the instant that last answered, which was found at foundAt.
 	answering, foundAt clock.Time
 	// Until nextSearch, it tries only that one.
 	nextSearch clock.Time
+	// missed says that the still which it last read did not meet every query.
+	missed bool
 	// parts has the last read of each part of each set, from the lane's second round on.
 	parts [][]earlierPart
 }
@@ -71,6 +76,9 @@ func (p *Planner) lookBack(now clock.Time, r *round) {
 	p.Prober.countUnheard(now, r)
 	for i, layout := range l.layouts {
 		layout.used, r.groups[i] = now, group{layout: layout, index: i, partLists: p.spares.take(layout)}
+		if l.back.parts != nil {
+			r.groups[i].kept = l.back.parts[i]
+		}
 	}
 	if r.dealt != nil {
 		r.waiters[0].rounds, r.needsNoted = 1, true
@@ -80,9 +88,22 @@ func (p *Planner) lookBack(now clock.Time, r *round) {
 		for _, w := range r.waiters {
 			w.stage = plight.Next(now, &w.Request)
 		}
-		p.findEarlier(now, r)
+		p.findOrSendOn(now, r)
 	}
 	p.advance(now, r, true)
+}
+
+// findOrSendOn bounds the time of looking back where the alternative is a fresh round, which a large question has for much less work.
+// The age then saves only waiting, and must not cost any query its answer.
+func (p *Planner) findOrSendOn(now clock.Time, r *round) {
+	bounded, before := r.lane.large && r.waiters[0].stage.Fresh(), p.ownSpent()
+	if bounded && (p.behind || p.lookingBack.Wait(now) > 0) {
+		p.sendOn(now, r, func(*waiter) bool { return true })
+		return
+	}
+	if p.findEarlier(now, r); bounded {
+		p.lookingBack.Spend(now, lookBackShare*time.Duration(p.ownSpent()-before)*sensorTime, keepInstant)
+	}
 }
 
 // findEarlier leaves the round at the instant that meets the most waiters, and sends the others on.
@@ -90,13 +111,8 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 	back, oldest := &r.lane.back, p.oldestFor(now, r.waiters)
 	best, most := -clock.Never, 0
 	var tried []clock.Time
-	// Between stills there is evidence of no other instant, and a large question is dear to read in vain.
-	atStills, alike := r.lane.parts > manyParts && r.waiters[0].stage == stills.AtStill, time.Duration(0)
-	if atStills {
-		alike = sameStill
-	}
 	try := func(at clock.Time) (all bool) {
-		if at < oldest || at > p.confirmed.At || slices.ContainsFunc(tried, func(t clock.Time) bool { return t.Sub(at).Abs() <= alike }) {
+		if at < oldest || at > p.confirmed.At || slices.Contains(tried, at) {
 			return false
 		}
 		tried = append(tried, at)
@@ -105,20 +121,19 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 		}
 		return most == len(r.waiters)
 	}
-	if r.lane.rounds > 1 && now < back.nextSearch {
+	switch {
+	case r.lane.parts > manyParts && r.waiters[0].stage == stills.AtStill:
+		back.missed = !try(p.stillFor(now, r.lane, oldest))
+	case r.lane.rounds > 1 && now < back.nextSearch:
 		try(back.answering)
-	} else if r.lane.rounds == 1 || now.Sub(back.foundAt) > keepInstant || !try(back.answering) {
-		before := p.spent
-		if answered := r.lane.layouts[0].answeredAt; atStills {
-			_ = try(answered) || r.lane.rounds > 1 && try(back.answering) || try(p.lastVouched(r.lane, oldest))
-		} else {
-			vouched := p.lastVouched(r.lane, oldest)
-			_ = try(max(vouched, answered)) || try(min(vouched, answered)) || r.lane.rounds > 1 && try(back.answering) || try(p.confirmed.At.Add(-oldestInstant))
-		}
+	case r.lane.rounds == 1 || now.Sub(back.foundAt) > keepInstant || !try(back.answering):
+		before := p.ownSpent()
+		vouched, answered := p.lastVouched(r.lane, oldest), r.lane.layouts[0].answeredAt
+		_ = try(max(vouched, answered)) || try(min(vouched, answered)) || r.lane.rounds > 1 && try(back.answering) || try(p.confirmed.At.Add(-oldestInstant))
 		if most > 0 {
 			back.answering, back.foundAt = best, now
 		}
-		back.nextSearch = now.Add(searchRest * time.Duration(p.spent-before) * sensorTime)
+		back.nextSearch = now.Add(searchRest * time.Duration(p.ownSpent()-before) * sensorTime)
 	}
 	if most > 0 && r.instant.At != best {
 		p.readAt(now, r, best)
@@ -128,6 +143,18 @@ func (p *Planner) findEarlier(now clock.Time, r *round) {
 	for i := 0; i < len(r.groups) && len(r.waiters) > 0 && r.waiters[0].stage <= stills.BesideFresh; i++ {
 		p.notes.noteDemand(r, &r.groups[i])
 	}
+}
+
+// stillFor is the one instant that a large question reads between stills, when there is evidence of no other. Each change of instant
+// has it read all its sensors again, so it keeps to one until that fails a query. It then follows the rounds that have answered since.
+func (p *Planner) stillFor(now clock.Time, l *lane, oldest clock.Time) clock.Time {
+	if back := &l.back; l.rounds == 1 || back.answering < oldest || back.missed && now >= back.nextSearch {
+		if back.answering = l.layouts[0].answeredAt; back.answering < oldest {
+			back.answering = p.lastVouched(l, oldest)
+		}
+		back.nextSearch = now.Add(searchRest * l.openingTime)
+	}
+	return l.back.answering
 }
 
 // oldestFor is the earliest instant that all the waiters allow.
@@ -228,7 +255,7 @@ func (rd *reader) unkept(r *round, g *group, indexes []int32) []int32 {
 	for _, index := range indexes {
 		rd.spend(1)
 		// A view is made as of the tick, which is later than now once the step has paused.
-		part, read := &g.parts[index], &r.lane.back.parts[g.index][index]
+		part, read := &g.parts[index], &g.kept[index]
 		if !read.holds(r) && !rd.nearSame(r, part, read.boundary) || rd.tickedAt >= read.stands || read.stretchings != rd.store.Stretchings || read.revision != rd.store.Revision(part.station) {
 			left = append(left, index)
 			continue
@@ -255,8 +282,8 @@ func (rd *reader) readEarlier(now clock.Time, r *round, g *group, index int32) {
 	} else if r.witness != nil {
 		rd.showShortCut(r, g, index, read.proven)
 	}
-	if kept := r.lane.back.parts; kept != nil {
-		kept[g.index][index] = read
+	if g.kept != nil {
+		g.kept[index] = read
 	}
 	g.exact.AddSettled(r.lane.Arithmetic, read.proven, read.magnitude, read.sampledAt)
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"math/bits"
 
 	"halden.example/bracket/internal/engine/evidence"
@@ -54,6 +55,42 @@ func (rd *reader) countRest(r *round, part *part, members []int32, unread member
 	}
 	read.stands, read.sampledAt = min(read.stands, stands), min(read.sampledAt, rd.store.MeasuredBefore(view.TakenAt(oldest), part.sampleGroup, rest))
 	return true
+}
+
+// keptAtStill is what a count's rounds at one still share. While it is gathered, each caller that the last no longer meets has such a round,
+// and all of them together could fill the planner. A question that does not recur gets it only once it has been asked again.
+func (l *layout) keptAtStill(now clock.Time, r *round, still clock.Time) []earlierPart {
+	if r.lane.Question.Aggregate != query.Count || r.lane.detailed || r.lane.floored {
+		return nil
+	}
+	// A patient round must not take the read of one that told of no need for vouches.
+	key := fmt.Sprint("at a still ", r.patient, r.lane.Question.Key)
+	m, again := l.memories[key]
+	if !again {
+		m = new(memory)
+		l.memories[key] = m
+	}
+	if m.used = now; (again || r.patient) && (m.kept == nil || m.still != still) {
+		m.kept, m.still = make([]earlierPart, len(l.parts)), still
+	}
+	return m.kept
+}
+
+// keepSettled takes an exact part of such a round, if only its station's revision or silence could change it.
+func (rd *reader) keepSettled(r *round, g *group, t *partTally) {
+	if g.kept == nil || t.unsure {
+		return
+	}
+	part := &g.parts[t.part]
+	sampleGroup, view := rd.store.SampleGroup(part.sampleGroup), rd.store.View(part.sampleGroup, r.instant)
+	if !samplesTogether(sampleGroup) || sampleGroup.Troubled || view.HeldOf(g.members[part.first:part.end]) != part.everyone() {
+		return
+	}
+	silentAt, _ := rd.store.SilentAt(part.station)
+	g.kept[t.part] = earlierPart{
+		sampleSpan: spanOf(r, &view, rd.store.Station(part.station)), stands: silentAt, revision: t.revision, stretchings: rd.store.Stretchings,
+		proven: t.Proven, sampledAt: t.SampledAt,
+	}
 }
 
 // placesAtStill reports whether the sketches can place the members of a count's part at a still.

@@ -35,8 +35,8 @@ func TestAgedReadsAgreeWithTheSlowTwin(t *testing.T) {
 func compareAged(p *plant, taken *shortCuts, text string) error {
 	r, g := p.unreadRound(text)
 	r.lane.use, r.patient, r.witness, g.memory = evidence.AtStill, true, taken, memory{}
-	if p.random.IntN(2) == 0 {
-		r.lane.use, r.lane.back.parts = evidence.Earlier, [][]earlierPart{make([]earlierPart, len(g.parts))}
+	if g.kept = g.keptAtStill(p.now, r, p.now); p.random.IntN(2) == 0 {
+		r.lane.use, g.kept = evidence.Earlier, make([]earlierPart, len(g.parts))
 	}
 	r.instant.At = p.now.Add(-time.Duration(p.random.IntN(4000)) * ms)
 	now := p.tickedAt

@@ -118,6 +118,9 @@ type Planner struct {
 	clockLosses int
 	edit        edit
 
+	// lookingBack is the pace of findOrSendOn.
+	lookingBack clock.Pace
+
 	backlog backlog
 	// longest has a busy lane of each question, if it has one.
 	longest map[string]*lane
@@ -170,7 +173,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 	p := &Planner{
 		shared: s, reader: rd, mover: tg.mover, notes: tg.notes, Budgets: new(budget.Accounts), tightener: tg, Prober: prober, Ahead: ondemand.NewAhead(tg),
 		Config: config, catalog: catalog, findingLeft: findingTime, checked: evidence.Instant{At: clock.Never},
-		cleanups: -clock.Never, backlog: backlog{screenAllAt: -clock.Never}, edit: edit{at: -clock.Never},
+		cleanups: -clock.Never, lookingBack: clock.Rested, backlog: backlog{screenAllAt: -clock.Never}, edit: edit{at: -clock.Never},
 		lanes: map[laneKey]*lane{}, longest: map[string]*lane{}, opened: map[deal.Round]*waiter{}, pins: map[pinName]pin{}, wholes: map[deal.Round]*whole{}, shares: shares{used: map[caller]*share{}},
 	}
 	s.endPiece, s.pieceSize = p.pauseIfDue, p.piece()

@@ -34,7 +34,9 @@ type step struct {
 	began clock.Time
 	// took is its time so far, which is charged when it ends.
 	took time.Duration
-	room room
+	// othersSpent is the work that has been done while it was paused.
+	othersSpent int
+	room        room
 }
 
 // room is the lists that the reader and the chooser work in. A step that pauses needs its own.
@@ -69,6 +71,14 @@ func (p *pieces) mayPauseAfter(work int) {
 	}
 }
 
+// ownSpent rises only with the work of the step that is running, if one is.
+func (p *pieces) ownSpent() int {
+	if p.running == nil {
+		return p.spent
+	}
+	return p.spent - p.running.othersSpent
+}
+
 // Spent is all the work so far.
 func (p *Planner) Spent() int { return p.spent }
 
@@ -95,7 +105,9 @@ func (p *Planner) pauseIfDue() {
 	s, charged := p.running, p.shares.charged
 	if p.workLeft = p.piece(); s != nil && p.mustPause() {
 		s.took = p.shares.charged.Sub(charged)
+		spent := p.spent
 		s.pause()
+		s.othersSpent += p.spent - spent
 	}
 }
 
