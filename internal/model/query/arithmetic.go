@@ -86,7 +86,7 @@ func (q *Question) Of(values []float64) float64 {
 	}
 	if q.Aggregate.Ranks() {
 		steps := rank.Of(slices.Clone(values))
-		return q.rankOf(rank.Ends{Lows: steps, Highs: steps}).Lo
+		return q.rankOf(limitEnds{Ends: rank.Ends{Lows: steps, Highs: steps}}).Lo
 	}
 	sum := 0.0
 	for _, v := range values {

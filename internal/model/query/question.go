@@ -4,7 +4,6 @@ package query
 import (
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/inventory"
-	"halden.example/bracket/internal/model/rank"
 )
 
 // Aggregate is what a query computes.
@@ -115,7 +114,7 @@ type Question struct {
 	// Limits holds, for each set, the aggregate of its sensors' physical limits.
 	Limits []interval.Interval
 	// limitEnds has those of each set's sensors, if the question ranks.
-	limitEnds []rank.Ends
+	limitEnds []limitEnds
 	// Skipped are the out-of-service sensors that were left out of Sets on request.
 	Skipped    []int32
 	skippedIDs []string

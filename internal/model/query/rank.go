@@ -127,19 +127,41 @@ func (q *Question) atRank(numbers rank.Lists, direction float64) float64 {
 	return d.onItsSide(v, exact)
 }
 
+// limitEnds is the ends of a set's limits.
+type limitEnds struct {
+	rank.Ends
+	// widest is for a spread. It is some member's limits, and holds all the others' if any do. The ends do not show that.
+	widest    interval.Interval
+	hasWidest bool
+}
+
+func (e *limitEnds) offer(term interval.Interval) {
+	if !e.hasWidest || term.Hull(e.widest) == term {
+		e.widest, e.hasWidest = term, true
+	}
+}
+
 // findRankLimits gives a question that ranks the ends of its sensors' limits, and its own limits from those.
 func (q *Question) findRankLimits(sel *selection) {
-	q.limitEnds = make([]rank.Ends, len(q.Sets))
+	q.limitEnds = make([]limitEnds, len(q.Sets))
 	for i, own := range sel.limits {
+		ends := &q.limitEnds[i]
 		if q.Weights != nil {
-			q.limitEnds[i] = q.weightedLimits(q.Sets[i].Members)
+			ends.Ends = q.weightedLimits(q.Sets[i].Members)
 		} else {
-			q.limitEnds[i] = rank.Ends{Lows: own.lows.steps(), Highs: own.highs.steps()}
+			ends.Ends = rank.Ends{Lows: own.lows.steps(), Highs: own.highs.steps()}
+		}
+		for k := 0; k < len(q.Sets[i].Members) && q.Aggregate == Spread; k++ {
+			sensor := q.Sets[i].Members[k]
+			ends.offer(q.TermOf(sensor, q.inventory.Numbers(sensor).Limits))
 		}
 	}
 	for _, part := range q.Parts {
 		for i, group := range part.Groups {
-			q.limitEnds[group] = q.limitEnds[group].Join(part.Question.limitEnds[i])
+			ends, own := &q.limitEnds[group], &part.Question.limitEnds[i]
+			if ends.Ends = ends.Join(own.Ends); own.hasWidest {
+				ends.offer(own.widest)
+			}
 		}
 	}
 	for i, ends := range q.limitEnds {
@@ -164,10 +186,10 @@ func (t tally) steps() rank.Steps {
 	return steps
 }
 
-func (q *Question) rankOf(ends rank.Ends) interval.Interval {
+func (q *Question) rankOf(ends limitEnds) interval.Interval {
 	lows, highs := rank.Lists{ends.Lows}, rank.Lists{ends.Highs}
 	if q.Aggregate == Spread {
-		return q.spreadOfLimits(lows, highs)
+		return q.spreadOfLimits(lows, highs, ends.widest)
 	}
 	if n := lows.Len(); q.Aggregate == TopK {
 		index := n - 1 - q.Place(n).Index
@@ -177,11 +199,13 @@ func (q *Question) rankOf(ends rank.Ends) interval.Interval {
 }
 
 // stretchEnds replaces the declared limits of some sensors with their stretched ones.
-func (q *Question) stretchEnds(ends rank.Ends, some []Stretch) rank.Ends {
+func (q *Question) stretchEnds(ends limitEnds, some []Stretch) limitEnds {
 	var was, is [2][]float64
 	for _, x := range some {
 		declared, stretched := q.TermOf(x.Sensor, q.inventory.Numbers(x.Sensor).Limits), q.TermOf(x.Sensor, x.Limits)
 		was, is = [2][]float64{append(was[0], declared.Lo), append(was[1], declared.Hi)}, [2][]float64{append(is[0], stretched.Lo), append(is[1], stretched.Hi)}
+		ends.offer(stretched)
 	}
-	return rank.Ends{Lows: ends.Lows.Without(rank.Of(was[0])).Join(rank.Of(is[0])), Highs: ends.Highs.Without(rank.Of(was[1])).Join(rank.Of(is[1]))}
+	ends.Lows, ends.Highs = ends.Lows.Without(rank.Of(was[0])).Join(rank.Of(is[0])), ends.Highs.Without(rank.Of(was[1])).Join(rank.Of(is[1]))
+	return ends
 }

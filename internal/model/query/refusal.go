@@ -8,7 +8,6 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/interval"
 	"halden.example/bracket/internal/model/inventory"
-	"halden.example/bracket/internal/model/rank"
 )
 
 // Stretched is the sensors of one inventory, or of a site, that have read outside their limits. It is immutable, and nil has none.
@@ -190,7 +189,7 @@ func (q *Question) holdFarEnds(part Part, stretched *Stretched, limits []interva
 }
 
 // stretchPart widens the limits of q's sets by the stretches in one part, and names their sensors in the reply.
-func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interval.Interval, ends []rank.Ends, r *api.Reply) {
+func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interval.Interval, ends []limitEnds, r *api.Reply) {
 	own := part.Question
 	stretched = stretched.in(own.site, own.inventory)
 	for group, set := range own.Sets {

@@ -69,13 +69,18 @@ func (q *Question) exactly(gap Gap) float64 {
 	return nearest
 }
 
-// spreadOfLimits may be too high if one sensor has the widest limits on both sides, since the ends do not show that.
-func (q *Question) spreadOfLimits(lows, highs rank.Lists) interval.Interval {
+// spreadOfLimits allows for the widest sensor not being both the highest and the lowest at once.
+func (q *Question) spreadOfLimits(lows, highs rank.Lists, widest interval.Interval) interval.Interval {
 	last := lows.Len() - 1
 	if last == 0 {
 		return interval.Interval{}
 	}
-	return q.SpreadBounds(Gap{Lo: highs.At(0), Hi: lows.At(last)}, Gap{Lo: lows.At(0), Hi: highs.At(last)}, api.Accuracy{})
+	least, hull := Gap{Lo: highs.At(0), Hi: lows.At(last)}, Gap{Lo: lows.At(0), Hi: highs.At(last)}
+	if widest != hull {
+		return q.SpreadBounds(least, hull, api.Accuracy{})
+	}
+	whenHighest := q.SpreadBounds(least, Gap{Lo: lows.At(1), Hi: hull.Hi}, api.Accuracy{})
+	return whenHighest.Hull(q.SpreadBounds(least, Gap{Lo: hull.Lo, Hi: highs.At(last - 1)}, api.Accuracy{}))
 }
 
 // HasSpread reports whether a query asks for one, which releases below level 2 cannot read.

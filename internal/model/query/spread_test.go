@@ -1,13 +1,18 @@
 package query
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/interval"
+	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/inventory/sheet"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestSpreadHoldsTheDifferenceOfTheDecimals(t *testing.T) {
@@ -28,5 +33,37 @@ func TestSpreadHoldsTheDifferenceOfTheDecimals(t *testing.T) {
 	open := Gap{Lo: -math.MaxFloat64, Hi: math.MaxFloat64}
 	if got := q.SpreadBounds(Gap{}, open, api.Within(0)); got != (interval.Interval{Hi: math.MaxFloat64}) {
 		t.Errorf("open limits give %v", got)
+	}
+}
+
+func TestSpreadAtTheLimitsIsTheWidestThatTwoSensorsCanMake(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		csv, limits := "id,station,quantity,min,max\n", make([]interval.Interval, 2+random.IntN(4))
+		for i := range limits {
+			limits[i] = interval.Interval{Lo: float64(random.IntN(5)), Hi: float64(5 + random.IntN(5))}
+			csv += fmt.Sprintf("m%d,s%[1]d,load,%v,%v\n", i, limits[i].Lo, limits[i].Hi)
+		}
+		widest := func() (most float64) {
+			for i, high := range limits {
+				for j, low := range limits {
+					if i != j {
+						most = max(most, high.Hi-low.Lo)
+					}
+				}
+			}
+			return most
+		}
+		v := testtool.MustGet(sheet.Read(strings.NewReader(csv)))
+		whole := testtool.MustGet(NewCatalog(v).Resolve("spread(load)", false))
+		for _, q := range []*Question{whole, testtool.MustGet(NewSiteCatalog(inventory.SiteOf(v).Split(2), 0, nil).Resolve("spread(load)", false))} {
+			if got := q.AtLimits(api.TooSlow, nil); got.Low != 0 || got.High != widest() {
+				t.Fatalf("%v give %v to %v", limits, got.Low, got.High)
+			}
+		}
+		limits[0].Hi += float64(1 + random.IntN(3))
+		if got := whole.AtLimits(api.TooSlow, StretchedOf(v, []Stretch{{Limits: limits[0]}})); got.High != widest() {
+			t.Fatalf("with the first stretched, %v give up to %v", limits, got.High)
+		}
 	}
 }
