@@ -15,4 +15,5 @@
 **A sum or an average lacked it from the third time that it was asked.** By then the sensor's band was as narrow as its deadband, so it was not probed, and not tallied as a blocker.
 A round that is still too wide when it has nothing left to send now tallies such sensors as if they had been probed. Doing that always would make them blockers of loose sums too. `TestRepeatedRefusalForADeadbandHasAReachablePart` failed first.
 
-**Left.** The same change did not help a rank question, which is still in `TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart`.
+**A rank lacked it for the same reason.** The same change had not helped, because a rank reads its parts as a min does, and so was left out with the extremes. Nor has it one width to compare. A rank's round that has nothing left to send now always tallies such sensors as probed.
+The expected failure's `topk` is now in `TestRepeatedRefusalForADeadbandHasAReachablePart`.

@@ -55,15 +55,9 @@ func lackReachable(t *testing.T, text string) (lacking int) {
 }
 
 func TestRepeatedRefusalForADeadbandHasAReachablePart(t *testing.T) {
-	for _, text := range []string{`sum(load{id!="m3"})`, `avg(load{id!="m3"})`} {
+	for _, text := range []string{`sum(load{id!="m3"})`, `avg(load{id!="m3"})`, `topk(1, load{id!="m3"})`} {
 		if n := lackReachable(t, text); n > 0 {
 			t.Errorf("%d refusals of %s have no reachable part", n, text)
 		}
-	}
-}
-
-func TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart(t *testing.T) {
-	if lackReachable(t, `topk(1, load{id!="m3"})`) == 0 {
-		t.Error("every refusal has a reachable part, so update docs/known-issues.md")
 	}
 }
