@@ -35,8 +35,8 @@ type peer struct {
 	owed   map[*entry]detail
 	behind bool
 	unsent []*entry
-	// Long lists stay owed until their turn. Those of decisions never wait for those of figures.
-	decisions, figures listTurn
+	// The long results of decisions never wait for those of figures.
+	decisions, figures window
 }
 
 // detail is which of an entry's two results are posted with their replies.
@@ -116,7 +116,7 @@ func (b *Scheduler) updates(now clock.Time, c Condition) map[int]*Update {
 			p.posts++
 			post.Serial, post.Edition, post.YourEdition = p.posts, b.edition+p.gaps, p.last.Edition
 			post.Results, p.behind = b.resultsFor(now, server, p), false
-			if post.More = len(p.unsent) > 0 || p.awaitsDecision(); post.More {
+			if post.More = len(p.unsent) > 0 || p.awaitsDecision(); post.More || len(p.owed) > 0 {
 				b.postSoon()
 			}
 		} else {
@@ -127,7 +127,7 @@ func (b *Scheduler) updates(now clock.Time, c Condition) map[int]*Update {
 	return posts
 }
 
-// awaitsDecision reports whether long lists hold up a result that the peer may need for its briefing.
+// awaitsDecision reports whether long results hold up a result that the peer may need for its briefing.
 func (p *peer) awaitsDecision() bool {
 	for e, owed := range p.owed {
 		if owed == bothReplies && e.isDecision() {
@@ -152,6 +152,10 @@ func (b *Scheduler) resultsFor(now clock.Time, server int, p *peer) (results []R
 		p.owed[p.unsent[0]] = bothReplies
 		room -= questionWeight + p.unsent[0].latest.groups()
 	}
+	readTo := -clock.Never
+	if p.last.YourStart == b.start {
+		readTo = clock.Time(p.last.YourSent)
+	}
 	for e, owed := range p.owed {
 		before, turn := len(results), &p.figures
 		if e.isDecision() {
@@ -163,7 +167,7 @@ func (b *Scheduler) resultsFor(now clock.Time, server int, p *peer) (results []R
 		if e.latest != nil {
 			add(e, e.latest, owed < latestReply)
 		}
-		if turn.takes(now, results[before:]) {
+		if turn.takes(now, readTo, results[before:]) {
 			delete(p.owed, e)
 		} else {
 			results = results[:before]
@@ -211,7 +215,7 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.Time) {
 	p, sent := b.peers[from], -clock.Never
 	if p == nil || p.last.Start != post.Start {
-		p = &peer{heardAt: -clock.Never, reached: clock.Time(post.Sent), reachedAt: now, decisions: listTurn{clock.Pace(now)}, figures: listTurn{clock.Pace(now)}, owed: map[*entry]detail{}}
+		p = &peer{heardAt: -clock.Never, reached: clock.Time(post.Sent), reachedAt: now, owed: map[*entry]detail{}}
 		b.peers[from] = p
 	}
 	if p.isSilent(now) {

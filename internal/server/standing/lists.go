@@ -1,19 +1,12 @@
 package standing
 
-import (
-	"time"
-
-	"halden.example/bracket/api"
-	"halden.example/bracket/internal/model/clock"
-)
+import "halden.example/bracket/api"
 
 const (
 	// One question's lists may take MaxListBytes, which servers code and post in a small part of lostAfter.
 	MaxListBytes, MaxListBytesInAll = 2 << 20, 16 << 20
 	// BytesPerListed is what a listed sensor takes apart from its text.
 	BytesPerListed = 64
-	// Results whose lists take over shortLists are posted at one byte in listPace, so that they hold up no others.
-	shortLists, listPace = 4 << 10, 100 * time.Nanosecond
 )
 
 // ListBytes is about what a reply's lists of sensors take in a post.
@@ -31,18 +24,4 @@ func ListBytes(reply *api.Reply) (bytes int) {
 		}
 	}
 	return bytes
-}
-
-// listTurn is when a peer may next be sent long lists.
-type listTurn struct{ pace clock.Pace }
-
-// takes reports whether some results may be posted now, and if so puts off the next turn.
-func (t *listTurn) takes(now clock.Time, results []Result) bool {
-	bytes := 0
-	for _, r := range results {
-		if r.Reply != nil {
-			bytes += ListBytes(r.Reply)
-		}
-	}
-	return bytes <= shortLists || t.pace.Allow(now, time.Duration(bytes)*listPace, postEvery)
 }

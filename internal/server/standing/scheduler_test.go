@@ -25,8 +25,10 @@ type room struct {
 	groupsVersion uint64
 	restoredAt    uint64
 	reply         *api.Reply
-	rounds        map[int]int
-	lost          [4]time.Duration
+	// plain names a question that is always answered yes.
+	plain  string
+	rounds map[int]int
+	lost   [4]time.Duration
 	// old has the questions of servers whose logs are behind.
 	old map[int][]api.Standing
 	// revision is that of the other servers, and oldRevision theirs.
@@ -34,6 +36,9 @@ type room struct {
 	// cut, unless it is nil, picks the links whose posts wait in delayed until it no longer does.
 	cut     func(from, to int) bool
 	delayed map[[2]int][]*Update
+	// perByte is how long a server takes to read a post, and busyUntil when it will have read the last from each other.
+	perByte   time.Duration
+	busyUntil [4][4]clock.Time
 }
 
 var (
@@ -98,7 +103,11 @@ func (r *room) tick(server int) {
 	posts := work.Posts
 	for _, round := range work.Rounds {
 		r.rounds[server]++
-		b.Finish(r.clock(server), round, r.reply, func() {}, errors.New("no sensor matches"))
+		reply := r.reply
+		if round.Question.Name == r.plain {
+			reply = yes
+		}
+		b.Finish(r.clock(server), round, reply, func() {}, errors.New("no sensor matches"))
 	}
 	for to := 1; to <= 3; to++ {
 		link := [2]int{server, to}
@@ -106,10 +115,13 @@ func (r *room) tick(server int) {
 			r.delayed[link] = append(r.delayed[link], posts[to])
 		}
 		if r.schedulers[to] != nil && (r.cut == nil || !r.cut(server, to)) {
-			for _, post := range r.delayed[link] {
+			for busy := &r.busyUntil[server][to]; len(r.delayed[link]) > 0 && *busy <= r.now; r.delayed[link] = r.delayed[link][1:] {
+				post := r.delayed[link][0]
 				r.schedulers[to].Receive(r.clock(to), server, post)
+				for i := range post.Results {
+					*busy = max(*busy, r.now.Add(-TickEvery)).Add(time.Duration(post.Results[i].bytes()) * r.perByte)
+				}
 			}
-			delete(r.delayed, link)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func TestUnseenStopDoesNotLengthenARun(t *testing.T) {
 	r.run(3 * time.Second)
 	e, link := r.schedulers[1].entries[0], [2]int{2, 1}
 	r.cut = func(from, to int) bool { return [2]int{from, to} == link }
-	for r.delayed[link] == nil {
+	for len(r.delayed[link]) == 0 {
 		r.run(TickEvery)
 	}
 	post, asked := r.delayed[link][0], r.clock(1).Add(-TickEvery-ignoredStop)
