@@ -26,6 +26,6 @@ Any other float is compared: the integer is read, and then the float again if th
 
 A later check found [three faults in this fix](comparing-dnp3-floats-went-wrong-in-three-ways.md).
 
-**Left.** An outstation that has floats for only some points, and refuses a whole request for the others' sake, is read as integers. So is a float that comes back to the same number around an integer that was read while it was away. One that ignores a request for floats, against the standard, needs `type=int32`.
+**Left.** Later fixes took in [a jump away and back](one-jump-misled-a-dnp3-comparison.md), and [floats for only some points](a-dnp3-comparison-took-too-little-for-proof.md). An outstation that ignores a request for floats, against the standard, needs `type=int32`.
 
 **Tests.** `TestAnalogWithNoTypeIsReadRightlyFromEveryKindOfOutstation` crosses eight kinds of outstation with steps, a ramp and noise. The others in fractions_test.go count requests, and cover large integers and new settings. On real processes, known/mended/dnp3-float-with-no-type.case gave 0 for 0.97 before the fix, and now holds.

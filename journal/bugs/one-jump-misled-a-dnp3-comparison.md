@@ -8,7 +8,7 @@
 
 **Fix.** Nothing rests on one reply. An integer that stands apart from the floats around it is read again, and is taken for a scaled one only if the second does too. A float that agrees gives that turn's reading, which is then within a count of the integer at any outstation. But floats are trusted without their integers only once two have agreed, other than at 0, with no integer far off between.
 
-**Wrong guess.** At first the second integer could also make an agreement. known/mended/dnp3-float-and-integer-differ-by-chance.case then read an idle channel ten times too small. Coarse noise had always been able to do that, and the second chance made it likelier: 2 of 10,000 readings before, and 9 then. So where the source has a scale that noise could bridge, both integers must agree until the floats are trusted. `TestCoarseNoiseIsSeldomEnoughForAnAgreement` now has none.
+**Wrong guess.** At first the second integer could also make an agreement. known/mended/dnp3-float-and-integer-differ-by-chance.case then read an idle channel ten times too small. Coarse noise had always been able to do that, and the second chance made it likelier: 2 of 10,000 readings before, and 9 then. `TestCoarseNoiseIsSeldomEnoughForAnAgreement` shows it, and [the next fix](a-dnp3-comparison-took-too-little-for-proof.md) ended it.
 
 **Cost.** A connection's second read compares every point again, and a scaled point takes four requests in each of its first two reads, where it took three. Later reads cost the same. Two tests of cost allow for that one request.
 

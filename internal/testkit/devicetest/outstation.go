@@ -24,6 +24,8 @@ const Online = 0x01
 type Point struct {
 	Flags byte
 	Value float64
+	// NoFloat says that it is missing when it is asked for as one.
+	NoFloat bool
 }
 
 // Outstation is a DNP3 mock on loopback. Like a stock one, it has one connection at a time, and repeats its last reply
@@ -203,7 +205,7 @@ func (o *Outstation) answer(request []byte) (fragments [][]byte) {
 		// stopAt is where the open header has its last index, or 0.
 		for stopAt := 0; first <= last; first++ {
 			p, exists := o.Point(header[0], first)
-			if !exists || o.StopsShort && errs&badParameter != 0 {
+			if !exists || isFloat && p.NoFloat || o.StopsShort && errs&badParameter != 0 {
 				errs, stopAt = errs|badParameter, 0
 				continue
 			}

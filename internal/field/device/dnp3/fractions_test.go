@@ -14,7 +14,55 @@ import (
 func TestAnalogWithNoTypeKeepsItsFraction(t *testing.T) {
 	o := devicetest.StartOutstation(t, func(byte, int) (point, bool) { return point{Flags: devicetest.Online, Value: 0.97}, true })
 	site := open(t, o, devicetest.Patience, "analog/0", "analog/1?type=float32&", "analog/2?type=int32&", "analog/3?scale=100&")
-	devicetest.Expect(t, site.Read(), 0.97, 0.97, 0.0, 97.0)
+	devicetest.Expect(t, site.Read(), 0.97, 0.97, 0.0, "add type")
+}
+
+// Floats in kW with integers in hundreds give the same bytes at 0.9 kW as floats in hundreds do at 90 kW.
+func TestSmallFloatIsNotScaledUntilALargeOneShowsWhatTheScaleIsOf(t *testing.T) {
+	for factor, want := range map[float64][]any{0.01: {700.0, 0.0}, 1: {70_000.0, 90.0}} {
+		value := 0.9
+		o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: value}, i == 0 })
+		o.Do(func() { o.Integer = func(_ int, v float64) float64 { return math.Trunc(v * factor) } })
+		site := open(t, o, devicetest.Patience, "analog/0?scale=100&")
+		for i, reading := range append([]any{"add type"}, want...) {
+			o.Do(func() { value = []float64{0.9, 700, 0.9}[i] })
+			for range 3 {
+				devicetest.Expect(t, site.Read(), reading)
+			}
+		}
+	}
+}
+
+func TestPointWithNoFloatCostsItsNeighboursNoFraction(t *testing.T) {
+	const points = 90
+	for name, lacks := range map[string]func(int) bool{
+		"the first": func(i int) bool { return i == 0 }, "one": func(i int) bool { return i == 7 },
+		"the last": func(i int) bool { return i == points-1 }, "every other": func(i int) bool { return i%2 == 1 },
+	} {
+		for _, habit := range []string{"skips", "stops", "refuses"} {
+			t.Run(name+", "+habit, func(t *testing.T) {
+				t.Parallel()
+				var want []any
+				for i := range points {
+					want = append(want, map[bool]float64{true: 7, false: 0.97}[lacks(i)])
+				}
+				o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
+					return point{Flags: devicetest.Online, Value: want[i%points].(float64), NoFloat: lacks(i)}, i < points
+				})
+				o.Do(func() { o.StopsShort, o.AllOrNothing = habit == "stops", habit == "refuses" })
+				listed, _ := analogs(points, 1)
+				site := open(t, o, devicetest.Patience, listed...)
+				for range 8 {
+					for i, r := range site.Read() {
+						if r.Err == nil && r.Value != want[i] {
+							t.Fatalf("point %d was read as %v", i, r.Value)
+						}
+					}
+				}
+				devicetest.Expect(t, site.Read(), want...)
+			})
+		}
+	}
 }
 
 // maker is one way in which an outstation gives an analog.
@@ -308,7 +356,7 @@ func TestKnownBugFlickerInStepWithTheRequestsMisleadsAComparison(t *testing.T) {
 		values        []float64
 		factor, wrong float64
 		turns         int
-	}{"": {[]float64{230.5, 0.97, 230.5, 0.97}, 1, 0, 1}, "?scale=0.125&": {[]float64{16, 2, 16, 2, 16, 2, 16, 2, 16}, 8, 2, 3}} {
+	}{"": {[]float64{230.5, 0.97, 230.5, 0.97}, 1, 0, 1}, "?scale=0.125&": {[]float64{16, 2, 16, 2, 16}, 8, 2, 3}} {
 		values := c.values
 		o := inTurn(t, &values)
 		if c.factor != 1 {
