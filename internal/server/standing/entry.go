@@ -44,6 +44,8 @@ type entry struct {
 	counted   *result
 	prior     prior
 	rivals    map[string]Rivals
+	// beforeEdit is the latest of an edition with the same holds. Its vote for their numbers stands until this one has a result.
+	beforeEdit *result
 	// raisedBy is the latest that one of its alarms can have been raised, if it has an age. wantsFresh says that the next round is to have none.
 	raisedBy   clock.Time
 	wantsFresh bool

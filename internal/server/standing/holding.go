@@ -52,7 +52,7 @@ func (b *Scheduler) hold(e *entry, r *result) {
 		e.noteRaising(r)
 	}
 	b.groups += r.groups() - e.latest.groups()
-	e.latest, e.askedAt = r, max(e.askedAt, r.asked)
+	e.latest, e.beforeEdit, e.askedAt = r, nil, max(e.askedAt, r.asked)
 }
 
 func (b *Scheduler) show(e *entry, r *result) {

@@ -1,6 +1,8 @@
 package standing
 
 import (
+	"cmp"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/server/standing/alarms"
@@ -44,7 +46,7 @@ func (b *Scheduler) useQuestions(now clock.Time, questions []api.Standing, resto
 			e.since, e.removedAt = b.revision, b.removed[q.Name].revision
 			e.own, e.prior = first(e.hash, b.asking) == b.self, b.priorAfter(e, before[q.Name], restored)
 			if old := before[q.Name]; old != nil && SharesAlarms(&old.question, &q) && !needsAnotherLook(&old.question, &q) {
-				e.rivals = old.rivals
+				e.rivals, e.beforeEdit = old.rivals, cmp.Or(old.latest, old.beforeEdit)
 			}
 			b.book.Relearn(now, q.Name) // Another server may have asked this edition before the last round of the old one.
 			delete(b.removed, q.Name)

@@ -86,7 +86,7 @@ func (b *Scheduler) putNumbersBack(e *entry, r *result) {
 	}
 	told := r.Raised
 	r.Raised = slices.Clone(told)
-	before := e.latest
+	before := cmp.Or(e.latest, e.beforeEdit)
 	follows := !r.sameRound(before) && e.fresh(r.asked, before)
 	for i, hold := range r.Raised {
 		if earlier, found := findHold(cmp.Or(before, new(result)).Raised, hold.Name); follows && found && e.holds(before, hold.Name) {

@@ -93,3 +93,22 @@ func TestTwoWordsOnAnAlarmMergeToItsFirstHoldSinceAnyEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoteForANumberOutlastsAnEditThatKeepsTheHold(t *testing.T) {
+	r := newRoom(t, 1)
+	r.questions[0].ForMs, r.reply = 0, no
+	r.run(3 * time.Second)
+	b := r.schedulers[1]
+	raise := func(server int, number uint64) {
+		r.now = r.now.Add(TickEvery)
+		round := Outcome{Server: server, Reply: yes, Runs: map[string]time.Duration{"": 0}, Raised: []Hold{{Number: number}}}
+		b.take(b.entries[0], &result{round, r.clock(1), r.clock(1)}, server)
+	}
+	raise(2, 101)
+	r.questions = []api.Standing{r.questions[0]}
+	r.questions[0].EveryMs++
+	r.list(1)
+	if raise(3, 103); b.entries[0].latest.Raised[0].Number != 101 {
+		t.Errorf("it votes for %+v", b.entries[0].latest.Raised)
+	}
+}

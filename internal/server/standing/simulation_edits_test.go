@@ -286,7 +286,7 @@ func TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning(t *testing.T) {
 
 func TestAnAcknowledgementOutlastsTheSecondNumberOfTwoAskers(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{503, 2188, 2703} {
+	for _, seed := range []uint64{503, 2188, 2703, 4023} {
 		if err := playOffice(seed).w.mistake; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -152,7 +152,7 @@ func (b *Scheduler) startAfresh(now clock.Time) {
 	b.forgetPeers()
 	for _, e := range b.entries {
 		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
-		e.prior = noPrior
+		e.prior, e.beforeEdit = noPrior, nil
 		b.book.Relearn(now, e.question.Name)
 	}
 	b.endGap(b.tickedAt)
