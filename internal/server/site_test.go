@@ -189,7 +189,7 @@ func (s *site) startFieldWith(c float64) (stop func()) {
 	process, err := live.New([]sim.Config{{Inventory: sensors, Truth: truth, Servers: len(s.configs), Seed: 1}}, func(int) *fieldlink.Links { return s.dialField("field") }, time.Now(), "")
 	testtool.Must(s.t, err)
 	var running sync.WaitGroup
-	ctx, stop := context.WithCancel(s.t.Context())
+	ctx, cancel := context.WithCancel(s.t.Context())
 	running.Go(func() {
 		if err := process.Run(ctx); err != nil {
 			s.t.Error(err)
@@ -200,7 +200,7 @@ func (s *site) startFieldWith(c float64) (stop func()) {
 		reply := s.ask(1, totalLoad)
 		return reply.Status == api.Answer || c > 10 && reply.OutOfRange != nil
 	})
-	return stop
+	return func() { cancel(); running.Wait() }
 }
 
 var totalLoad = api.Request{Query: "sum(load)", Accuracy: api.Within(0.5), DeadlineMs: 2000}

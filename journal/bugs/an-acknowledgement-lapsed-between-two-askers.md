@@ -18,6 +18,10 @@
 
 **Fix.** A server remembers when one round has given a hold two numbers. An acknowledgement of either is taken, and its own log entry raises the hold to the greater, which would win anyway. With three servers the leader has either seen both, or was needed for the rival majority, which then does not exist. No message changes.
 
+**A second cause.** Seed 4023 then lapsed across an edit. An asker numbered a hold, another server agreed, and the edit made the asker forget that round before it had heard so. Now a vote for a number outlasts any edit that keeps the hold.
+
 **Left.** Such a hold can still show two numbers within a moment, and its `raised_at_ms` moves by as much. With five servers, a leader could hear the lesser number at second hand and never the greater. The search has not met that.
 
-**Tests.** `TestAnAcknowledgementOutlastsTheSecondNumberOfTwoAskers` has the three seeds that failed. The judge of `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` has lost its allowance for this, and passed 10,000 seeds.
+**Tests.** `TestAnAcknowledgementOutlastsTheSecondNumberOfTwoAskers` has the four seeds that failed, and `TestAVoteForANumberOutlastsAnEditThatKeepsTheHold` the second cause. The judge of `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` has lost its allowance for this, and no acknowledgement lapsed in its first 10,000 seeds.
+
+Three of those fail for another reason: 2165, 5503 and 9617. A hold is agreed just as an edit makes its question a figure, and its alarm then ends only at a server that is sure of its log. In those worlds none ever is, although edits commit, which no real site does. Each passes if its servers become sure at the end. The search was left as it is.
