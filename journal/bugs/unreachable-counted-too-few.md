@@ -13,7 +13,7 @@
 **Tests.** The same 16 runs all held. `TestDeadDeviceStaysSilentWhenItsStationMovesToAnotherPartition` failed without the fix.
 
 **Still open.** The case itself then lost a single reply in one of its first eight runs, so it stays among the known ones. We did not trace that reply.
-By reading, a server that has just started can refuse before either the station's snapshot or the others' traces have come. It would have to wait for those, which delays its return.
+Ten later runs, side by side on a crowded machine, all held. By reading, a server that has just started can refuse before either the station's snapshot or the others' traces have come. It would have to wait for those, which delays its return.
 
 ## A loss of the majority uncounted a lost station
 

@@ -47,6 +47,19 @@ type plantStation struct {
 	// It vouches unasked for one sample in stride.
 	stride int64
 	cut    bool
+	// lost is what its clock has lost, by when.
+	lost map[clock.Time]time.Duration
+}
+
+// readAt is what its sampling clock read at a time.
+func (s *plantStation) readAt(t clock.Time) clock.Time {
+	reading := t.Add(s.ahead)
+	for when, lost := range s.lost {
+		if when > t {
+			reading = reading.Add(lost)
+		}
+	}
+	return reading
 }
 
 type plantSensor struct {
@@ -95,7 +108,7 @@ func newPlant(random *rand.Rand, rows []inventory.Sensor, config Config) *plant 
 		p.sensors[i] = plantSensor{value: hundredths(70 + 12*random.NormFloat64()), halfBand: hundredths(0.05 + 0.25*random.Float64())}
 	}
 	for i := range int32(len(p.stations)) {
-		p.stations[i] = plantStation{ahead: time.Duration(random.IntN(100_000)) * ms, stride: 1}
+		p.stations[i] = plantStation{ahead: time.Duration(random.IntN(100_000)) * ms, stride: 1, lost: map[clock.Time]time.Duration{}}
 		p.start(i)
 		p.beat(i)
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/tally"
@@ -33,14 +32,10 @@ func (c *trueSamples) Joined(a tally.Arithmetic, view evidence.View, sensors []i
 		return
 	}
 	c.tighter++
-	sampleGroup := c.store.Sensor(sensors[0]).SampleGroup
-	period := c.store.SampleGroup(sampleGroup).Period
-	current := c.instant.At.Add(c.stations[c.store.StationOf(sensors[0])].ahead).Sample(period)
-	// An instant that is clear of the boundary shows the evidence of that sample alone.
-	for _, shift := range []time.Duration{-period / 2, period / 2} {
-		if v := c.store.View(sampleGroup, evidence.Instant{At: c.instant.At.Add(shift)}); v.First == current && v.Last == current && holdsAllOf(&v) {
-			return
-		}
+	period := c.store.SampleGroup(c.store.Sensor(sensors[0]).SampleGroup).Period
+	current, alone := c.stations[c.store.StationOf(sensors[0])].readAt(c.instant.At).Sample(period), view
+	if alone.First, alone.Last = current, current; view.First < view.Last && holdsAllOf(&alone) {
+		return
 	}
 	c.err = fmt.Errorf("sensors %v gave %v at %+v, in sample %d of %d to %d", sensors, joined, c.instant, current, view.First, view.Last)
 }

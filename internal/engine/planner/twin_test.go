@@ -111,6 +111,7 @@ func (p *plant) disturb() {
 		p.start(station)
 	case 5: // The station's clock has stood still.
 		s.ahead, p.stood = s.ahead-lasts/10, p.stood+lasts/10
+		s.lost[p.now] += lasts / 10
 		p.after(20*time.Second, func() { p.stood -= lasts / 10 })
 	case 6: // The server's may have.
 		p.store.ClockLost(clock.Loss{At: p.now, Most: lasts / 200})
@@ -188,7 +189,7 @@ func compareOnManyFields(t *testing.T, someQuestion func(*plant) string) {
 	}
 }
 
-// None of these makes a reply false. A remembered part keeps the bounds on its station's clock from when it was read,
+// None of these makes a reply false, as truesample_test.go checks of the first. A remembered part keeps the bounds on its station's clock from when it was read,
 // and a vouch that is not asked for can only widen a reply.
 func TestFieldsOnWhichTheReaderIsExpectedToDifferFromItsTwin(t *testing.T) {
 	for name, c := range map[string]struct {
