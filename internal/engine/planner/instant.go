@@ -58,7 +58,7 @@ func (m *mover) clearInstant(r *round) clock.Time {
 // mustMove sets a later instant, past their boundaries, if a group's spent sensors leave some waiter no room.
 func (m *mover) mustMove(now clock.Time, r *round, g *group) bool {
 	if t := &g.total; t.Spent > 0 && !r.moving() && r.moves < hastyMoves {
-		if _, target := r.strictest(g, 1); t.SpentWidth(r.lane.Arithmetic) > target {
+		if _, target := r.strictest(g, 1); t.InstantBlocks(r.lane.Arithmetic, target, false) {
 			m.passSpent(now, r, g, false)
 		}
 	}
@@ -70,6 +70,9 @@ func (m *mover) onlyInstantBlocks(now clock.Time, r *round, g *group) bool {
 	t := &g.total
 	if t.Spent == 0 || t.Spent == t.Blockers || !g.onDemand {
 		return t.Spent > 0 && t.Spent == t.Blockers
+	}
+	if _, target := r.strictest(g, 1); t.InstantBlocks(r.lane.Arithmetic, target, true) {
+		return true // A when-asked read counts only from its reply, so a round may need a move for each.
 	}
 	only := true
 	m.reader.eachHeldUp(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, o *prospect.Status) bool {

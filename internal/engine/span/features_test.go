@@ -54,14 +54,11 @@ func TestSplitSiteRepliesAsAWholeOneDoes(t *testing.T) {
 }
 
 // Only m2-6 is cut off. A sample of m3-3 ends while the query waits.
-func TestKnownBugRefusedRankNamesASoundSensor(t *testing.T) {
+func TestRefusedRankMovesPastASoundSensorsBoundary(t *testing.T) {
 	const seed = 44001710
-	named, split := false, newSearchedSite(seed)
+	split := newSearchedSite(seed)
 	split.pass(5 * time.Second)
-	compareWithWhole(t, seed, split, func(_, whole *call) { named = named || slices.Contains(whole.reply.Blockers, "m3-3") })
-	if !named {
-		t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
-	}
+	compareWithWhole(t, seed, split, func(got, want *call) { t.Errorf("%v\nis not like\n%v", got, want) })
 }
 
 func compareWithWhole(t *testing.T, seed uint64, split *site, differ func(got, want *call)) {

@@ -302,9 +302,8 @@ func (r *round) nextInstant(now clock.Time, gathered bool) (next clock.Time, mov
 	}
 	for i := 0; i < len(r.groups) && later > 0 && !moves; i++ {
 		if t := &r.groups[i].total; t.Spent > 0 {
-			// Where only the instant is in the way, a later one is also tried before a refusal.
 			_, target := r.strictest(i, t, 1)
-			moves = t.SpentWidth(r.Arithmetic) > target || t.Spent == t.Blockers && gathered
+			moves = t.InstantBlocks(r.Arithmetic, target, gathered)
 		} else if gathered && t.Blockers == 0 {
 			// A partition may have chosen its probes while a sensor seemed spent, and so have asked it nothing.
 			moves = slices.ContainsFunc(r.waiters, func(q *Query) bool { return !r.meetsGroup(q, i) })

@@ -93,14 +93,18 @@ func (t *Tally) Room(a Arithmetic, allowed float64) float64 {
 }
 
 func (g Goal) decisionTarget(a Arithmetic, t *Total, expected interval.Interval, batches int) float64 {
-	d := g.Question.Decision
-	undecidedAt := func(v float64) bool { return d.Decide(t.boundsAt(a, v)) == api.Unknown }
+	d, moved := g.Question.Decision, t.onceMoved(a)
+	undecidedAt := func(v float64) bool { return d.Decide(moved.boundsAt(a, v)) == api.Unknown }
 	switch {
-	case t.Blockers > t.Spent && undecidedAt(t.Expected.Lo) && undecidedAt(t.Expected.Hi):
-		return g.reachableTarget(a, t, batches) // Whatever the others read, the blockers keep it open.
+	case moved.Blockers > 0 && undecidedAt(moved.Expected.Lo) && undecidedAt(moved.Expected.Hi):
+		// Whatever the others read, the blockers keep it open. The refusal's reachable part has the spent ones only if the round can move.
+		return min(g.reachableTarget(a, t, batches), g.reachableTarget(a, &moved, batches))
 	case a.Extreme:
 		// Every sensor that may be beyond the limit, or on it.
 		limit := a.Mirror(interval.Point(d.Limit)).Lo
+		if t.Blockers == int32(t.Sensors) {
+			t = &moved // No other sensor gives it a ceiling.
+		}
 		return max(0, (t.Expected.Hi-limit)*(1-1e-9)-1e-12*math.Abs(limit))
 	case batches > 1:
 		width := min(math.Abs(expected.Mid()-d.Limit)*t.scale(a), t.Expected.Width()/2)

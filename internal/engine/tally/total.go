@@ -70,6 +70,31 @@ func (t *Total) ExpectedBounds(a Arithmetic) interval.Interval {
 	return a.Result(a.Join(t.Expected, t.Blocked), t.sizeForPlans(), t.Sensors)
 }
 
+// onceMoved counts the spent sensors among those that do not block, as they may be at another instant.
+// The blockers of a min cannot be told apart, so they keep the spent ones' terms as well.
+func (t *Total) onceMoved(a Arithmetic) Total {
+	moved := *t
+	if t.Spent == 0 {
+		return moved
+	}
+	if moved.Expected = a.Join(t.Expected, t.Straddled); !a.Extreme {
+		moved.Blocked = interval.Interval{Lo: t.Blocked.Lo - t.Straddled.Lo, Hi: t.Blocked.Hi - t.Straddled.Hi}
+	}
+	moved.Straddled, moved.Blockers, moved.Spent = a.None(), t.Blockers-t.Spent, 0
+	return moved
+}
+
+// InstantBlocks reports whether a round should try a later instant, since its spent sensors leave no room for the narrowest target of its queries.
+// gathered says that this instant can get no tighter.
+func (t *Total) InstantBlocks(a Arithmetic, target float64, gathered bool) bool {
+	if t.Spent == 0 {
+		return false
+	}
+	spent := t.SpentWidth(a)
+	// A rank's widths are guesses, and the reads that it has paid for may count only later.
+	return spent > target || gathered && (t.Spent == t.Blockers || a.Ranked && !a.Question.Periodic && spent > 0)
+}
+
 // boundsAt is what Bounds will be if the sensors that do not block come to exactly v.
 func (t *Total) boundsAt(a Arithmetic, v float64) interval.Interval {
 	return a.Result(a.Join(interval.Point(v), t.Blocked), t.sizeForPlans(), t.Sensors)
