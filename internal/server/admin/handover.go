@@ -18,14 +18,24 @@ func (p *Peers) Waiting() []custody.Wait {
 	return p.Registry.CustodyIn(p.Registry.State(), p.host.Secured()).Awaited
 }
 
-// someWaiting first gives a process that is linked the time to let go, so that it tells only of those that are away.
+// someWaiting tells only of the processes that are away.
 func (p *Peers) someWaiting(ctx context.Context) []custody.Wait {
-	const most, letGoWithin, lookEvery = 10, 3 * time.Second, 100 * time.Millisecond
-	waiting := p.Waiting()
-	for giveUp := time.Now().Add(letGoWithin); len(waiting) > 0 && time.Now().Before(giveUp) && clock.Sleep(ctx, lookEvery); {
-		waiting = p.Waiting()
-	}
+	const most = 10
+	waiting := onceSettled(ctx, p.Waiting)
 	return waiting[:min(len(waiting), most)]
+}
+
+// onceSettled gives a process that is linked the time to let go. That is longer for more stations, and while some still are being let go.
+func onceSettled(ctx context.Context, look func() []custody.Wait) []custody.Wait {
+	const letGoWithin, forEach, longest, lookEvery = 3 * time.Second, 500 * time.Microsecond, time.Minute, 100 * time.Millisecond
+	waiting, began := look(), time.Now()
+	patience, fewest := letGoWithin+time.Duration(len(waiting))*forEach, len(waiting)
+	for fellAt := began; len(waiting) > 0 && time.Since(fellAt) < patience && time.Since(began) < longest && clock.Sleep(ctx, lookEvery); {
+		if waiting = look(); len(waiting) < fewest {
+			fewest, fellAt = len(waiting), time.Now()
+		}
+	}
+	return waiting
 }
 
 func (a *Admin) processStopped(ctx context.Context, call *rpc.Call) (_ any, err error) {
