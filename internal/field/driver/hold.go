@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/custody"
@@ -41,16 +42,46 @@ func (h hold) await(ctx context.Context) bool {
 	return true
 }
 
+// permit is a station's line.Permit. The driver's goroutine cannot stop the pollers in time when the whole process wakes from a pause.
+type permit struct {
+	station string
+	holder  *custody.Holder
+	ends    atomic.Int64
+}
+
+func (p *permit) MayAsk() bool { return clock.Now() < clock.Time(p.ends.Load()) }
+func (p *permit) IsWary() bool { return p.holder.IsWary(p.station) }
+
+// permitOf brings it up to date.
+func (d *driver) permitOf(station int) *permit {
+	p := d.permits[station]
+	if p == nil {
+		p = &permit{station: d.Stations[station], holder: d.Custody}
+		d.permits[station] = p
+	}
+	p.ends.Store(int64(d.host.LeaseEnds(station)))
+	return p
+}
+
 // followLeases is also for a new host, since the holder outlasts a change of the process's stations.
 func (d *driver) followLeases() {
 	if d.Custody != nil {
 		d.host.Lease(clock.Now(), custody.Lease, d.Custody.Shared()...)
+		d.leased = nil
+		for station := range d.permits {
+			if d.permitOf(station).ends.Load() != int64(clock.Never) {
+				d.leased = append(d.leased, station)
+			}
+		}
 	}
 }
 
 // keepLeases gives up the stations that another process will take, if no server hears this one. It returns when to look again.
 func (d *driver) keepLeases(now clock.Time) clock.Time {
 	ended, next := d.host.KeepLeases(now)
+	for _, station := range d.leased {
+		d.permitOf(station)
+	}
 	for _, station := range ended {
 		slog.Warn("no server is heard in time and another process may take this station, so its devices are left alone", "station", station)
 	}

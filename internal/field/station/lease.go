@@ -73,6 +73,14 @@ func (h *Host) KeepLeases(now clock.Time) (ended []string, next clock.Time) {
 	return ended, next
 }
 
+// LeaseEnds is Never for a station that has none.
+func (h *Host) LeaseEnds(station int) clock.Time {
+	if l := h.stations[station].lease; l != nil {
+		return l.ends
+	}
+	return clock.Never
+}
+
 // lapsed, like the methods below, allows for a station that has no lease.
 func (l *lease) lapsed(now clock.Time) bool { return l != nil && now >= l.ends }
 

@@ -115,6 +115,8 @@ type Grant struct {
 	Unrecorded bool
 	// Shared says that another process hosts the station too.
 	Shared bool
+	// Wary says that the tenure has a sleeper.
+	Wary bool
 }
 
 // Grants is a server's message.

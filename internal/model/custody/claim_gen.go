@@ -406,8 +406,8 @@ func (z Device) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Withheld)))
@@ -417,6 +417,7 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.WaitsFor)
 	o = msgp.AppendBool(o, z.Unrecorded)
 	o = msgp.AppendBool(o, z.Shared)
+	o = msgp.AppendBool(o, z.Wary)
 	return
 }
 
@@ -494,6 +495,14 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Wary, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wary")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -508,7 +517,7 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Grant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Withheld) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.WaitsFor) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Withheld) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.WaitsFor) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

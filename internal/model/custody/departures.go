@@ -129,7 +129,12 @@ func (v *View) followDeparted(t *Tenure, lost []Device, unitOf func() map[string
 		if !has(lost, gone.Device) {
 			continue
 		}
-		for _, id := range slices.Concat(gone.Sensors, unitOf()[gone.Sensors[0]]) {
+		ids, unit := gone.Sensors, unitOf()[gone.Sensors[0]]
+		if len(unit) > 0 && v.followed[unit[0]] < 2 { // Two such tenures hold up all its stations, and each other.
+			ids = slices.Concat(ids, unit)
+			v.followed[unit[0]]++
+		}
+		for _, id := range ids {
 			if sensor := v.Site.Sensor(id); sensor != nil && sensor.Station != t.Station {
 				if d, single := deviceAt(sensor.Source); single {
 					v.inherited[stationsDevice{sensor.Station, d}] = t

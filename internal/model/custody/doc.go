@@ -17,6 +17,7 @@
 // so its holder polls only within a Lease of sending a frame that was acknowledged, and a rival waits for longer than that.
 // The ledger tells the holder of a standby, and counts the station as shared only once the holder knows.
 // The process's later starts inherit that, until an operator says that it is stopped.
+// A paused clock can stretch a lease, so one that takes over from a silent holder no longer counts on being the only master.
 // Other stations have no lease, since one that is cut off is still the only witness of a broken rate.
 //
 // A cloned machine may have its twin's place. So a later start there waits like any rival once both are known to have run together.

@@ -37,7 +37,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	}
 	next, grant := l.tenureFor(c, &held, v, func(d Device) string { return k.otherMaster(now, l, &held, d, v, w) })
 	if held.Holder != l.Claimant {
-		next.Forerunners = held.forerunnersOf(l.Process)
+		next.Forerunners, next.Sleepers = held.forerunnersOf(l.Process), held.sleepersAfter(l.Claimant, held.Reading && c.outwaited)
 		inherits := held.isPaired() && l.Process == held.Holder.Process // The standby may only be away.
 		next.Shared = inherits || (held.isPaired() || held.Version > 0 && len(held.Devices) > 0 && !l.follows(held.Holder)) && k.hasStandby(l, c.Station)
 		next.Standby, next.Cloned = false, inherits && held.Cloned || l.follows(held.Holder) && k.isTwin(held.Holder, l)
@@ -45,7 +45,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	next.Shared, next.Restored, next.RolledBack = next.Shared || c.Shared, held.Restored && !next.Reading, max(held.RolledBack, k.RolledBack)
 	next.Heirs = slices.DeleteFunc(slices.Clone(held.Heirs), func(h Heir) bool { return len(h.Devices) == 0 && !slices.ContainsFunc(c.Heirs, h.isSame) })
 	next.Wanted = held.Wanted && next.Reading && held.Holder == l.Claimant && held.Serial == c.Serial
-	if grant.Shared = next.isPaired(); next.Shared && !c.Shared {
+	if grant.Shared, grant.Wary = next.isPaired(), len(next.Sleepers) > 0; next.Shared && !c.Shared {
 		grant.Withheld = c.Devices // A lease that began with the grant would last for however long that was on its way.
 	}
 	if next.isLike(&recorded) || !next.Reading && held.Holder != l.Claimant {
@@ -63,7 +63,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	}
 	isLed := true
 	if next.Reading && (!held.Reading || !l.isRestart(&held, &next)) {
-		next.Beside, isLed = v.partsBeside(&next)
+		next.Beside, isLed = v.keepersOf(&next)
 	}
 	if w.put(next); standing == Behind || !isLed { // Two places could borrow a part each.
 		return nil
@@ -81,6 +81,7 @@ func (k *Keeper) passRival(now clock.Time, l *link, c *heard, held *Tenure, v *V
 	if rival := (rivalClaim{held.Holder.Start, held.Serial}); rival != c.rival {
 		c.rival, c.rivalSince = rival, now // If it has a lease, the first began before that claim.
 	}
+	c.outwaited = false
 	moved, follows := v.hasMoved(held) && l.Process != held.Holder.Process, l.follows(held.Holder)
 	switch beside := l.isBeside(held.Holder) && !moved; {
 	case !l.speaksFor(c.Station) || follows && k.linked[held.Holder] > k.linked[l.Claimant]:
@@ -98,9 +99,9 @@ func (k *Keeper) passRival(now clock.Time, l *link, c *heard, held *Tenure, v *V
 		return nil, false
 	// A backup may be older than the meeting of a pair, and so than their leases.
 	case !moved && (held.Shared || c.Shared && held.Restored):
-		lapsed := now.Sub(c.rivalSince) >= sharedWait
-		w.Pending = w.Pending || !lapsed
-		return nil, lapsed
+		c.outwaited = now.Sub(c.rivalSince) >= sharedWait
+		w.Pending = w.Pending || !c.outwaited
+		return nil, c.outwaited
 	}
 	if !moved && !held.Wanted {
 		if w.Pending = true; now.Sub(c.at) >= twinWait { // One that is linked has let go by then.
@@ -154,18 +155,24 @@ func (k *Keeper) endEarlierStarts(now clock.Time, l *link, v *View, w *Work) {
 }
 
 func (k *Keeper) hasEnded(now clock.Time, t *Tenure, l *link, v *View, w *Work) bool {
-	switch {
-	case l.isPresumedHolder(t, v):
+	if l.isPresumedHolder(t, v) {
 		c := l.claims[t.Station]
 		return c == nil || !slices.ContainsFunc(c.Devices, func(d Device) bool { return has(t.Devices, d) })
-	case l.Process != t.Holder.Process || l.Claimant == t.Holder:
+	}
+	return k.succeeds(now, l, t.Holder, w)
+}
+
+// succeeds reports whether a link's start shows that an earlier one of its process has ended.
+func (k *Keeper) succeeds(now clock.Time, l *link, earlier Claimant, w *Work) bool {
+	switch {
+	case l.Process != earlier.Process || l.Claimant == earlier:
 		return false
-	case l.isBeside(t.Holder):
-		return l.outlives(t.Holder) && l.ended[t.Holder.Start]
-	case !l.follows(t.Holder) || k.linked[t.Holder] > 0 || !l.outlives(t.Holder) || k.isClone(t.Holder, l):
+	case l.isBeside(earlier):
+		return l.outlives(earlier) && l.ended[earlier.Start]
+	case !l.follows(earlier) || k.linked[earlier] > 0 || !l.outlives(earlier) || k.isClone(earlier, l):
 		return false
 	}
-	mayAnswer := k.awaitsTwin(now, t.Holder, l)
+	mayAnswer := k.awaitsTwin(now, earlier, l)
 	w.Pending = w.Pending || mayAnswer
 	return !mayAnswer
 }

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file ledger.go -o ledger_gen.go -io=false -tests=false
-//msgp:vartuple Tenure Amendment Departure Stamp
+//msgp:vartuple Tenure Amendment Departure Stamp Sleeper
 //msgp:ignore Ledger
 
 // Tenure says who reads a station's devices, or read them last.
@@ -45,8 +45,16 @@ type Tenure struct {
 	Units [][]string
 	// RolledBack is the site's last rollback, as far as the tenure allows for it.
 	RolledBack uint64
-	// Beside is only in an amendment, which counts only if no other start has since had those tenures amended. They have parts of its units.
+	// Beside is only in an amendment. It has the tenures that keep its units, whose versions rise with it, so that two places are not granted a part each.
 	Beside []Stamp
+	// Sleepers lost the station when their leases lapsed, and have not been heard to let go.
+	Sleepers []Sleeper
+}
+
+// Sleeper has the serial of the start's last claim that the ledger had.
+type Sleeper struct {
+	Claimant Claimant
+	Serial   uint64
 }
 
 // Stamp names a version of a tenure.
@@ -78,7 +86,7 @@ func (t *Tenure) isPaired() bool { return t.Shared || t.Standby }
 func (t *Tenure) isLike(other *Tenure) bool {
 	return t.Holder == other.Holder && t.Serial == other.Serial && t.Reading == other.Reading && t.Assigned == other.Assigned && t.Shared == other.Shared &&
 		t.Standby == other.Standby && t.Restored == other.Restored && t.Cloned == other.Cloned && t.Wanted == other.Wanted && slices.Equal(t.Devices, other.Devices) &&
-		slices.EqualFunc(t.Heirs, other.Heirs, Heir.isLike)
+		slices.EqualFunc(t.Heirs, other.Heirs, Heir.isLike) && slices.Equal(t.Sleepers, other.Sleepers)
 }
 
 // Amendment replaces tenures. It counts only at the revision of the registry that it was made from.
@@ -109,13 +117,16 @@ func (l Ledger) Is(other Ledger) bool {
 
 // Amended leaves out each tenure that another server has amended first. One with no devices ends, and leaves only what is known of its past.
 func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
-	fresh := map[string]Tenure{}
+	fresh, grantedTo := map[string]Tenure{}, map[string]Claimant{}
 	for _, t := range a.Tenures {
 		isOvertaken := func(s Stamp) bool {
-			other, isFresh := fresh[s.Station]
-			return s.Version != l.of(s.Station).Version || isFresh && other.Holder != t.Holder
+			other, isGranted := grantedTo[s.Station]
+			return s.Version != l.of(s.Station).Version || isGranted && other != t.Holder
 		}
 		if _, twice := fresh[t.Station]; !twice && a.Revision == revision && t.Version == l.of(t.Station).Version+1 && !slices.ContainsFunc(t.Beside, isOvertaken) {
+			for _, s := range t.Beside {
+				grantedTo[s.Station] = t.Holder
+			}
 			t.Beside = nil
 			t.Departed, t.Units = slices.Concat(t.Departed, l.of(t.Station).Departed), slices.Concat(t.Units, l.of(t.Station).Units)
 			fresh[t.Station] = t
@@ -125,6 +136,11 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 		return l
 	}
 	next := slices.DeleteFunc(slices.Clone(l), func(t Tenure) bool { _, replaced := fresh[t.Station]; return replaced })
+	for station := range grantedTo {
+		if i, found := next.find(station); found {
+			next[i].Version++
+		}
+	}
 	for _, t := range fresh {
 		if len(t.Devices) == 0 {
 			t = Tenure{Station: t.Station, Version: t.Version, Units: t.Units, Departed: t.Departed, Heirs: t.Heirs, Forerunners: t.forerunnersOf("")}
@@ -200,6 +216,9 @@ func (l Ledger) Stopped(process string) Ledger {
 		}
 		if heirs, ended := next[i].heirsWithout(func(h Heir) bool { return h.Process == process }); ended {
 			next[i].Heirs, next[i].Version = heirs, l[i].Version+1
+		}
+		if left := slices.DeleteFunc(slices.Clone(l[i].Sleepers), func(s Sleeper) bool { return s.Claimant.Process == process }); len(left) < len(l[i].Sleepers) {
+			next[i].Sleepers, next[i].Version = left, l[i].Version+1
 		}
 	}
 	return next

@@ -194,6 +194,63 @@ func (z *Departure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Sleeper) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Claimant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claimant")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Serial)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sleeper) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Claimant.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claimant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sleeper) Msgsize() (s int) {
+	s = 1 + z.Claimant.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -249,8 +306,8 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Holder.MarshalMsg(o)
@@ -308,6 +365,17 @@ func (z *Tenure) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.Beside[za0007].Station)
 		o = msgp.AppendUint64(o, z.Beside[za0007].Version)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sleepers)))
+	for za0008 := range z.Sleepers {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Sleepers[za0008].Claimant.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sleepers", za0008, "Claimant")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Sleepers[za0008].Serial)
 	}
 	return
 }
@@ -582,6 +650,53 @@ func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sleepers")
+			return
+		}
+		if cap(z.Sleepers) >= int(zb0010) {
+			z.Sleepers = (z.Sleepers)[:zb0010]
+		} else {
+			z.Sleepers = make([]Sleeper, zb0010)
+		}
+		for za0008 := range z.Sleepers {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sleepers", za0008)
+				return
+			}
+			for zb0011 > 0 {
+				bts, err = z.Sleepers[za0008].Claimant.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sleepers", za0008, "Claimant")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				z.Sleepers[za0008].Serial, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sleepers", za0008, "Serial")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -622,6 +737,10 @@ func (z *Tenure) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0007 := range z.Beside {
 		s += 1 + msgp.StringPrefixSize + len(z.Beside[za0007].Station) + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Sleepers {
+		s += 1 + z.Sleepers[za0008].Claimant.Msgsize() + msgp.Uint64Size
 	}
 	return
 }

@@ -164,17 +164,22 @@ type stationsDevice struct {
 	Device
 }
 
-// split is the tenures of the stations that have a unit at one address. The first leads.
-type split []Tenure
+// split is a unit at one address.
+type split struct {
+	// parts has the tenures of its stations. The first leads.
+	parts  []Tenure
+	keeper Stamp
+}
 
 // noteSplits finds those of the units that a tenure keeps.
 func (v *View) noteSplits(keeper *Tenure, waits map[Wait]bool) {
 	for _, ids := range keeper.Units {
 		for d, stations := range partsOf(ids, v.Site) {
 			slices.SortFunc(stations, func(a, b string) int { return cmp.Or(v.rank(a, d, keeper)-v.rank(b, d, keeper), strings.Compare(a, b)) })
-			parts := make(split, len(stations))
+			parts := make([]Tenure, len(stations))
+			unit := &split{parts, Stamp{keeper.Station, keeper.Version}}
 			for i, station := range stations {
-				parts[i], v.splits[stationsDevice{station, d}] = v.Ledger.of(station), parts
+				parts[i], v.splits[stationsDevice{station, d}] = v.Ledger.of(station), unit
 			}
 			for i := 1; i < len(parts); i++ {
 				if own, leader := &parts[i], &parts[0]; v.waitsFor(leader, own, d) {
@@ -242,49 +247,52 @@ func (v *View) readerOf(t *Tenure) string {
 
 // sharerOf names the process that leads a station's unit, if that keeps it from a claimant. Those in one place take turns.
 func (v *View) sharerOf(held *Tenure, d Device, c Claimant) string {
-	parts := v.splits[stationsDevice{held.Station, d}]
-	if parts == nil || parts[0].Station == held.Station || has(held.Devices, d) && held.Holder.Process == c.Process {
+	unit := v.splits[stationsDevice{held.Station, d}]
+	if unit == nil || unit.parts[0].Station == held.Station || has(held.Devices, d) && held.Holder.Process == c.Process {
 		return ""
 	}
-	leader := &parts[0]
+	leader := &unit.parts[0]
 	if moved := v.hasMoved(leader); !moved && leader.Holder.Place == c.Place || moved && v.readerOf(leader) == c.Process {
 		return ""
 	}
 	return v.readerOf(leader)
 }
 
-// otherMaster names a process that may be reading another part of a station's unit, in another place.
-// A start that takes all the parts over from one that has ended does not wait for itself.
+// otherMaster names a process that may be reading a part of a station's unit, in another place.
 func (k *Keeper) otherMaster(now clock.Time, l *link, held *Tenure, d Device, v *View, w *Work) string {
-	if held.reads(d) && l.follows(held.Holder) {
+	unit := v.splits[stationsDevice{held.Station, d}]
+	if unit == nil || held.reads(d) && l.follows(held.Holder) {
 		return ""
 	}
-	for _, part := range v.splits[stationsDevice{held.Station, d}] {
-		if part.Station == held.Station || !part.reads(d) || part.Holder.Place == l.Place || l.isPresumedHolder(&part, v) {
-			continue
+	name, known := l.masters[unit]
+	for i := 0; !known && name == "" && i < len(unit.parts); i++ {
+		if part := unit.parts[i]; part.reads(d) && part.Holder.Place != l.Place && !k.takesOver(now, l, &part, v, w) {
+			name = part.Holder.Process
 		}
-		if c := l.claims[part.Station]; c != nil && len(c.Devices) > 0 {
-			if _, passes := k.passRival(now, l, c, &part, v, w); passes {
-				continue
-			}
-		}
-		return part.Holder.Process
 	}
-	return ""
+	l.masters[unit] = name
+	return name
 }
 
-// partsBeside gives the other tenures of a tenure's units, and reports whether it is in the place of each that leads.
-func (v *View) partsBeside(t *Tenure) (others []Stamp, isLed bool) {
+// takesOver keeps a start from waiting for itself, if it takes all the parts from one that has ended.
+func (k *Keeper) takesOver(now clock.Time, l *link, part *Tenure, v *View, w *Work) bool {
+	passes := l.isPresumedHolder(part, v)
+	if c := l.claims[part.Station]; !passes && c != nil && len(c.Devices) > 0 {
+		_, passes = k.passRival(now, l, c, part, v, w)
+	}
+	return passes
+}
+
+// keepersOf gives the tenures that keep a tenure's units, and reports whether it is in the place of each part that leads.
+func (v *View) keepersOf(t *Tenure) (keepers []Stamp, isLed bool) {
 	isLed = true
 	for _, d := range t.Devices {
-		for i, part := range v.splits[stationsDevice{t.Station, d}] {
-			if part.Station != t.Station {
-				isLed = isLed && (i > 0 || part.Holder.Place == t.Holder.Place)
-				if part.Holder.Place != t.Holder.Place || !part.Reading {
-					others = append(others, Stamp{part.Station, part.Version})
-				}
+		if unit := v.splits[stationsDevice{t.Station, d}]; unit != nil {
+			isLed = isLed && (unit.parts[0].Station == t.Station || unit.parts[0].Holder.Place == t.Holder.Place)
+			if !slices.Contains(keepers, unit.keeper) {
+				keepers = append(keepers, unit.keeper)
 			}
 		}
 	}
-	return others, isLed
+	return keepers, isLed
 }

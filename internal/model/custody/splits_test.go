@@ -364,15 +364,31 @@ func TestPartThatIsAssignedBackWaitsForTheRest(t *testing.T) {
 }
 
 func TestTwoPlacesAreNotGrantedAPartEachAtOnce(t *testing.T) {
-	part := func(station, other string, place uint64) Tenure {
-		return Tenure{Station: station, Version: 1, Holder: Claimant{Place: place}, Devices: []Device{1}, Reading: true, Beside: []Stamp{{other, 0}}}
+	part := func(station string, place uint64) Tenure {
+		return Tenure{Station: station, Version: 1, Holder: Claimant{Place: place}, Devices: []Device{1}, Reading: true, Beside: []Stamp{{"keeper", 0}}}
 	}
-	a, b := part("a", "b", 1), part("b", "a", 2)
-	together := Ledger{}.Amended(&Amendment{Tenures: []Tenure{a, b}}, 0)
-	inTurn := Ledger{}.Amended(&Amendment{Tenures: []Tenure{a}}, 0).Amended(&Amendment{Tenures: []Tenure{b}}, 0)
-	if len(together) != 1 || len(inTurn) != 1 {
+	l, a, b := Ledger{{Station: "keeper", Units: [][]string{{"m1", "m2"}}}}, part("a", 1), part("b", 2)
+	together := l.Amended(&Amendment{Tenures: []Tenure{a, b}}, 0)
+	inTurn := l.Amended(&Amendment{Tenures: []Tenure{a}}, 0).Amended(&Amendment{Tenures: []Tenure{b}}, 0)
+	if len(together) != 2 || len(inTurn) != 2 {
 		t.Errorf("together they gave %v, and in turn %v", together, inTurn)
 	}
+}
+
+// An amendment must not grow with the other parts.
+func TestUnitAtManyStationsMovesWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		for i, process := range []string{"p", "q"} {
+			w.start(process, uint64(1+i))
+			w.change(func() {
+				for n := range 600 {
+					w.units[1+100*n], w.owners[fmt.Sprint("station-", n)] = fmt.Sprint("station-", n), process
+				}
+			})
+			w.expect(3*time.Second, 1+100*599, process)
+		}
+	})
 }
 
 // No wait is given to settle, ids change, and a process may be away. The world looks at every tick.

@@ -194,3 +194,39 @@ func TestKnownBugCloneOfARunningDiskPassesForARestartWhileItsTwinIsCutOff(t *tes
 		}
 	})
 }
+
+func TestStandbyIsWaryOfASilentHolderUntilThatHasLetGo(t *testing.T) {
+	for name, end := range map[string]func(*world, *process){
+		"it returns":        func(_ *world, holder *process) { holder.cut(false) },
+		"it restarts":       func(w *world, holder *process) { holder.end(false); w.start("p", 2).standBy() },
+		"it is stated gone": func(w *world, holder *process) { holder.end(false); w.stopped("p") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(w *world, standby, _ *process) {
+				holder := w.replace(standby)
+				if holder.holder.IsWary("a") {
+					t.Error("it is wary of one that has let go")
+				}
+				holder.cut(true)
+				holder.standBy()
+				standby.takeBack()
+				for !standby.reads(1) {
+					w.run(tick)
+				}
+				wasWary := standby.holder.IsWary("a")
+				standby.end(false)
+				standby = w.start("p", 1)
+				if w.expect(time.Minute, 1, "p"); !wasWary || !standby.holder.IsWary("a") {
+					t.Errorf("it was wary: %v, and is after a restart: %v", wasWary, standby.holder.IsWary("a"))
+				}
+				end(w, holder)
+				if w.expect(4*time.Second, 1, "p"); !standby.holder.IsWary("a") {
+					t.Error("it does not allow for the last replies")
+				}
+				if w.run(lastRepliesWithin); standby.holder.IsWary("a") {
+					t.Error("it is still wary")
+				}
+			})
+		})
+	}
+}

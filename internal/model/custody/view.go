@@ -65,7 +65,9 @@ type View struct {
 	left  map[Device][]*Tenure
 	// inherited has one whose device a station is known to have, and not just its address.
 	inherited map[stationsDevice]*Tenure
-	splits    map[stationsDevice]split
+	splits    map[stationsDevice]*split
+	// followed counts the stale tenures of each unit, by its first id.
+	followed map[string]int
 	// bequests has the stations that wait for stale tenures. heirs is by the process that is to be told of them.
 	bequests []bequest
 	heirs    func() map[string][]Heir
@@ -83,7 +85,7 @@ type Wait struct {
 
 // View takes a pass over the sources of the ledger's stations, and over all if some tenure is stale.
 func (x *Index) View(r Registry) *View {
-	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, inherited: map[stationsDevice]*Tenure{}, splits: map[stationsDevice]split{}}
+	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, followed: map[string]int{}, inherited: map[stationsDevice]*Tenure{}, splits: map[stationsDevice]*split{}}
 	v.heirs = sync.OnceValue(v.findHeirs)
 	waits, losses, unitOf := map[Wait]bool{}, map[*Tenure][]Device{}, sync.OnceValue(r.Ledger.unitsByID)
 	for i := range r.Ledger {

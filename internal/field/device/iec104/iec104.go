@@ -204,7 +204,9 @@ func (o *outstation) hear(a arrival) (keep bool) {
 func (o *outstation) Prepare(request *source.Request) line.Asker {
 	objects := line.SourcesOf[source.Object](request)
 	return func(ctx context.Context, readings []line.Reading) error {
-		got, err := o.requestUnlessResting(ctx, questionOf(objects, periodOf(request)))
+		q := questionOf(objects, periodOf(request))
+		q.soleMaster = q.soleMaster && !line.IsWary(ctx)
+		got, err := o.requestUnlessResting(ctx, q)
 		if err != nil {
 			return err
 		}

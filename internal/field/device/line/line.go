@@ -80,6 +80,7 @@ type line struct {
 
 	// turn guards the protocol and the fields below.
 	turn      turn
+	holder    turnHolder
 	connected bool
 	files     allowance
 	idle      *time.Timer
@@ -95,7 +96,7 @@ type line struct {
 
 func newLine(p Protocol, lock *Lock, connectWithin time.Duration, files *descriptors) *line {
 	l := &line{Protocol: p, Lock: lock, connectWithin: connectWithin, turn: newTurn(), files: allowance{from: files}}
-	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.ctx, l.cancel = context.WithCancel(context.WithValue(context.Background(), turnKey{}, &l.holder))
 	l.turn.take(l.ctx) // so that the timer's function sees its timer
 	defer l.turn.give()
 	l.idle = time.AfterFunc(IdleLimit, l.HangUpInTurn)
@@ -103,7 +104,10 @@ func newLine(p Protocol, lock *Lock, connectWithin time.Duration, files *descrip
 }
 
 // exchange needs the turn. Its error is also in each reading that it concerns.
-func (l *line) exchange(request *source.Request, ask Asker) (Reply, error) {
+func (l *line) exchange(r *Reader, ask Asker) (Reply, error) {
+	request := &r.Request
+	l.holder.Store(r)
+	defer l.holder.Store(nil)
 	l.idle.Stop()
 	idle := time.Since(l.usedAt)
 	defer func() {
@@ -166,6 +170,9 @@ func (l *line) attempt(ask Asker, reply *Reply) (err error) {
 	}()
 	if l.Lock.Lost() {
 		return ErrLineInUse
+	}
+	if !l.holder.mayAsk() {
+		return ErrNotPermitted
 	}
 	if err := l.connect(); err != nil {
 		return err

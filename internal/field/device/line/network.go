@@ -198,8 +198,10 @@ type Reader struct {
 	Request source.Request
 	Network *Network
 	Line    *line
-	ask     Asker
-	claims  []*claim
+	// Permit, unless it is nil, must be set before the first read.
+	Permit Permit
+	ask    Asker
+	claims []*claim
 
 	// begun counts the times that the request got its turn on the line.
 	begun    atomic.Uint64
@@ -274,7 +276,7 @@ func (r *Reader) read(ctx context.Context, isSample bool) Reply {
 			r.lastTurn.Store(int64(clock.Now()))
 		}
 		var err error
-		r.last, err = r.Line.exchange(&r.Request, r.ask)
+		r.last, err = r.Line.exchange(r, r.ask)
 		r.Line.turn.give()
 		r.Network.twins.judge(r.claims, r.Network.peerOf(r.claims[0].first.Device), r.last.Readings)
 		again, ok := errors.AsType[AskAgain](err)

@@ -20,7 +20,7 @@ type tidier interface {
 func (r *Reader) tidy(ctx context.Context, due clock.Time) {
 	protocol, more := r.Line.Protocol.(tidier)
 	for n := 0; more && n < mostTidyings && clock.Now() < due && r.Line.turn.take(ctx); n++ {
-		_, err := r.Line.exchange(&r.Request, func(ctx context.Context, _ []Reading) (err error) {
+		_, err := r.Line.exchange(r, func(ctx context.Context, _ []Reading) (err error) {
 			more, err = protocol.Tidy(ctx, &r.Request)
 			return err
 		})

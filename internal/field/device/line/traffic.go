@@ -35,16 +35,20 @@ func (n *Network) peerOf(plainAddress string) string {
 }
 
 func (n *Network) DialCounted(ctx context.Context, address string) (net.Conn, error) {
+	if !turnIn(ctx).mayAsk() { // Even a new connection can throw the other process off.
+		return nil, ErrNotPermitted
+	}
 	conn, err := n.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return CountedConn{conn, &n.Bytes}, nil
+	return CountedConn{conn, &n.Bytes, turnIn(ctx)}, nil
 }
 
 type CountedConn struct {
 	net.Conn
 	bytes *atomic.Int64
+	turn  *turnHolder
 }
 
 // AbortOnClose has the kernel drop what is still unsent when the connection is closed, or the process ends.
@@ -61,6 +65,9 @@ func (c CountedConn) Read(b []byte) (int, error) {
 }
 
 func (c CountedConn) Write(b []byte) (int, error) {
+	if !c.turn.mayAsk() {
+		return 0, ErrNotPermitted
+	}
 	n, err := c.Conn.Write(b)
 	c.bytes.Add(int64(n))
 	return n, err

@@ -113,7 +113,7 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	if b.q.soleMaster && owed == 0 { // No other master or unit has a reply that could come instead.
 		return 0
 	}
-	oneMaster := first.Path.OneMaster || b.q.soleMaster
+	oneMaster := b.q.oneMaster
 	strays, foreign, share := max(1, owed), b.isForeign(readings), shareForSteps
 	if foreign || !b.moves[0].isKnown() {
 		share = shareForStrays
@@ -121,7 +121,9 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary()
 	b.severalOwed = b.severalOwed || owed > 1
 	u, allowedFor := b.q.units[first.Unit], owed <= 1 && !oneMaster
-	switch jumps, _ := b.compare(readings); {
+	jumps, _ := b.compare(readings)
+	u.mustSeal = u.mustSeal || b.q.wary && jumps > 0
+	switch {
 	case jumps == 0 || owed == 0 && !restless && !b.moves[0].isKnown() && (allowedFor || !b.isQuick()):
 	case foreign && b.isQuick() && time.Since(u.overrunAt) > waryFor && b.q.spare.take(share):
 		u.pressedAt = time.Now()

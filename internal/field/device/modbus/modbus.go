@@ -37,6 +37,8 @@
 // So does outvoting two strays when most of a block jumps, which only a quick line does.
 // With none, a jump of most of a block waits for the votes of later periods.
 //
+// While the reader's line.Permit is wary, no statement of one master counts, and on a serial line a jump is followed by a marker.
+//
 // A unit that the process takes up, or takes up again, gets one marker. After a lost or slow reply, it gets one if it answers markers,
 // or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.
 // So is one that takes 25 ms longer than the link's usual spread explains.
@@ -122,7 +124,7 @@ func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Pat
 		u.rests.Answered(ofBlock, m.sentAt)
 	case errors.Is(err, errNoMarker):
 		err = fmt.Errorf("%w; restart the unit and its gateway, and then delete %s", err, cmp.Or(m.record.Path(recordName(id)), "its debts by restarting the station"))
-	case errors.Is(err, errBehind), errors.Is(err, errSecondMaster), errors.Is(err, line.ErrLineInUse), isBroken(err) && !silentBesideAnother:
+	case errors.Is(err, errBehind), errors.Is(err, errSecondMaster), errors.Is(err, errUnsealed), errors.Is(err, line.ErrLineInUse), isBroken(err) && !silentBesideAnother:
 		// The unit has not failed, and needs no rest.
 	case errors.Is(err, line.ErrLate) && m.mayBeHeldUp(u):
 		u.excusedAt = time.Now()
@@ -157,7 +159,8 @@ func (m *modbus) readNow(ctx context.Context, u *served, want block, path source
 	if err := m.clearLine(ctx, u); err != nil {
 		return nil, err
 	}
-	r, began := u.begin(want, path, d), time.Now()
+	r, began, before := u.begin(want, path, d), time.Now(), u.blocks[want]
+	u.mustSeal = false
 	for asked := false; !r.done; {
 		if err := m.step(ctx, u, r); err != nil {
 			return nil, err
@@ -166,7 +169,14 @@ func (m *modbus) readNow(ctx context.Context, u *served, want block, path source
 			m.heldUp, asked = m.sentAt.Sub(began), !r.marking()
 		}
 	}
+	if u.mustSeal && r.err == nil && !u.suspect {
+		if err := m.seal(ctx, u, want, path); err != nil {
+			u.blocks[want] = before
+			return nil, err
+		}
+	}
 	if u.suspect {
+		u.blocks[want] = before // Or the same stray would need no votes next time.
 		return nil, errSecondMaster
 	}
 	return r.replies, r.err

@@ -48,6 +48,8 @@ type read struct {
 	doubt doubt
 	// first is the serial number of its first request.
 	first uint64
+	// seal, unless it is zero, is its only request.
+	seal block
 
 	// asked is the latest request. retries is how often it has failed in a way that may pass.
 	asked                       block
@@ -77,7 +79,9 @@ func (u *unit) begin(want block, path source.Path, d doubt) *read {
 
 // next returns the request to send, which is owed from now on, as often as a gateway may send it.
 func (r *read) next() block {
-	if r.retries == 0 {
+	if r.seal != (block{}) {
+		r.asked = r.seal
+	} else if r.retries == 0 {
 		if r.asked = r.want; r.needsMarker() {
 			if marker := r.marker(r.want); r.shapeOf(marker) != r.shapeOf(r.want) {
 				r.asked = marker

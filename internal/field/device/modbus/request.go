@@ -21,8 +21,8 @@ type modbusRequest struct {
 	registers []source.Register
 	onDemand  bool
 	period    time.Duration
-	// soleMaster says that all its sources state that.
-	soleMaster bool
+	// statesSole says that all its sources state sole_master. The rest is what the present turn goes by.
+	statesSole, wary, soleMaster, oneMaster bool
 	// rates and moves are in the order of registers.
 	rates      []float64
 	moves      []moves
@@ -58,7 +58,7 @@ func (m *modbus) Prepare(request *source.Request) line.Asker {
 	q.moves = make([]moves, len(q.registers))
 	q.counts = !q.registers[0].Heartbeat.Toggles
 	q.seen.mustCount, q.sure.mustCount = q.counts, q.counts
-	q.soleMaster = !slices.ContainsFunc(q.registers, func(r source.Register) bool { return !r.Facts.Has(source.SoleMaster) })
+	q.statesSole = !slices.ContainsFunc(q.registers, func(r source.Register) bool { return !r.Facts.Has(source.SoleMaster) })
 	if beat := q.registers[0].Heartbeat; beat.Within > 0 {
 		q.revival = revival{watched: !m.network.Options.Visitor && beat.ShowsEveryStop(request.Kind, q.period), by: -clock.Never}
 		for _, r := range q.registers {
@@ -75,6 +75,8 @@ func (m *modbus) Release(request *source.Request) {
 
 func (q *modbusRequest) ask(ctx context.Context, readings []line.Reading) error {
 	var err error
+	q.wary = line.IsWary(ctx)
+	q.soleMaster, q.oneMaster = !q.wary && q.statesSole, !q.wary && (q.statesSole || q.registers[0].Path.OneMaster)
 	if q.takes = 0; q.cache == nil {
 		err = q.readOrHalve(ctx, 0, readings)
 	} else {
@@ -191,7 +193,7 @@ func (q *modbusRequest) readHeartbeat(ctx context.Context) (uint16, error) {
 // requestsFor is how many a changed value takes. A pause gives it time to change again before it is confirmed.
 func (q *modbusRequest) requestsFor(r source.Register) int {
 	switch {
-	case r.Path.OneMaster || q.soleMaster:
+	case q.oneMaster:
 		return 1
 	case q.units[r.Unit].pace.gap > 0:
 		return restlessAfter

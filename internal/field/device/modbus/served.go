@@ -35,4 +35,9 @@ type served struct {
 	// strangers is of the replies that no request explains. suspect says that one has come since the unit was last asked.
 	strangers line.Refusal
 	suspect   bool
+	// mustSeal is for the present read.
+	mustSeal bool
+	// seals counts those that it has been sent. plainSeals says that it ignored one that was longer than its marker.
+	seals      int
+	plainSeals bool
 }

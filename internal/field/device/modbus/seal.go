@@ -1,0 +1,43 @@
+package modbus
+
+import (
+	"context"
+	"errors"
+
+	"halden.example/bracket/internal/model/inventory/source"
+)
+
+var errUnsealed = errors.New("its value jumped while a field process that was paused may be asking too, and the reply could not be shown to be the station's")
+
+// seal follows a jump on a serial line where another process may ask. If a serial server queues its requests with the station's,
+// each reply comes several places late, and so repeats can agree on another block's. Only a marker shows that none was still to come.
+func (m *modbus) seal(ctx context.Context, u *served, want block, path source.Path) error {
+	marker := u.nextSeal(want)
+	if !u.rtu || u.ignored >= markerKinds || u.shapeOf(marker) == u.shapeOf(want) {
+		return nil
+	}
+	r := u.begin(want, path, nil)
+	r.seal = marker
+	if err := m.step(ctx, u, r); err != nil {
+		return err
+	}
+	if u.plainSeals = u.plainSeals || u.unheard > 0 && !u.suspect; u.suspect || r.retries > 0 || u.unheard > 0 || u.Owed.Len() > 0 {
+		return errUnsealed
+	}
+	return nil
+}
+
+// nextSeal differs in length from the last few, and from the marker that the other process would send.
+func (u *served) nextSeal(near block) block {
+	const lengths = 3
+	if u.seals++; u.plainSeals {
+		return u.marker(near)
+	}
+	passed := map[shape]bool{}
+	return markerNear(near, u.markerKind(), func(b block) bool {
+		if s := u.shapeOf(b); !u.shapes[s] && len(passed) <= u.seals%lengths {
+			passed[s] = true
+		}
+		return u.shapes[u.shapeOf(b)] || passed[u.shapeOf(b)]
+	})
+}
