@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand"
 	"reflect"
-	"slices"
 	"testing"
 	"testing/quick"
 
@@ -36,9 +35,16 @@ func checkPacking[T any](t *testing.T, pack func(T) (string, error), unpack func
 func TestEveryFieldOfARequestOrAReplyPassesBetweenServers(t *testing.T) {
 	checkPacking(t, packRequest, unpackRequest, func(r *api.Request) { r.Accuracy.Given, r.Accuracy.Value = true, math.Abs(r.Accuracy.Value) })
 	checkPacking(t, packReply, unpackReply, func(r *api.Reply) {
-		r.BlockedStations = slices.DeleteFunc(r.BlockedStations, func(s api.BlockedStation) bool { return len(s.Sensors) == 0 })
 		for i := range r.BlockedStations {
 			r.BlockedStations[i].WaitsFor = "" // The server that replies adds it.
 		}
 	})
+}
+
+func TestBlockedStationWithNoRoomForItsSensorsHasAnEmptyList(t *testing.T) {
+	sent := api.Reply{BlockedStations: []api.BlockedStation{{Station: "yard", Sensors: []string{}}}}
+	got := testtool.MustGet(unpackReply(testtool.MustGet(packReply(sent))))
+	if text := string(testtool.MustGet(json.Marshal(got.BlockedStations))); text != `[{"station":"yard","sensors":[],"silent_ms":0}]` {
+		t.Errorf("it came as %s", text)
+	}
 }

@@ -267,5 +267,5 @@ interface Standing {
 }
 
 interface Replies extends Gaps {
-  replies: (Reply & { at_ms: number; query: string; question?: string })[];
+  replies: (Reply & { at_ms: number; query: string; question?: string; every_ms?: number; deadline_ms?: number })[];
 }

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"encoding/json"
+	"strings"
 	"testing"
 
 	"halden.example/bracket/api"
@@ -13,7 +15,7 @@ func TestStationWithNoListedSensorComesBackWithAnEmptyList(t *testing.T) {
 	data, _, err := encodeBlock(records)
 	testtool.Must(t, err)
 	blocks, _ := splitBlocks(data)
-	if got := testtool.MustGet(blocks[0].decode(nil))[0].BlockedStations; got[0].Sensors == nil {
+	if got := testtool.MustGet(blocks[0].decode(nil))[0].BlockedStations; !strings.Contains(string(testtool.MustGet(json.Marshal(got))), `"sensors":[]`) {
 		t.Errorf("got %#v", got)
 	}
 }

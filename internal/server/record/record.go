@@ -35,7 +35,7 @@ type Record struct {
 	SampledAfter     string       `json:"sampled_after,omitempty"`
 	MaxAgeMs         int          `json:"max_age_ms,omitempty"`
 	// EveryMs is the period of a standing question. Older releases kept none, and a summary then takes the shortest.
-	EveryMs int `json:"-"`
+	EveryMs int `json:"every_ms,omitempty"`
 
 	// SharedCost is the reply's part of the pushes and vouches that its question caused. It is set when the record is written.
 	SharedCost float64 `json:"shared_cost"`

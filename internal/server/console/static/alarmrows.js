@@ -120,7 +120,7 @@ export function notesOf(row) {
 function troublesOf(row) {
   const { question: { reply, problem, each, clear_margin }, state, result } = row;
   if (!reply) return problem ?? "";
-  if (!result && Number.isFinite(reply.high - reply.low)) return "Its sensors were retired or relabelled while its alarm was on";
+  if (!result && Number.isFinite(reply.high - reply.low)) return "Its sensors were retired, relabelled or left out while its alarm was on";
   // Without a sensor that is off its scale, the others' no would be false comfort.
   const comforting = result?.reachable?.verdict === "no" && reply.out_of_range?.some((id) => reply.blockers?.includes(id));
   return [

@@ -3,6 +3,7 @@ import { acknowledge, awaitsAcknowledgement } from "./acknowledge.js";
 import { editAlarm, removeAlarm } from "./alarmform.js";
 import { showLine, summarize } from "./alarmline.js";
 import { isAlarm, notesOf, rowsOf, severityOf, STATES, valueOf } from "./alarmrows.js";
+import { contain } from "./contain.js";
 import { action, findAs, make, setText } from "./dom.js";
 import { ageOf, clockTime, duration, number } from "./format.js";
 import { showHistory } from "./history.js";
@@ -59,7 +60,15 @@ export async function renewAlarms() {
     if (found instanceof NoToken) showHistory([]);
     return;
   }
-  const questions = found.questions ?? [];
+  await contain(() => show(found.questions ?? [], ageMs, whole), () => withdraw("This page could not show them."));
+}
+
+/**
+ * @param {Standing[]} questions
+ * @param {() => number} ageMs
+ * @param {boolean} whole
+ */
+function show(questions, ageMs, whole) {
   [shownAgeMs, siteHasNone, rows, rowsAreWhole] = [ageMs, questions.length === 0, rowsOf(questions), whole];
   summarize(rows);
   setText("#alarms-note", siteHasNone ? "There are none." : "Pick a name to see its last hours.");

@@ -1,4 +1,5 @@
 // One question on the board: its watch, its latest reply, and its last minute.
+import { contain } from "./contain.js";
 import { causesOf } from "./blame.js";
 import { findAs, make, setText } from "./dom.js";
 import { explain } from "./explain.js";
@@ -89,11 +90,16 @@ export class Card {
     while (!signal.aborted) {
       const explained = this.reply?.sensors ? await explain(this, signal).catch(() => undefined) : undefined;
       if (signal.aborted) return;
-      this.explained = this.reply?.sensors ? explained : undefined;
-      this.showAge();
-      this.changed();
+      await contain(() => this.#showExplained(this.reply?.sensors ? explained : undefined), () => this.#showExplained(undefined));
       await sleep(explained ? EXPLAIN_EVERY_MS - explained.ageMs() : REPLY_EVERY_MS);
     }
+  }
+
+  /** @param {Card["explained"]} explained */
+  #showExplained(explained) {
+    this.explained = explained;
+    this.showAge();
+    this.changed();
   }
 
   /** Also withdraws a reply once the next is overdue, as it is when the page has been frozen. */

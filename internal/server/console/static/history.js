@@ -13,6 +13,7 @@ const MOST_PAGES = 6;
 const TIMEOUT_MS = 30_000;
 const CURRENT_FOR_MS = 60_000;
 const FIRST_RETRY_MS = 5000;
+const USUAL_EVERY_MS = 1000;
 
 const canvas = findAs("#history canvas", HTMLCanvasElement);
 const span = findAs("#history-span", HTMLSelectElement);
@@ -121,7 +122,9 @@ async function load({ name, query, every_ms, deadline_ms }, group, from, until, 
       const result = record.groups ? record.groups.find(({ value }) => value === group) : record;
       if (!result) continue;
       const { low, high } = Number.isFinite(result.high - result.low) ? result : { low: -Infinity, high: Infinity };
-      const end = Math.min(steps.at(-1)?.at ?? until, record.at_ms + every_ms + deadline_ms);
+      // The period may have been lengthened since, and an earlier release did not record it.
+      const lastsMs = (record.every_ms ?? Math.min(every_ms, USUAL_EVERY_MS)) + (record.deadline_ms ?? deadline_ms);
+      const end = Math.min(steps.at(-1)?.at ?? until, record.at_ms + lastsMs);
       steps.push({ at: record.at_ms, until: end, low, high, reason: result.status === "answer" ? undefined : record.reason, partial: Boolean(record.skipped) });
     }
   }

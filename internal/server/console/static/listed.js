@@ -1,6 +1,7 @@
 // The sensors behind the chosen question. That is a query of its own, so that a long list changes no card's result.
 import { add } from "./board.js";
 import { takeConnection } from "./connections.js";
+import { contain } from "./contain.js";
 import { find, findAs, setText, showNotice } from "./dom.js";
 import { groupName, interval, labelName, naturally, number, REASONS } from "./format.js";
 import { getJSON, sleep } from "./http.js";
@@ -57,7 +58,7 @@ export async function pollListed(chosen) {
     }
     const ageMs = stopwatch();
     const found = await list(card.question).catch(() => undefined);
-    if (card === chosen()) show(found?.overdue() ? undefined : found);
+    if (card === chosen()) await contain(() => show(found?.overdue() ? undefined : found), () => show(undefined));
     while (card === chosen() && card.reply?.sensors && ageMs() < EVERY_MS) await sleep(IDLE_MS);
   }
 }

@@ -4,6 +4,7 @@ import { drawBand } from "./band.js";
 import { add, chosen, showAges, showBoard } from "./board.js";
 import { showCatalog } from "./browse.js";
 import { drawCost, showCluster } from "./cluster.js";
+import { contain } from "./contain.js";
 import { resetDetails, showDetails } from "./details.js";
 import { find, setText, showNotice } from "./dom.js";
 import { showElsewhere } from "./elsewhere.js";
@@ -69,27 +70,30 @@ function draw() {
 }
 
 async function pollStatus() {
-  let offeredFor = NaN;
-  for (; ; await sleep(STATUS_EVERY_MS)) {
-    /** @type {Status | undefined} */
-    const status = await getJSON("v1/status").catch(() => undefined);
-    showCluster(status);
-    doubtAlarms(status);
-    showElsewhere(status);
-    showRankings(status);
-    followMeters(status, status && await followCaller());
-    if (!status) continue;
-    showSandbox(status);
-    if (status.inventory_version === offeredFor) continue;
-    /** @type {Catalog | undefined} */
-    const catalog = await getJSON("v1/catalog").catch(() => undefined);
-    if (!catalog) continue;
-    showCatalog(catalog);
-    useCatalog(catalog);
-    useUnits(catalog);
-    offerQuestions(catalog, status.sandbox && location.hash === "");
-    offeredFor = status.inventory_version;
-  }
+  for (; ; await sleep(STATUS_EVERY_MS)) await contain(renewStatus, () => showCluster(undefined));
+}
+
+let offeredFor = NaN;
+
+async function renewStatus() {
+  /** @type {Status | undefined} */
+  const status = await getJSON("v1/status").catch(() => undefined);
+  showCluster(status);
+  doubtAlarms(status);
+  showElsewhere(status);
+  showRankings(status);
+  followMeters(status, status && await followCaller());
+  if (!status) return;
+  showSandbox(status);
+  if (status.inventory_version === offeredFor) return;
+  /** @type {Catalog | undefined} */
+  const catalog = await getJSON("v1/catalog").catch(() => undefined);
+  if (!catalog) return;
+  showCatalog(catalog);
+  useCatalog(catalog);
+  useUnits(catalog);
+  offerQuestions(catalog, status.sandbox && location.hash === "");
+  offeredFor = status.inventory_version;
 }
 
 receiveToken();

@@ -69,11 +69,16 @@ function forget() {
   showSensors("#find-meter table", undefined);
 }
 
+/** Lists are ordered by when they were asked for, since a rollback lowers the inventory's version. */
+let [listsAsked, listShown] = [0, 0];
+
 async function renew() {
+  const list = ++listsAsked;
   searching.abort();
   searching = new AbortController();
   const [found] = await Promise.all([sensors({ out_of_service: "true" }), showFound(searching.signal)]);
-  if (askedFor === "lost" || (found && out && found.inventory_version < out.inventory_version)) return;
+  if (askedFor === "lost" || list < listShown) return;
+  listShown = list;
   if (!found) askedFor = "";
   showOut(found);
 }

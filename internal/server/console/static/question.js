@@ -4,6 +4,8 @@ import { keyOf, readPlace } from "./link.js";
 import { aggregateOf, decisionOf } from "./syntax.js";
 
 const MAX_EXAMPLES = 6;
+/** A browser is slow with a longer list. Browse has the rest. */
+const MAX_SUGGESTIONS = 10_000;
 
 const query = findAs("#query", HTMLInputElement);
 const accuracy = findAs("#accuracy", HTMLInputElement);
@@ -142,7 +144,7 @@ function selector(quantity, label, value) {
 export function offerQuestions({ quantities = [] }, start) {
   const choices = quantities.flatMap(({ name, labels = [] }) =>
     labels.flatMap((label) => label.values.map((value) => /** @type {const} */ ([name, label.name, value]))));
-  find("#suggestions").replaceChildren(...choices.map((choice) => new Option(questionAbout(...choice))));
+  find("#suggestions").replaceChildren(...choices.slice(0, MAX_SUGGESTIONS).map((choice) => new Option(questionAbout(...choice))));
 
   const known = new Set([...quantities.map(({ name }) => name), ...choices.map((choice) => selector(...choice))]);
   const feeder = ['load{feeder="17"}', 'load{feeder="1"}'].find((text) => known.has(text)) ?? "";

@@ -1,6 +1,6 @@
 // The dialog that gets a token, by single sign-on or by pasting, and the header's line about who holds it.
 import { find, findAs, setText, showNotice } from "./dom.js";
-import { currentToken, forgetToken, keepToken } from "./token.js";
+import { currentToken, forgetAllTokens, forgetToken, keepToken } from "./token.js";
 
 /** @typedef {{ state: string, verifier: string, hash: string }} Started */
 
@@ -8,6 +8,8 @@ import { currentToken, forgetToken, keepToken } from "./token.js";
 const PATIENCE_MS = 40_000;
 const dialog = findAs("#sign-in", HTMLDialogElement);
 const home = new URL(".", location.href).href;
+/** Another tab may have a sign-in of its own, which it brought from another server. */
+const signOuts = new BroadcastChannel("sign-out");
 
 export function askingForToken() {
   return dialog.open;
@@ -93,16 +95,21 @@ async function showHolder() {
   if (holder && token === currentToken()) setText("#holder span", `${holder.name} (${holder.role})`);
 }
 
-/** The browser forgets the token even if no server can end it, since the next person at this desk must not have it. */
+/** The browser forgets its tokens even if no server can end them, since the next person at this desk must not have one. */
 async function signOut() {
-  const token = currentToken();
-  forgetToken(token);
+  signOuts.postMessage("");
+  const ending = forgetAllTokens().map(endSignIn);
   showDialog("");
-  await request("DELETE", "v1/sign-in", { token }).catch((error) => {
-    // A pasted token is only forgotten, and gets 400.
-    if (![400, 401].includes(error.cause)) showDialog("This browser has forgotten your token, but the servers could not end it. It works until it expires.");
-  });
+  if ((await Promise.all(ending)).includes(false)) showDialog("This browser has forgotten your token, but the servers could not end it. It works until it expires.");
   showHolder();
+}
+
+/**
+ * Returns false if the token may still be a sign-in. A pasted token gets 400, and goes on working.
+ * @param {string} token
+ */
+function endSignIn(token) {
+  return request("DELETE", "v1/sign-in", { token }).then(() => true, (error) => [400, 401].includes(error.cause));
 }
 
 /** Call it before anything else reads the page's address. */
@@ -114,6 +121,10 @@ export async function enableSignIn() {
   });
   find("#single-sign-on").addEventListener("click", () => goToProvider().catch(showFailure));
   find("#holder button").addEventListener("click", signOut);
+  signOuts.addEventListener("message", async () => {
+    const own = sessionStorage.getItem("token");
+    if (own && !(await endSignIn(own))) askForToken(own);
+  });
   addEventListener("storage", ({ key }) => {
     if (key !== "token") return;
     if (currentToken() === null) showDialog("");

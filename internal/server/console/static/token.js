@@ -14,6 +14,13 @@ export function keepToken(token, beyondThisTab) {
   (beyondThisTab ? localStorage : sessionStorage).setItem("token", token);
 }
 
+/** Returns what it has forgotten. This tab's own token may have hidden the browser's. */
+export function forgetAllTokens() {
+  const tokens = stores.map((store) => store.getItem("token")).filter((token) => token !== null);
+  tokens.forEach(forgetToken);
+  return tokens;
+}
+
 /** @param {string | null} token */
 export function forgetToken(token) {
   for (const store of stores) if (store.getItem("token") === token) store.removeItem("token");

@@ -1,4 +1,5 @@
 import { takeConnection } from "./connections.js";
+import { contain } from "./contain.js";
 import { number } from "./format.js";
 import { call, Mistake, NoToken, sleep } from "./http.js";
 import { aggregateOf, groupingOf } from "./syntax.js";
@@ -57,7 +58,7 @@ export async function watch({ query, accuracy, deadline_ms, max_age_ms }, { ever
     if (reply instanceof Mistake) onMistake(reply.message);
     else if (reply instanceof NoToken) onReply({ ...NO_SERVER, reason: "no_token" }, stopwatch());
     else if (reply instanceof Error || ageMs() > deadline_ms) onReply(NO_SERVER, stopwatch());
-    else onReply(reply, ageMs);
+    else await contain(() => onReply(reply, ageMs), () => onMistake("This page could not show the reply."));
     await sleep(reply instanceof Mistake ? RETRY_MISTAKE_MS : everyMs - ageMs());
   }
 }

@@ -279,6 +279,36 @@ test("a hold of healing shows on every view until it ends", async () => {
   assert.ok(await page.isHidden("#partitions"));
 });
 
+test("a reply that cannot be shown stops nothing, and leaves no all-clear", async () => {
+  let broken = false;
+  const reply = () => (broken ? { ...NO, status: "refusal", reason: "unreachable", verdict: "unknown", blocked_stations: [null] } : NO);
+  await page.route(/v1\/questions(\?|$)/, (route) =>
+    route.fulfill({ json: { questions: [{ name: "over", query: "max(load) > 9", reply: reply(), parts: broken ? [null] : [{ state: "no" }] }] } }));
+  await page.route("**/v1/query", (route) => route.fulfill({ json: reply() }));
+  await doctor("v1/status", () => (broken ? { servers: [null] } : {}));
+  await shows("#holding", "No alarm holds");
+  broken = true;
+  await shows("#holding", "The alarms are not known");
+  await shows(CHOSEN, "could not show");
+  for (let poll = 0; poll < 3; poll++) await page.waitForResponse("**/v1/status");
+  broken = false;
+  await shows("#holding", "No alarm holds");
+  await shows(`${CHOSEN} .outcome`, "NO");
+  await page.unrouteAll({ behavior: "wait" });
+  assert.ok(problems.splice(0).length > 0);
+});
+
+test("marks of service follow the inventory back after a rollback", async () => {
+  let marked = true;
+  const version = () => ({ inventory_version: marked ? 900 : 800 });
+  await doctor("v1/status", () => ({ ...version(), out_of_service: Number(marked) }));
+  await doctor("v1/sensors", ({ sensors }) => ({ ...version(), matched: marked ? 7 : 0, sensors }));
+  await page.locator("#out-note", { hasText: "7 sensors" }).waitFor({ state: "attached" });
+  marked = false;
+  await page.locator("#out-note", { hasText: "Every sensor is in service." }).waitFor({ state: "attached" });
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("lost partitions, absent servers and moves are shown, with the latest move first", async () => {
   const move = { partition: 1, from: [1, 2, 3], to: [1, 3, 4], rebuilt: false, at_ms: Date.now() };
   await doctor("v1/status", ({ field }) => ({
@@ -574,7 +604,7 @@ function serveQuestions(questions) {
 /**
  * Serves a record of the question "a", with replies that many seconds old.
  * @param {number[]} ages
- * @param {(age: number) => Partial<Reply>} more
+ * @param {(age: number) => Partial<Replies["replies"][0]>} more
  */
 async function serveRecord(ages, more = () => ({})) {
   const replies = ages.map((age) => ({ ...NO, ...more(age), at_ms: Date.now() - 1000 * age, question: "a", query: alarm("a").query }));
@@ -599,6 +629,22 @@ test("an alarm that leaves sensors out says so in its row, its chart and the lin
   await shows("#alarms table", "Leaves out 2 sensors, out of service: m1, m2");
   await shows("#holding", "left out of a.");
   await shows("#history-note", /3 answers.*2 of them left out sensors/);
+});
+
+test("a longer period paints over no earlier outage", async () => {
+  await serveQuestions([alarm("a", { every_ms: 60_000 })]);
+  (await serveRecord([1, 2, 39, 40], () => ({ every_ms: 1000, deadline_ms: 1000 }))).damaged = true;
+  await page.goto(`${home}/#alarms?standing=a`);
+  await shows("#history-note", "blank for 35 s");
+});
+
+test("a site with very many labels' values is offered its questions", async () => {
+  const values = Array.from({ length: 1000 }, (_, i) => `v${i}`);
+  const labels = Array.from({ length: 7 }, (_, i) => ({ name: `l${i}`, distinct: values.length, values }));
+  const quantities = Array.from({ length: 30 }, (_, i) => ({ name: `q${i}`, unit: "", sensors: 1000, min: 0, max: 1, labels }));
+  await page.route("**/v1/catalog", (route) => route.fulfill({ json: { quantities } }));
+  await page.reload();
+  await shows("#examples", "max(q0)");
 });
 
 test("an alarm gives the age of its reply", async () => {
@@ -688,7 +734,7 @@ test("a group that has gone says why, and the keyboard follows an alarm that mov
   await page.click("nav >> text=Alarms");
   await page.getByRole("link", { name: "b", exact: true }).focus();
   questions.push(alarm("c", { parts: [{ group: "17", state: "unknown" }] }));
-  await shows("#alarms tr.alarm", /c \[17\].*retired or relabelled/);
+  await shows("#alarms tr.alarm", /c \[17\].*retired, relabelled or left out/);
   await shows("a:focus", /^b$/);
 });
 

@@ -138,6 +138,25 @@ test("a sign-in keeps the page's place, serves every tab, cannot be replayed, an
   await until(() => bracketAs({ BRACKET_TOKEN: token }, "status").then(() => false, (error) => /unknown or has been revoked/.test(error.message)));
 });
 
+for (const [where, leaving] of [["carried", 0], ["later", 1]]) {
+  test(`signing out of the ${where} sign-in ends both at that desk`, async () => {
+    const carried = await signInAtConsole("ana");
+    await shows(carried, "#holder", "ana");
+    const tokens = [await carried.evaluate(() => (sessionStorage.token = localStorage.token))]; // as after a move from another server
+    await carried.evaluate(() => localStorage.clear());
+    await carried.context().clearCookies();
+    const later = await openTab(carried.context());
+    await later.click("#single-sign-on");
+    await prove(later, "ana");
+    await shows(later, "#holder", "ana");
+    tokens.push(await later.evaluate(() => localStorage.token));
+
+    await (leaving ? later : carried).click("text=Sign out");
+    for (const tab of [carried, later, await openTab(carried.context())]) await tab.locator("#sign-in[open]").waitFor();
+    for (const token of tokens) await until(() => bracketAs({ BRACKET_TOKEN: token }, "status").then(() => false, () => true));
+  });
+}
+
 test("someone in no mapped group is told so, and a link with a code signs nobody in", async () => {
   const page = await signInAtConsole("eve");
   await shows(page, "#sign-in-note", 'eve@grid.example is in no group that has a role, but only in ["visitors"]');

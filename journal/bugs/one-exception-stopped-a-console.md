@@ -1,0 +1,14 @@
+# One exception stopped a console until it was reloaded
+
+**Found by** the check of the console, in two forms.
+
+**How it showed.** On a divided site, over 100 sensors were silent for 8 s. Every wall then said that the alarms were not known, and missed a later one. At a site with 20,000 sensors and many labels, the status was read once, and went on saying that all servers were up.
+
+**Causes.** Each of the page's loops ended at its first exception. One came from a refusal that had passed between servers, and had `"sensors": null` for a station whose sensors found no room. The other came from giving 140,000 suggestions to one call as its arguments.
+
+**Fix.** Each loop runs its turn through `contain`, which takes down what was half shown and goes on. The suggestions stop at 10,000.
+A blocked station now writes its own JSON, and never a null. The record of replies had been mended for the same thing by itself, and that copy is gone.
+
+**A test had hidden it.** The test of packing removed such stations before it compared. It no longer does.
+
+**Tests.** `TestBlockedStationWithNoRoomForItsSensorsHasAnEmptyList`, and in the browser "a reply that cannot be shown stops nothing" and "a site with very many labels' values".
