@@ -2,7 +2,7 @@
 
 **Who found it.** The fix for [a restore that undid a move](a-restore-undid-a-move.md) left it as a known issue.
 
-**How it showed.** The old process got its meters back, and polled beside a later one that was cut off. It had been stopped during an edit, or the meters had moved twice, or the servers had been rolled back and not restored.
+**How it showed.** The old process got its meters back, and polled beside a later one that was cut off. It had been stopped during an edit, or the meters had moved twice, or the servers had been rolled back and not restored. On real processes, a rollback gave 6 of 18 registers wrongly in one run of two.
 
 **The causes.** A process was told of its heirs only while it had yet to let go. And only a tenure from a backup took notice of them, so a rollback did not, nor did a backup from before a station was first read.
 
@@ -15,6 +15,6 @@ Each heir is stamped with the cluster and the rollback that told of it, and a se
 
 **A lead that is no bug.** A standby keeps the heirs that it was told of, even once its holder has the devices back. After a restore it may then wait for one that is dead. That wait is named, and ends with the operator's word, like that for any dead heir.
 
-**The tests.** `TestProcessLearnsWhereItsDevicesWentWheneverItIsLinked` has 28 forms, and `TestProcessThatHasStartedSinceTheLedgerWasSavedIsWaitedFor` two. `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo` is the search. For sound equipment there is `TestMeterThatComesBackLeavesNothingInTheLedger`.
+**The tests.** `TestProcessLearnsWhereItsDevicesWentWheneverItIsLinked` has 28 forms, and `TestProcessThatHasStartedSinceTheLedgerWasSavedIsWaitedFor` two. `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo` is the search, and `rollback-waits-for-a-later-reader` the case. For sound equipment there is `TestMeterThatComesBackLeavesNothingInTheLedger`.
 
 **What is left** is an old process that has been away ever since the move. [Nothing affordable can tell it](a-process-that-is-cut-off-must-go-on-polling.md).

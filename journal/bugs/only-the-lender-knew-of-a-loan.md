@@ -18,3 +18,5 @@ Seed 10511 of the new search showed that a restarted server must note a borrower
 
 **The tests.** `TestServerThatNeverHeardABorrowerWaitsForItsLease` and `TestStartElsewhereBorrowsNothing`. The search `TestNoUnitHasTwoReadersWhateverTheServersMiss` restarts servers, and has processes list only some. Without the message it fails at seed 225.
 For sound equipment there are `TestRestartOfTheServersHoldsUpNoRestartInTheField`, `TestRestartOfOneServerHoldsUpNoMove` and `TestFirstStartIsLentItsDevices`.
+
+On three real servers, these took as long as before, to within 0.3 s: a first start, a crash of the field process, a crash or a stop of everything, and a move just after one server had restarted.
