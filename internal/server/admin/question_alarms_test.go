@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"fmt"
 	"testing"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 type checkingHost struct {
@@ -36,4 +39,20 @@ func TestWhatAnOlderServerWouldDropWaitsForLevel2(t *testing.T) {
 			wantText(t, err.Error(), "level raise 2")
 		}
 	}
+}
+
+func TestAlarmForEachOfTooManySensorsIsRefused(t *testing.T) {
+	sensors := make([]inventory.Sensor, maxEachSensors+1)
+	for i := range sensors {
+		sensors[i] = inventory.Defaults
+		sensors[i].ID, sensors[i].Station, sensors[i].Quantity = fmt.Sprint("s", i), fmt.Sprint("st", i/500), "load"
+	}
+	a, host := newAdmin(t)
+	a.host = checkingHost{host, query.NewSiteCatalog(inventory.SiteOf(testtool.MustGet(inventory.New(sensors, nil))).Split(50_000), 1, nil)}
+	check := func(text string, each bool) error {
+		return a.checkStanding(&api.Standing{Name: "q", Request: api.Request{Query: text, DeadlineMs: 1000}, EveryMs: 1000, Each: each})
+	}
+	wantText(t, fmt.Sprint(check("count(load > 5) > 0", true)), "may have 150000 sensors")
+	testtool.Must(t, check("count(load > 5) > 0", false))
+	testtool.Must(t, check(`count(load{id!="s7"} > 5) > 0`, true))
 }
