@@ -13,7 +13,7 @@ func (p *Planner) dropGone(now clock.Time) {
 	if !p.sweep.Due(now) {
 		return
 	}
-	p.unfound = slices.DeleteFunc(p.unfound, p.letGoIfGone)
+	p.unfound, p.deserted = slices.DeleteFunc(p.unfound, p.letGoIfGone), slices.DeleteFunc(p.deserted, p.letGoIfGone)
 	for _, l := range p.queued {
 		had := len(l.waiters)
 		if l.waiters = slices.DeleteFunc(l.waiters, p.letGoIfGone); len(l.waiters) < had {
@@ -35,7 +35,7 @@ func (p *Planner) endsWithoutGone(r *round) bool {
 		r.dropWaiters(func(w *waiter) { p.letGoIfGone(w) })
 	case !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.done && !w.gone() }): // A step that goes on needs its list whole.
 		p.abandon(r)
-		r.dropWaiters(p.letGo)
+		p.deserted, r.waiters = append(p.deserted, slices.DeleteFunc(r.waiters, p.letGoIfGone)...), nil
 	}
 	return len(r.waiters) == 0
 }

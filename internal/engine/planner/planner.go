@@ -138,7 +138,9 @@ type Planner struct {
 	// wholes is the queries in hand that came whole in a Letter.
 	wholes map[deal.Round]*whole
 	// unfound is the waiters whose sensors are being found elsewhere.
-	unfound     []*waiter
+	unfound []*waiter
+	// deserted is what is left of rounds whose callers had all gone. It is let go of a little at a time.
+	deserted    []*waiter
 	findingLeft time.Duration
 	shares      shares
 	cleanups    clock.Time

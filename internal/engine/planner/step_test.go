@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/waiting"
 	"halden.example/bracket/internal/model/clock"
 )
 
@@ -102,5 +103,28 @@ func TestRefusalNamesASensorThatWasHeardSinceItsTally(t *testing.T) {
 	named := (&replier{Planner: p.Planner, now: p.now, round: r}).blockers(&waiter{asker: client{}}, nil).Sensors
 	if heldUp := int(g.total.Blockers + g.total.AwaitedSensors); heldUp == 0 || len(named) != heldUp {
 		t.Errorf("the reachable part leaves out %d sensors, but %v are named", heldUp, named)
+	}
+}
+
+func TestPausedRoundWhoseCallersHaveAllGoneLetsGoOfThemAFewAtATime(t *testing.T) {
+	const callers = 1000
+	p, counter := slowPlant(t)
+	gone := make(chan struct{})
+	for range callers {
+		p.Ask(p.now, 0, Ask{Request: request("sum(temperature)", 600, 5000), Left: 4900 * ms, Gone: gone}, clock.Never)
+	}
+	for counter.rounds == 0 {
+		p.run(ms)
+	}
+	close(gone)
+	p.sweep = waiting.Sweep{}
+	for range 100 {
+		before := p.Pending()
+		if p.run(ms); before-p.Pending() > callers/10 {
+			t.Fatalf("one tick let go of %d", before-p.Pending())
+		}
+	}
+	if p.Pending() != 0 || len(p.rounds) != 0 {
+		t.Errorf("%d are left, in %d rounds", p.Pending(), len(p.rounds))
 	}
 }

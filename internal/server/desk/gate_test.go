@@ -41,3 +41,28 @@ func TestOnlyQueriesThatWaitForACoreKeepOthersOut(t *testing.T) {
 		}
 	}
 }
+
+func TestThousandsThatHangUpOutsideTheGateLeaveThoughTheEngineIsSilent(t *testing.T) {
+	const sent = 2000
+	host, _ := soundHost()
+	d, now := New(host, share.NewLimiter(1, 1<<16)), clock.Time(1)
+	gone, left := make(chan struct{}), 0
+	d.Turned(now, Strain{})
+	for range sent {
+		if q := (&Query{Request: api.Request{DeadlineMs: 60_000}, Sent: now, Received: now, Gone: gone}); d.Admit(now, q, 1) {
+			d.Enter(now, q, func() { left++ })
+		}
+	}
+	queued := d.Unsettled()
+	close(gone)
+	for d.StatusChanged(now); now < clock.Time(100*ms); now = now.Add(ms) {
+		for before := left; d.Look(now); {
+			if left-before > sent/10 {
+				t.Fatal("they left all at once")
+			}
+		}
+	}
+	if queued < sent/2 || left != queued {
+		t.Errorf("%d of %d have left", left, queued)
+	}
+}

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// Many names of one owner may together hold up to manyNames windows, so there is room beside one that floods.
-	manyNames = 32
 	// For troubleLasts after a query was slow, a window grows at one part in caution of its usual pace.
 	// After one was turned away, its queue is as much shorter, since a queue that never drains only uses up the time of those that pass.
 	troubleLasts, caution = 500 * time.Millisecond, 8
@@ -27,11 +25,16 @@ const (
 
 // The first window lets a crowd through. A new question may cost a thousand times as much as a known one, whose queries share their rounds.
 var (
-	knownWindows = windows{first: 128, least: 64}
-	newWindows   = windows{first: 32, least: 2}
+	knownWindows = windows{first: 128, least: 64, manyNames: 8}
+	newWindows   = windows{first: 32, least: 2, manyNames: 32}
 )
 
-type windows struct{ first, least float64 }
+type windows struct {
+	first, least float64
+	// Many names of one owner may together hold up to manyNames windows, so there is room beside one that floods.
+	// That is about a thousand places at first. With more, a slow engine would be busy with them for longer than others can wait.
+	manyNames int
+}
 
 // Gate bounds the queries that each owner has inside a server, and that the server has yet to begin on. The rest wait outside, where they cost nothing.
 //
@@ -104,8 +107,8 @@ type party struct {
 
 // limit is how many a name may have inside, with the others as they are.
 func (e *entrance) limit() int {
-	free := int(math.Ceil(manyNames*e.window)) - e.inside
-	return (free + manyNames - 2) / (manyNames - 1)
+	free := int(math.Ceil(float64(e.manyNames)*e.window)) - e.inside
+	return (free + e.manyNames - 2) / (e.manyNames - 1)
 }
 
 func (e *entrance) hasRoom(ofName int) bool { return ofName < e.limit() }
@@ -134,10 +137,7 @@ func (g *Gate) Accepts(now clock.Time, p *Place, pressed bool) bool {
 	} else if !pressed && !lately(e.slowAt, now) {
 		return true
 	}
-	ahead := queued
-	if e.flooded(now) {
-		ahead = min((queued+1)*len(e.turns.parties), e.queued)
-	}
+	ahead := min((queued+1)*len(e.turns.parties), e.queued) // The names take turns.
 	fits := func(patience time.Duration) bool {
 		return time.Duration(ahead)*max(e.took, now.Sub(e.movedAt)) <= time.Duration(e.inside)*patience
 	}

@@ -82,7 +82,7 @@ func TestGateKeepsTheCoreFullAndItsQueueShortAtAnyCost(t *testing.T) {
 			for _, count := range c.served {
 				served += count
 			}
-			if time.Duration(served)*c.cost < 950*time.Millisecond || c.longest > max(2*gateTarget, time.Duration(min(names, manyNames)*2+1)*c.cost) {
+			if time.Duration(served)*c.cost < 950*time.Millisecond || c.longest > max(2*gateTarget, time.Duration(min(names, newWindows.manyNames)*2+1)*c.cost) {
 				t.Errorf("seed %d, with %d names at a cost of %v: %d were served, and one took %v", seed, names, c.cost, served, c.longest)
 			}
 		}
@@ -164,6 +164,19 @@ func TestQueueThatHasBecomeTooLongShrinksBeforeItsPatienceEnds(t *testing.T) {
 	c.cost = 10 * time.Millisecond
 	if c.run(gatePatience/2, flood); queued < 1000 || c.turnedAway < queued/2 {
 		t.Errorf("%d of %d were turned away", c.turnedAway, queued)
+	}
+}
+
+func TestQueueOfManyNamesIsNoLongerThanCanBeServedInTime(t *testing.T) {
+	c, asked := &counter{cost: time.Millisecond}, 0
+	c.run(gatePatience/2, func() {
+		for range 40 {
+			asked++
+			c.askAs(Caller{Name: fmt.Sprint(asked % 400)}, false)
+		}
+	})
+	if e := c.entrances[entranceKey{}]; e.inside > 1024 || e.queued > 2*e.inside {
+		t.Errorf("of %d, it has %d inside and %d queued, and serves 500 within their patience", asked, e.inside, e.queued)
 	}
 }
 

@@ -70,14 +70,25 @@ func TestThousandsThatHangUpTogetherDelayNobody(t *testing.T)    { t.Parallel();
 func TestFloodThatMakesTicksLongIsHeldAtTheGate(t *testing.T)    { t.Parallel(); checkHabits(t, 12) }
 func TestRoundsThatAwaitSamplesTakeTheirTurns(t *testing.T)      { t.Parallel(); checkHabits(t, 47) }
 
-func TestKnownBugFloodUnderManyNamesIsLateOrCostsOthersAnswers(t *testing.T) {
+func TestFloodUnderManyNamesIsOnTimeAndCostsOthersNothing(t *testing.T) {
+	for _, seed := range []uint64{14, 15, 36} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			checkHabits(t, seed)
+		})
+	}
+}
+
+func TestKnownBugFloodUnderManyNamesDoesHarmAsItBegins(t *testing.T) {
 	t.Parallel()
 	harmed := false
-	for _, seed := range []uint64{14, 36} {
-		got := randomHabits(seed).play()
-		if harmed = harmed || got.late > 0 || got.during < got.before-noise; got.after < got.before-noise {
-			t.Errorf("seed %d: the site did not recover: %v", seed, got)
+	recurring := overload{seed: 1, kind: recurrent, servers: 1, cores: 2, partitions: 1, times: 10, lasts: 4 * time.Second, habits: habits{names: 400}}
+	for _, o := range []overload{randomHabits(103), recurring} {
+		got := o.play()
+		if t.Logf("%v: %v", o, got); got.after < got.before-noise || got.during < 0.8 || float64(got.late) > o.rate()/10 {
+			t.Error("the harm was not brief")
 		}
+		harmed = harmed || got.late > 0 || got.during < got.before-noise
 	}
 	if !harmed {
 		t.Error("neither flood did any harm, so update docs/known-issues.md")

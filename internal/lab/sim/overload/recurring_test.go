@@ -22,3 +22,14 @@ func TestRecurringQuestionsAreAllAnsweredByAnEngineThatIsBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugStreamThatAsksFarTooMuchGetsLateReplies(t *testing.T) {
+	t.Parallel()
+	got := overload{seed: 1, kind: recurrent, servers: 1, cores: 2, partitions: 1, times: 50, lasts: 2 * time.Second}.play()
+	if t.Log(got); got.after < got.before-noise {
+		t.Error("the site did not recover")
+	}
+	if got.late == 0 {
+		t.Error("no reply was late, so update docs/known-issues.md")
+	}
+}
