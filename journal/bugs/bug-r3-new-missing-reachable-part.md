@@ -15,5 +15,11 @@
 **A sum or an average lacked it from the third time that it was asked.** By then the sensor's band was as narrow as its deadband, so it was not probed, and not tallied as a blocker.
 A round that is still too wide when it has nothing left to send now tallies such sensors as if they had been probed. Doing that always would make them blockers of loose sums too. `TestRepeatedRefusalForADeadbandHasAReachablePart` failed first.
 
-**A rank lacked it for the same reason.** The same change had not helped, because a rank reads its parts as a min does, and so was left out with the extremes. Nor has it one width to compare. A rank's round that has nothing left to send now always tallies such sensors as probed.
-The expected failure's `topk` is now in `TestRepeatedRefusalForADeadbandHasAReachablePart`.
+**A rank lacked it for the same reason.** The same change had not helped, because a rank reads its parts as a min does, and so was left out with the extremes.
+Our first fix had every refused rank tally such sensors as probed. A tester of that fix found that one dead meter then made blockers of all nine sound ones, whose median was surely over the limit. That already happened, in every release, whenever they had just been probed. It took away the alert that the reachable sensors say yes.
+
+**One rule now decides for all such sensors,** whether they were probed or vouched for. A round that is about to refuse first counts them as reachable. They block only if the reachable part then misses some query's accuracy or verdict. That takes at most two more reads of a refused question that has fed sensors.
+`TestDeadbandsThatWouldDoAreReachableBesideADeadMeter` fails without it, and `rank-blames-every-sensor-with-a-deadband` holds.
+
+**Left.** A partition knows only its own share, so it cannot apply that rule, and a divided site does as it did before either fix. Its coordinator would have to tell each partition which way to count them, in a new field of the target. We did not try that.
+`TestKnownBugDividedSiteBlamesDeadbandsBesideADeadMeter` and `TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart` show the two forms.

@@ -106,12 +106,12 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			g.skimmed = true
 		} else if term.Lo != term.Hi {
 			out.unsettled |= unread & -unread
-			if g.deadbandsBlock {
+			if g.deadbands == deadbandsBlock {
 				basis = asIfProbed(&s, a, sensor, term, basis)
 			}
 			if !s.SurelyIdle(sensor, basis) {
 				o := s.Status(sensor, have, basis)
-				if o.Prospect == prospect.Spent && s.SampleGroup.Fed && r.tolerates(g, term) {
+				if o.Prospect == prospect.Spent && s.SampleGroup.Fed && (r.tolerates(g, term) || g.sparesDeadband(&s, a, sensor, term)) {
 					o = prospect.Status{Prospect: prospect.Idle, Changes: clock.Never}
 				} else if o.Prospect == prospect.Hopeless && o.Why == api.WhyTooSlow && s.WidensOn() && r.tolerates(g, term) {
 					o = prospect.Status{Prospect: prospect.Idle, Changes: o.Changes}
@@ -142,14 +142,6 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		rd.need(r, part.sampleGroup, stride, s.View.Last, s.View.Began)
 	}
 	return out.unsettled != 0
-}
-
-// asIfProbed takes a vouch for a reading, if the sensor's deadband would leave a reading no narrower.
-func asIfProbed(s *prospect.Setting, a tally.Arithmetic, sensor int32, term interval.Interval, basis evidence.Basis) evidence.Basis {
-	if basis == evidence.Vouched && gainOfProbe(s, a, sensor, term) == 0 {
-		return evidence.Read
-	}
-	return basis
 }
 
 // tolerates reports whether a term is narrow enough to hold a min, so that its sensor blocks nothing.

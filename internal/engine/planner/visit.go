@@ -126,7 +126,7 @@ func (rd *reader) visitMembers(now clock.Time, r *round, g *group, parts []partM
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
 			have, basis, _ := s.At(sensor)
 			if term := r.lane.Term(sensor, have); all || term.Lo != term.Hi {
-				if g.deadbandsBlock {
+				if g.deadbands == deadbandsBlock {
 					basis = asIfProbed(&s, r.lane.Arithmetic, sensor, term, basis)
 				}
 				if o = s.Status(sensor, have, basis); !visit(&s, sensor, term, &o) {

@@ -40,6 +40,12 @@ func (g Goal) ReachableNeedsDecimals(a Arithmetic, t *Total) bool {
 	return g.Question.NeedsDecimals(g.Question.Trim(a.Result(t.Proven, t.Magnitude, sensors), g.Accuracy), t.Magnitude, sensors, g.Accuracy)
 }
 
+// MetWhereReachable reports whether the sensors that hold nothing up meet the goal by themselves.
+func (g Goal) MetWhereReachable(t *Total) bool {
+	told := g.tell(&reachable{sensors: t.Sensors - t.heldUp(), total: *t})
+	return told != nil && told.Verdict != api.Unknown
+}
+
 // tell is nil if time ran out before even these sensors were tight.
 func (g Goal) tell(part *reachable) *api.Reachable {
 	a, t := ArithmeticOf(g.Question), &part.total
