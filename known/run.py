@@ -68,7 +68,7 @@ def outcome(case: Path, binary: Path, port: int) -> str:
 
 def surprise(case: Path, binary: Path, port: int) -> str | None:
     """Returns how the case differs from what is expected of it, if it does."""
-    mended = case.resolve().parent == HERE / "mended"
+    mended = case.resolve().is_relative_to(HERE / "mended")
     for _ in range(TRIES):
         said = outcome(case, binary, port)
         print(f"{case.stem}: {said}", flush=True)

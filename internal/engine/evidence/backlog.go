@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/engine/flow"
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // A process that owes over mostBacklog replies is behind. Probes fade from each count by backlogHalfLife, since some are lost.
@@ -37,10 +38,22 @@ func (f *Field) Lateness(now clock.Time, p *Process) time.Duration {
 	if b := f.backlogged; b.by > Slack && now < b.at.Add(2*flow.LongQueue) {
 		late += min(b.by, flow.LongQueue) // The rest counts as a queue.
 	}
-	if f.Flow.IsFull(now, &p.Gauge) {
+	if f.Flow.AnyNarrow(now) && f.Flow.IsNarrow(now, &p.Gauge) {
 		return max(late, flow.LongQueue)
 	}
 	return late
+}
+
+// LinkQueue is the Queue and Full of a wire.Down for the process with this key.
+func (f *Field) LinkQueue(now clock.Time, key uint64) (queue time.Duration, full bool) {
+	if !f.Flow.AnyNarrow(now) {
+		return 0, false
+	}
+	p := f.byKey[key]
+	if p == nil || !f.Flow.IsNarrow(now, &p.Gauge) {
+		return 0, false
+	}
+	return max(time.Millisecond, p.Gauge.LastWait().Round(time.Millisecond)), f.Flow.Rations(now, &p.Gauge)
 }
 
 // ProbesInFlight counts those of all servers. Lost ones fade.
@@ -74,6 +87,9 @@ func (f *Field) LinkTrip(now clock.Time, p *Process) time.Duration {
 // The frames that are ahead of it there end the station's debt, and each would otherwise allow another request.
 func (s *Store) HoldsBackVouchRequest(at clock.Time, station int32) bool {
 	state := &s.stations[station]
+	if state.OwedSince != clock.Never && state.Process.Gauge.IsRationed(at) {
+		return at.Sub(state.AskedAt) < wire.IdlePing // The station remembers the request until its turn comes.
+	}
 	wait := s.Lateness(at, state.Process)
 	behind := state.SpokeAt > state.AskedAt && state.AskedAt.Sub(state.leftAt) > 4*Slack
 	return (behind || wait > flow.LongQueue) && at.Sub(state.AskedAt) < max(wait, 2*flow.LongQueue)

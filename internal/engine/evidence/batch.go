@@ -58,6 +58,8 @@ type Arrival struct {
 	Frames  wire.Frames
 	// DeviceRequests and DeviceBytes are its wire.Traffic.
 	DeviceRequests, DeviceBytes uint64
+	// Rationed is as in wire.Up.
+	Rationed bool
 }
 
 // Requests is what a server wants of the field, or has told it. Every server notes them, and each station's gateway acts.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Process)
 	o = msgp.AppendUint64(o, z.Move)
 	o = msgp.AppendDuration(o, z.Age)
@@ -27,6 +27,7 @@ func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.DeviceRequests)
 	o = msgp.AppendUint64(o, z.DeviceBytes)
+	o = msgp.AppendBool(o, z.Rationed)
 	return
 }
 
@@ -119,6 +120,14 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rationed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rationed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -133,7 +142,7 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Arrival) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Frames.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Frames.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -210,6 +210,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 	state.SpokeAt, state.heldLonger = now.Add(-min(held, wire.Heartbeat)), max(0, held-wire.Heartbeat)
 	if f.Vouch != nil {
 		state.VouchedAt = state.SpokeAt
+		s.Flow.Vouched(&state.Process.Gauge)
 	}
 	a.leftAt, a.cameAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left)), left.Latest
 	if state.leftAt = a.leftAt; f.Snapshot {

@@ -83,7 +83,9 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 			// A server that returns brings old messages of processes that have since left it, which say nothing of their present links.
 			p.learnTrip(max(0, now.Sub(left.Earliest)))
 		}
-		s.countDevices(p, a)
+		if s.countDevices(p, a); a.Rationed {
+			p.Gauge.Rationed(now)
+		}
 		frames := a.Frames
 		if s.gathers() {
 			s.gather(frames, p, dated)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 const (
@@ -89,17 +90,19 @@ func (c *Control) SetSize(sensors, ofSite int) {
 }
 
 func (c *Control) paceOf(now clock.Time, g *Gauge) *pace {
-	if c.isNarrow(now, g) {
+	if c.IsNarrow(now, g) {
 		return &c.narrow
 	}
 	return &c.open
 }
 
-func (c *Control) isNarrow(now clock.Time, g *Gauge) bool {
+// IsNarrow reports whether a process is behind such a link.
+func (c *Control) IsNarrow(now clock.Time, g *Gauge) bool {
 	return g.isNarrow(now) || c.all.isNarrow(now)
 }
 
-func (c *Control) anyNarrow(now clock.Time) bool { return now < c.narrowAt.Add(memory) }
+// AnyNarrow reports whether some link has lately had a queue.
+func (c *Control) AnyNarrow(now clock.Time) bool { return now < c.narrowAt.Add(memory) }
 
 // Sent notes probes that have been asked of a process. bulk says that they are part of a large plan.
 func (c *Control) Sent(now clock.Time, g *Gauge, probes int, bulk bool) {
@@ -110,6 +113,9 @@ func (c *Control) Sent(now clock.Time, g *Gauge, probes int, bulk bool) {
 	c.window.asked += float64(probes)
 	c.load(g, probes)
 }
+
+// Vouched notes a vouch, before its frame. Those alone can fill a link.
+func (c *Control) Vouched(g *Gauge) { c.load(g, 1) }
 
 func (c *Control) load(g *Gauge, entries int) {
 	g.unseen, c.all.unseen = g.unseen+entries, c.all.unseen+entries
@@ -126,16 +132,22 @@ func (c *Control) Came(now clock.Time, g *Gauge, delay time.Duration, replies, p
 	// A short queue is steady when the rate is just right. Partitions that took each other's for the link's own delay would outbid each other.
 	leastRise := shortQueue
 	if now < c.bulkAt.Add(memory) {
-		leastRise = LongQueue
+		if leastRise = LongQueue; c.Rations(now, g) {
+			leastRise = wire.RationedQueue // Rations would have shortened it, and would otherwise last for as long as the plans.
+		}
 	}
 	wait, slowed := g.waitIn(now, delay, leastRise)
 	if c.window.came(max(1, replies+pushes), wait); slowed {
 		c.narrow.rate, c.leapAt = max(c.narrow.rate, c.uncut), now
 	}
-	switch own, shared := g.note(now, wait, ownLoad), c.all.note(now, wait, sharedLoad); {
+	if now != g.heardAt { // The frames of a message come together.
+		g.rough.note(wait)
+		c.all.rough.note(wait)
+	}
+	switch own, shared := g.note(now, wait, c.part*ownLoad), c.all.note(now, wait, c.part*sharedLoad); {
 	case own || shared:
-		c.slowDown(now, wait, now.Sub(min(g.lateSince, c.all.lateSince)))
-	case wait > shortQueue && c.narrow.owed > 0 && c.isNarrow(now, g):
+		c.slowDown(now, wait)
+	case wait > shortQueue && c.narrow.owed > 0 && c.IsNarrow(now, g):
 		// It is only restraint that keeps this queue from standing.
 		g.prolong(now)
 		c.all.prolong(now)
@@ -146,8 +158,8 @@ func (c *Control) Came(now clock.Time, g *Gauge, delay time.Duration, replies, p
 }
 
 // slowDown takes a queue that has stood so long. What a link delivers then is all that it can carry.
-func (c *Control) slowDown(now clock.Time, wait, stood time.Duration) {
-	if !c.anyNarrow(now) {
+func (c *Control) slowDown(now clock.Time, wait time.Duration) {
+	if !c.AnyNarrow(now) {
 		c.narrow, c.replyRate, c.pushRate, c.pushShare = pace{rate: math.Inf(1)}, c.openRate, 0, 1
 		c.uncut, c.open.rate, c.cutAt = c.openRate, c.firstRate, now
 	}
@@ -160,7 +172,7 @@ func (c *Control) slowDown(now clock.Time, wait, stood time.Duration) {
 	kept := min(max(1-wait.Seconds(), 0.5), backOff)
 	c.narrow.rate, c.cutAt = max(c.part*leastNarrow, kept*min(c.narrow.rate, c.replyRate/backOff)), now.Add(wait+3*Step)
 	// Wider bands mean more probes. That is no gain on a link that is only uneven, or that soon carries each wave of pushes.
-	if now < c.bulkAt.Add(memory) || stood > emptyAfter {
+	if now < c.bulkAt.Add(memory) {
 		if c.pushRate > c.replyRate {
 			c.pushShare = max(leastPushes, c.pushShare/2)
 		}
@@ -201,7 +213,7 @@ func (c *Control) advance(now clock.Time) {
 
 // IsFull reports whether a process's link has lately had a long queue.
 func (c *Control) IsFull(now clock.Time, g *Gauge) bool {
-	return c.anyNarrow(now) && max(g.peak(now), c.all.peak(now)) > LongQueue
+	return c.AnyNarrow(now) && max(g.peak(now), c.all.peak(now)) > LongQueue
 }
 
 // Wait is the queue that stands between a process and the servers, or zero. overdue says that the process should have spoken by now.
@@ -216,11 +228,11 @@ func (c *Control) Wait(now clock.Time, g *Gauge, overdue bool) time.Duration {
 }
 
 // LimitsPushes reports whether any PushShare may be under 1.
-func (c *Control) LimitsPushes(now clock.Time) bool { return c.anyNarrow(now) || c.window.isUntried() }
+func (c *Control) LimitsPushes(now clock.Time) bool { return c.AnyNarrow(now) || c.window.isUntried() }
 
 // PushShare is the most of its samples in which sums should have one of a process's sensors push. It is 1 unless the link is narrow, or untried.
 func (c *Control) PushShare(now clock.Time, g *Gauge) float64 {
-	if c.isNarrow(now, g) {
+	if c.IsNarrow(now, g) {
 		return c.pushShare
 	} else if c.window.isUntried() {
 		return mostPushes

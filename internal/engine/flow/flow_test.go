@@ -257,3 +257,45 @@ func TestSteadyQueueOfAnotherPartitionIsNotAddedTo(t *testing.T) {
 		t.Error("it is taken for the link's own delay")
 	}
 }
+
+func TestQueueThatAProcessKeepsSteadyIsNotTheLinksOwn(t *testing.T) {
+	l := filled()
+	l.pass(2*time.Second, Need{})
+	l.own += 70 * ms
+	for range 40 {
+		l.gauge.Rationed(l.now)
+		l.pass(250*ms, Need{Whole: true})
+	}
+	if wait := l.gauge.LastWait(); wait != 70*ms || !l.IsFull(l.now, &l.gauge) {
+		t.Errorf("it counts as %v, or the link no longer as full", wait)
+	}
+	if l.pass(4*time.Second, Need{Whole: true}); l.gauge.LastWait() > 0 {
+		t.Error("it still counts once the process has stopped saying so")
+	}
+}
+
+func TestVouchesAloneCanFillTheLinkOfASmallPartition(t *testing.T) {
+	l := newLine(1000)
+	l.SetSize(1000, 10_000)
+	for i := range 50 {
+		l.now = l.now.Add(20 * ms)
+		l.Vouched(&l.gauge)
+		l.Came(l.now, &l.gauge, l.own+time.Duration(i)*5*ms, 0, 0)
+	}
+	if !l.IsNarrow(l.now, &l.gauge) {
+		t.Error("a growing queue goes unnoticed")
+	}
+}
+
+func TestFullLinkIsRationedUnlessItIsUneven(t *testing.T) {
+	for unevenness, want := range map[int]bool{30: true, 600: false} {
+		l, random := filled(), rand.New(rand.NewPCG(1, 0))
+		for range 60 {
+			l.now = l.now.Add(20 * ms)
+			l.Came(l.now, &l.gauge, time.Duration(330-unevenness/2+random.IntN(unevenness))*ms, 0, 5)
+		}
+		if !l.IsFull(l.now, &l.gauge) || l.Rations(l.now, &l.gauge) != want {
+			t.Errorf("with waits that differ by up to %d ms, it is not full, or whether it is rationed is not %v", unevenness, want)
+		}
+	}
+}

@@ -20,7 +20,7 @@ const (
 	steadyFor = 500 * time.Millisecond
 	// An uneven link delays a frame by up to jitterReach times its jitter, which is averaged over jitterMemory messages.
 	jitterReach, jitterMemory = 3, 16
-	// It takes so many probes and pushes to make a queue, for one process and for all. They fade by loadHalfLife.
+	// It takes so many probes, pushes and vouches to make a queue, for one process and for a whole site. They fade by loadHalfLife.
 	// Late frames after fewer are the link's own trouble, which holding back would not mend.
 	ownLoad, sharedLoad, loadHalfLife = 100, 200, 3 * time.Second
 )
@@ -36,6 +36,7 @@ type queue struct {
 	stoodAt clock.Time
 	narrow  bool
 	longest time.Duration
+	rough   roughness
 	// load is what has been put in it, apart from the latest, which is counted when a frame next comes.
 	load   clock.Count
 	unseen int
@@ -104,7 +105,18 @@ type Gauge struct {
 	least    [3]time.Duration
 	spanFrom clock.Time
 	begun    bool
+	// Until rationedUntil, the delay is what the process makes it, and says nothing of the link's own.
+	rationedUntil clock.Time
 }
+
+// Rationed notes that the process keeps the queue short by holding frames back.
+func (g *Gauge) Rationed(now clock.Time) { g.rationedUntil = now.Add(3 * steadyFor) }
+
+// IsRationed reports whether it has lately said so.
+func (g *Gauge) IsRationed(now clock.Time) bool { return g.rationedUntil != 0 && now < g.rationedUntil }
+
+// LastWait is how long the latest frame was in a queue.
+func (g *Gauge) LastWait() time.Duration { return g.wait }
 
 // LongDelay is how long the latest frame took if that was over LongQueue, for any cause but jitter. Otherwise it is zero.
 func (g *Gauge) LongDelay(now clock.Time) time.Duration {
@@ -122,7 +134,7 @@ func (g *Gauge) waitIn(now clock.Time, delay, leastRise time.Duration) (wait tim
 	}
 	if now.Sub(g.spanFrom) >= steadyFor {
 		low, high := slices.Min(g.least[:]), slices.Max(g.least[:])
-		if rise := low - g.usual; rise > leastRise && high-low < max(shortQueue, rise/8)/2 {
+		if rise := low - g.usual; rise > leastRise && high-low < max(shortQueue, rise/8)/2 && !g.IsRationed(now) {
 			g.usual, slowed = low, true
 		}
 		g.least, g.spanFrom = [...]time.Duration{delay, g.least[0], g.least[1]}, now
@@ -133,7 +145,7 @@ func (g *Gauge) waitIn(now clock.Time, delay, leastRise time.Duration) (wait tim
 
 // learnJitter must come before waitIn. It counts only a change that is undone, since a queue grows or shrinks for many frames in a row.
 func (g *Gauge) learnJitter(now clock.Time, delay time.Duration) {
-	if !g.begun || now == g.heardAt {
+	if !g.begun || now == g.heardAt || g.IsRationed(now) {
 		return
 	}
 	change, before := delay-g.last, g.change

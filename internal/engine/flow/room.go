@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// The lightest caller may take a turn that is longestTurn away, however short its deadline.
+	// The lightest of several callers may take a turn that is longestTurn away, however short its deadline.
 	longestTurn = 5 * Step
 	// The narrow rate may be too low by a factor of hopefulness.
 	hopefulness = 2
@@ -46,7 +46,7 @@ func (c *Control) Few() int { return int(c.window.least / (2 * windowGrowth)) }
 // Limits reports whether any probe of a need may have to wait.
 func (c *Control) Limits(now clock.Time, n Need) bool {
 	c.advance(now)
-	return n.Patient || c.anyNarrow(now) || float64(n.Probes) > c.windowFor(now, n)
+	return n.Patient || c.AnyNarrow(now) || float64(n.Probes) > c.windowFor(now, n)
 }
 
 // windowFor lets small plans pass while the links that are full keep to their rate, since the others need no restraint.
@@ -63,10 +63,18 @@ func (c *Control) windowFor(now clock.Time, n Need) float64 {
 // RoomFor changes no rate. Sent must be told of the probes that do leave.
 func (c *Control) RoomFor(now clock.Time, n Need) Room {
 	c.advance(now)
-	ahead := now.Sub(c.stepFrom) + Step
+	// A reply waits for the rest of its process's last message to pass the queue, and then passes it itself.
+	ahead, patience := now.Sub(c.stepFrom)+Step, n.Left
+	if n.Whole {
+		patience = patience * 2 / 3
+	}
+	turn := patience
+	if !n.Alone {
+		turn = max(longestTurn, patience)
+	}
 	r := Room{
-		now: now, all: c.all, patient: n.Patient, open: c.windowFor(now, n), narrow: c.narrow.room(ahead + n.allowance(0, max(longestTurn, n.Left)-Step)),
-		longestPeak: n.allowance(LongQueue, n.Deadline/2), longestWait: n.allowance(shortQueue, n.Left),
+		now: now, all: c.all, patient: n.Patient, open: c.windowFor(now, n), narrow: c.narrow.room(ahead + n.allowance(0, turn-Step)),
+		longestPeak: n.allowance(LongQueue, n.Deadline/2), longestWait: n.allowance(shortQueue, patience),
 	}
 	if n.Patient {
 		// Many go at least fast enough to end in time.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/model/wire"
 )
 
 // A server's network carries only so many packets a second, however small. Once they queue there, so do the beats and the
@@ -36,6 +37,16 @@ func (c *crowd) count(now clock.Time, l *link, entries int) {
 	}
 	if l.used && l.busyAt < c.since {
 		c.links, l.busyAt = c.links+1, now
+	}
+}
+
+// tellQueue has a process on a narrow link take turns, which any gap does. One on a full link also rations its messages.
+func (g *Gateway) tellQueue(now clock.Time, l *link, d *wire.Down) {
+	if g.store == nil {
+		return
+	}
+	if d.Queue, d.Full = g.store.LinkQueue(now, l.process); d.Queue > 0 {
+		d.Gap = max(d.Gap, gapStep)
 	}
 }
 

@@ -165,7 +165,7 @@ func (g *Gateway) Arrivals(now clock.Time) (all []evidence.Arrival) {
 	for _, a := range g.arrivals {
 		all = append(all, evidence.Arrival{
 			Process: a.up.Process, Move: a.up.Move, Frames: a.frames, Age: now.Sub(a.at), EchoAge: now.Sub(a.up.Echo), Held: a.up.Held,
-			DeviceRequests: a.up.Devices.Requests, DeviceBytes: a.up.Devices.Bytes,
+			DeviceRequests: a.up.Devices.Requests, DeviceBytes: a.up.Devices.Bytes, Rationed: a.up.Rationed,
 		})
 	}
 	clear(g.arrivals)

@@ -22,6 +22,7 @@ func (g *Gateway) send(now clock.Time, l *link, d *wire.Down) {
 		l.servedIn = d.Generation
 	}
 	l.toldDistant = d.Distant
+	g.tellQueue(now, l, d)
 	d.Local, l.toldLocal = l.local && !l.toldLocal, l.local
 	g.tellTerse(l, d)
 	g.tellLostTime(l, d)

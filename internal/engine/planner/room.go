@@ -47,7 +47,7 @@ func (tg *tightener) fit(now clock.Time, g *group, payer *waiter, p *plan) {
 		p.cut = true
 		g.trickle = trickle{begun: true, patient: patient, nextAt: now.Add(min(flow.Step, payer.deadline()/10))}
 	}
-	if room.Paced() && (p.cut || patient && g.trickle.begun) {
+	if room.Paced() && !need.Whole && (p.cut || patient && g.trickle.begun) {
 		p.gap = flow.Step / time.Duration(max(1, len(p.probes)))
 	}
 }

@@ -42,6 +42,12 @@ func (l *cluster) Send(_ int, up *wire.Up) {
 	for _, frame := range up.Frames {
 		l.frames <- frame
 	}
+	if up.Ping { // A station sends no more to a server that answers nothing.
+		select {
+		case l.inbox <- fieldlink.Incoming{Down: &wire.Down{Generation: 1, Server: 1, Serving: true, Stations: 1}}:
+		default:
+		}
+	}
 }
 
 func startStation(t *testing.T, rtus ...string) *cluster {

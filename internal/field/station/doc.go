@@ -6,21 +6,30 @@
 // A process ranks the servers by a hash, so that processes spread evenly over them, and pings an idle link every 3 s.
 // It leaves its server, or returns to it, by these rules.
 //
-//   - The link closes, its server stops serving, or another server calls it over: It moves at once. With many replies on their way, it
-//     first pings the caller, since they may only be in a queue.
+//   - The link closes, its server stops serving, or another server calls it over: It moves at once. If its frames may only be in a
+//     queue, it first pings the caller.
 //   - Acknowledgements are 30 ms later than usual: It pings its server, then all of them, and then each in turn. It moves to one that is
-//     much quicker. It stays while its link is working through a long queue, or if the spare's answer has been in one too.
+//     much quicker. It stays while its link is working through a long queue, or if the spare's answer has been in one too. It leaves a
+//     narrow link that still brings orders only after a second without an answer.
 //   - A ping has had no answer for 10 s: It dials that link again.
 //   - Its server's round trip to a majority is over twice another server's, and 40 ms longer: It moves to another, if one answers.
 //   - It is away from its first choice: It tries that server again after 4 to 8 s. The wait doubles with each try, up to 20 minutes,
 //     because a link that is still poor may answer one ping well.
 //
-// After a move, the process resends what was not acknowledged. If that is over a second old, its readings are of no more use, so it sends
+// After a move, the process resends what was not acknowledged. If that is over a second old, and takes more bytes than a snapshot, it sends
 // a snapshot instead. On a terse link, that age is 2.5 s.
 //
 // A server protects itself from a crowd in two ways. It greets up to 1,024 connections at a time, and makes room by closing one that has
 // been silent for a second. And once it has over about 10,000 messages a second, it names a gap that each process must leave between
 // messages. A process then also waits for each answer. The gap is 0.2 ms for each busy link, up to 160 ms.
+//
+// # A narrow link
+//
+//   - A link that has owed an answer for 250 ms, and for longer than usual, is given no more frames until it answers.
+//   - A server that finds a queue names a gap, and says how long the queue is. The process then waits for the answer to each message,
+//     unless the link is so long that none could have come yet. So a message takes all that has gathered, and a queue holds one of each process.
+//   - If the queue has passed 250 ms, the process also cuts its messages to what keeps it at 70 ms. Its stations go first in a fixed order, and
+//     an eighth of each message goes round them all. The servers are told, so that they do not take the steady queue for the link's own delay.
 //
 // # When a sample was read
 //

@@ -71,7 +71,7 @@ func (r *route) checkLinks(now clock.Time) clock.Time {
 // mayBeQueued reports whether the link in use may be late only because of what is on it.
 // A server cannot tell that from a cut, and a move would put them all in the same queue again.
 func (r *route) mayBeQueued(now clock.Time) bool {
-	if r.isDraining(now) || r.waited(now) > resendFor {
+	if r.isNarrow() || r.stillBringsOrders() || r.isDraining(now) || r.waited(now) > resendFor {
 		return true
 	}
 	replies := 0
@@ -86,6 +86,9 @@ func (r *route) mayBeQueued(now clock.Time) bool {
 	}
 	return replies >= manyReplies && r.waits.since != clock.Never
 }
+
+// stillBringsOrders reports whether the link in use has been heard since it began to owe an answer, and so is not cut both ways.
+func (r *route) stillBringsOrders() bool { return r.links[r.inUse].heardAt > r.waits.since }
 
 // isDraining reports whether the link in use is working through a long queue.
 func (r *route) isDraining(now clock.Time) bool { return now.Sub(r.lateAt) < resendFor }

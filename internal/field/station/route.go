@@ -58,8 +58,8 @@ type route struct {
 	// chooseAt is when to take a link into use although not all have been heard.
 	chooseAt clock.Time
 
-	// sentAt is when frames last left with room to spare.
-	sentAt clock.Time
+	turns
+	ration ration
 	// answeredAt is when the link in use last showed that the host is heard. pings counts the rounds of them since.
 	answeredAt, pingAt clock.Time
 	pings              int
@@ -83,7 +83,7 @@ func newRoute(h *Host, partition, generation uint64) *route {
 	return &route{
 		host: h, partition: partition, generation: generation, recalled: generation != 0, aheadAt: clock.Never,
 		links: slices.Repeat([]link{{pingedAt: clock.Never}}, h.Servers), inUse: none, chooseAt: clock.Never,
-		sentAt: -clock.Never, answeredAt: -clock.Never, lateAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), receipts: receipts{checkAt: clock.Never},
+		turns: turns{sentAt: -clock.Never, heardThrough: -clock.Never}, answeredAt: -clock.Never, lateAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), receipts: receipts{checkAt: clock.Never},
 		homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
 	}
 }
@@ -112,18 +112,6 @@ func (r *route) prefers(index, otherIndex int) bool {
 	return wire.Rank(r.host.key, server.Server) > wire.Rank(r.host.key, other.Server)
 }
 
-// sendAt is when frames may next leave. A server that wants a gap must also have answered, since a longer gap may be in the answer.
-func (r *route) sendAt() clock.Time {
-	switch {
-	case r.inUse == none || r.links[r.inUse].last.Gap == 0:
-		return -clock.Never
-	case r.waits.since <= r.sentAt:
-		return clock.Never
-	default:
-		return r.sentAt.Add(r.links[r.inUse].last.Gap)
-	}
-}
-
 func (r *route) forget(index int) {
 	l := &r.links[index]
 	if l.local { // It may return on another machine, and says anew if not.
@@ -145,6 +133,9 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 	greets := (l.last.Server == 0 || l.last.Absent != 0) && down.Absent == 0
 	wasPinged, wasUsable := l.pingedAt != clock.Never, r.usable(l)
 	took := now.Sub(l.pingedAt)
+	if bare && wasPinged && !down.Call && index == r.inUse {
+		r.heard(l.pingedAt)
+	}
 	if bare && wasPinged && !down.Call && (l.quickest == 0 || took < l.quickest) {
 		l.quickest = max(took, 1)
 	}
@@ -197,6 +188,9 @@ func (r *route) isBetter(now clock.Time, spare int, took time.Duration) bool {
 	if r.isDraining(now) || waited > resendFor && took > r.links[spare].quickest+queuedAbove {
 		return false // A move would add snapshots to a link that is full.
 	}
+	if r.isNarrow() && r.stillBringsOrders() && waited < resendFor {
+		return false // A new connection spells everything out anew, which a narrow link cannot afford.
+	}
 	// A spare that is hardly quicker shares a slow way out with the link in use.
 	return r.pings > 1 && 2*took < waited || now <= r.homeBy && r.prefers(spare, r.inUse)
 }
@@ -238,6 +232,7 @@ func (r *route) move(now clock.Time, index int) {
 	r.answeredAt, r.pingAt, r.receipts = now, clock.Never, receipts{checkAt: clock.Never}
 	r.homeAt = now.Add(r.homeGap + time.Duration(r.host.random.Int64N(int64(r.homeGap))))
 	r.waits.end(now, false)
+	r.heard(r.sentAt)
 	r.send(now, index, nil)
 	r.moved(now, afresh)
 }
@@ -249,7 +244,7 @@ func (r *route) message(now clock.Time, index int) *wire.Up {
 		up.Echo, up.Held = l.last.Sent, now.Sub(l.heardAt)
 	}
 	if index == r.inUse && l.last.Server != 0 {
-		up.Move, up.Devices = r.moves, r.trafficNews(now)
+		up.Move, up.Devices, up.Rationed = r.moves, r.trafficNews(now), r.ration.news(now)
 	}
 	return up
 }

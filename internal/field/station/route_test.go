@@ -217,7 +217,9 @@ func TestHostLeavesItsServersGapBetweenMessages(t *testing.T) {
 	for _, answers := range []bool{true, false} {
 		for range 25 {
 			if y.push(); answers {
-				y.Receive(y.now, y.inUse, busy)
+				answer := *busy
+				answer.Orders = []wire.Order{{Station: "s", Ack: y.stations[0].sent}}
+				y.Receive(y.now, y.inUse, &answer)
 			}
 		}
 		if frames, want := len(y.frames()), map[bool]int{true: 2, false: 1}[answers]; frames != want {

@@ -43,19 +43,6 @@ func TestFramesThatWereRejectedBeforeASnapshotBringNoSecond(t *testing.T) {
 	}
 }
 
-func TestMoveBringsASnapshotOnceALostFrameIsOld(t *testing.T) {
-	y := newYard()
-	y.push()
-	y.order(wire.Order{Ack: y.stations[0].sent + 1}) // It is meant for another process.
-	y.pass(resendFor)
-	y.frames()
-	y.Receive(y.now, y.inUse, nil)
-	y.pass(time.Millisecond)
-	if sent := y.frames(); len(sent) != 1 || !sent[0].Snapshot {
-		t.Errorf("it sent %+v", sent)
-	}
-}
-
 // carry has the station send rows, and both sensors read zero in sample 1.
 func (y *yard) carry() {
 	y.stations[0].carries = true

@@ -30,12 +30,16 @@ func (w *waits) begin(now clock.Time) { w.since = min(w.since, now) }
 // end takes a message from the present server. One that acknowledges nothing teaches nothing.
 func (w *waits) end(now clock.Time, acknowledges bool) {
 	if acknowledges && w.since != clock.Never {
-		// A long silence is no sign that the link has become quicker.
-		faded := clock.Faded(w.slowest, min(max(0, now.Sub(w.learnedAt)), time.Second), waitHalfLife)
-		// One outage is no sign that it has become much slower.
-		w.slowest, w.learnedAt = max(faded, min(now.Sub(w.since), 2*w.patience())), now
+		w.learn(now, now.Sub(w.since))
 	}
 	w.since = clock.Never
+}
+
+func (w *waits) learn(now clock.Time, took time.Duration) {
+	// A long silence is no sign that the link has become quicker.
+	faded := clock.Faded(w.slowest, min(max(0, now.Sub(w.learnedAt)), time.Second), waitHalfLife)
+	// One outage is no sign that it has become much slower.
+	w.slowest, w.learnedAt = max(faded, min(took, 2*w.patience())), now
 }
 
 func (w *waits) patience() time.Duration { return min(leastPatience+w.slowest, mostPatience) }

@@ -8,8 +8,8 @@ import "slices"
 // An addition's number is its place in one of these lists, so they only ever grow at the end. A new field of something
 // smaller, such as a Report, is an addition to the frame or order that holds it.
 var (
-	upAdditions    = additions[Up]{upPartition}
-	downAdditions  = additions[Down]{downPartition, terseness, sharedClock, localServer}
+	upAdditions    = additions[Up]{upPartition, rationing}
+	downAdditions  = additions[Down]{downPartition, terseness, sharedClock, localServer, linkQueue}
 	frameAdditions = additions[Frame]{excusedJumps, measuredTimes, readMargins}
 	orderAdditions = additions[Order]{redirection, firstSpeaker, pastProbes, vouchPhase, statedFacts, sparedSensors}
 )
@@ -26,6 +26,22 @@ var localServer = addition[Down]{
 	isIn: func(d Down) bool { return d.Local },
 	code: func(c *coder, d Down) Down {
 		d.Local = c.bit(d.Local)
+		return d
+	},
+}
+
+var rationing = addition[Up]{
+	isIn: func(up Up) bool { return up.Rationed },
+	code: func(_ *coder, up Up) Up {
+		up.Rationed = true
+		return up
+	},
+}
+
+var linkQueue = addition[Down]{
+	isIn: func(d Down) bool { return d.Queue != 0 || d.Full },
+	code: func(c *coder, d Down) Down {
+		d.Queue, d.Full = c.milliseconds(d.Queue), c.bit(d.Full)
 		return d
 	},
 }

@@ -25,12 +25,19 @@ type Uplink struct {
 	Loss float64
 	// Machines, unless it is zero, puts only the first so many of the field's behind it.
 	Machines int
+	// Headerless has it count only the messages' own bytes, so that joining them in a packet gains nothing.
+	Headerless bool
 	// Bytes counts all that it has carried under a limit.
 	Bytes int
 
 	turns []*connection
 	busy  bool
+	// stalledUntil is the earliest that another packet may leave.
+	stalledUntil time.Duration
 }
+
+// Stall has it carry nothing until a time, and lose nothing.
+func (u *Uplink) Stall(until time.Duration) { u.stalledUntil = until }
 
 // Wait is how long it would take to carry all that is queued.
 func (u *Uplink) Wait() (wait time.Duration) {
@@ -95,9 +102,12 @@ func (w *World) sendPacket(at time.Duration) {
 			break
 		}
 	}
-	if size += headerBytes; u.KbitPerSecond > 0 {
+	if !u.Headerless {
+		size += headerBytes
+	}
+	if u.KbitPerSecond > 0 {
 		u.Bytes += size
-		at += u.timeFor(size)
+		at = max(at, u.stalledUntil) + u.timeFor(size)
 	}
 	w.at(at, func() {
 		if u.turns = u.turns[1:]; lost {

@@ -3,7 +3,6 @@ package feeding
 import (
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
@@ -161,13 +160,33 @@ func TestExactAgesKeepTheirOrderThroughRepeatedStops(t *testing.T) {
 // Only the server's messages from within the stop prove it, since the stall makes the next ones late.
 func TestKnownBugStallJustAfterAStopMarksASoundRate(t *testing.T) {
 	t.Parallel()
-	w := newWorldOfRepeatedStops(44001873)
-	if w.suffer(10 * time.Second); len(w.faults) == 0 {
-		t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
+	marks := func(stop, after, stall time.Duration) bool {
+		w, q, program := newWorldOfOneKey("", func(w *world) { w.slowDown = 20 * ms })
+		q.rated, q.heartbeat = true, 3*q.period
+		w.node.Built(w.now, w.nextGrid())
+		feed := func(value float64) {
+			q.told[value], program.up = w.now, fmt.Appendf(program.up, `{"key":"k0","value":%v}`+"\n", value)
+		}
+		for range 15 {
+			feed(100)
+			w.ask(api.Request{Query: "max(level)", Accuracy: api.Within(0), DeadlineMs: 100})
+			w.pass(200 * ms)
+		}
+		w.machine.stoppedUntil = w.now.Add(stop)
+		w.pass(stop)
+		feed(112)
+		w.pass(after)
+		w.process.pausedUntil = w.now.Add(stall)
+		w.pass(10 * time.Second)
+		return q.foundBroken
 	}
-	for _, fault := range w.faults {
-		if !strings.Contains(fault, "was found not to") {
-			t.Error(fault)
+	if !marks(0, 0, 0) || marks(3*time.Second, 0, 0) {
+		t.Error("the jump does not count, or the stop alone does not excuse it")
+	}
+	// The stall must begin between the frame with the jump and its acknowledgement.
+	for after := 2 * ms; !marks(3*time.Second, after, 4*time.Second); after += 2 * ms {
+		if after > 300*ms {
+			t.Fatal("update docs/known-issues.md if the bug has gone")
 		}
 	}
 }

@@ -20,4 +20,8 @@
 // or a squeeze of the link. The link may lose packets, have a bloated buffer, or carry only some of the field.
 //
 //	go test ./internal/lab/sim/overload -run SearchOfJams -first-jam 1000 -jams 48 -v
+//
+// A shortfall is a link of 40 to 110% of the site's need, or a stall of one that is just wide enough. Answers must fall no faster than the link's width.
+//
+//	go test ./internal/lab/sim/overload -run SearchOfShortfalls -first-shortfall 1000 -shortfalls 48 -v
 package overload

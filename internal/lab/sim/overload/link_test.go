@@ -30,6 +30,7 @@ const (
 	exactQuestions cause = "exact questions"
 	squeeze        cause = "squeeze"
 	fieldRestart   cause = "restart"
+	stall          cause = "stall"
 )
 
 const (
@@ -58,8 +59,8 @@ type jam struct {
 	queries  []string
 	accuracy float64
 	deadline time.Duration
-	// detour is added to the way for good, once the jam begins.
-	detour time.Duration
+	// reach is how long the way is. detour is added to it for good, once the jam begins.
+	reach, detour time.Duration
 }
 
 func randomJam(seed uint64) jam {
@@ -103,12 +104,14 @@ func (j jam) String() string {
 	case exactQuestions:
 		what = fmt.Sprintf("%d questions of %v for %d s", len(j.queries), j.deadline, j.seconds)
 	case squeeze:
-		what = fmt.Sprintf("a squeeze to %.1f for %d s", j.squeezed, j.seconds)
+		what = fmt.Sprintf("a squeeze to %.2f for %d s", j.squeezed, j.seconds)
 	case fieldRestart:
 		what = "a restart"
+	case stall:
+		what = fmt.Sprintf("a stall of %d s", j.seconds)
 	}
-	return fmt.Sprintf("%s; %d servers, %d partitions, %d processes, room %.1f, bloated %v, loss %.3f, narrow machines %d",
-		what, j.servers, j.partitions, j.processes, j.room, j.link.Bloated, j.link.Loss, j.link.Machines)
+	return fmt.Sprintf("%s; %d servers, %d partitions, %d processes, room %.1f, reach %v, bloated %v, headerless %v, loss %.3f, narrow machines %d",
+		what, j.servers, j.partitions, j.processes, j.room, j.reach, j.link.Bloated, j.link.Headerless, j.link.Loss, j.link.Machines)
 }
 
 // second is what happened in one. queue is the link's at its end.
@@ -160,6 +163,7 @@ func (j jam) play(t *testing.T) aftermath {
 		site.Split = whole.Split(whole.Size() / j.partitions)
 	}
 	world, ends := chaos.NewWorld(site), jamFrom
+	world.Weather.Reach = j.reach
 	var seconds []second
 	for len(seconds) < ends+recoverSeconds+watchSeconds {
 		i := len(seconds)
@@ -212,12 +216,14 @@ func (j jam) begin(world *chaos.World, second int) {
 		link.KbitPerSecond *= j.squeezed / j.room
 	case j.cause == squeeze && second == jamFrom+j.seconds:
 		link.KbitPerSecond /= j.squeezed / j.room
+	case j.cause == stall && second == jamFrom:
+		link.Stall(world.Now() + time.Duration(j.seconds)*time.Second)
 	case j.cause == fieldRestart && second == jamFrom:
 		for machine := range j.processes {
 			world.Inject(workload.Fault{Kind: chaos.KillField, Server: machine, At: world.Now(), For: 100 * time.Millisecond})
 		}
 	case second >= jamFrom && second < jamFrom+j.seconds:
-		world.Weather.Reach = j.detour
+		world.Weather.Reach = j.reach + j.detour
 		for _, query := range j.queries {
 			world.Ask(api.Request{Query: query, Accuracy: api.Within(j.accuracy), DeadlineMs: int(j.deadline.Milliseconds()), Client: heavyCaller})
 		}
@@ -315,32 +321,5 @@ func TestFineQuestionsAreAnsweredOverALinkThatHasSlowedForGood(t *testing.T) {
 	}
 	if a := j.play(t); a.heavy < 0.75 {
 		t.Error(a)
-	}
-}
-
-// Answers should fall in proportion to the shortfall. But vouches are never shed, and a queue adds requests for more.
-// On a link that is only just wide enough, one run's share moves by a tenth with any change of timing. So the mean of several is judged.
-func TestKnownBugLinkThatIsALittleTooNarrowLosesHalfTheAnswers(t *testing.T) {
-	t.Parallel()
-	const seeds = 8
-	answered := func(squeezed float64) (mean float64) {
-		var shares [seeds]float64
-		t.Run(fmt.Sprint(squeezed), func(t *testing.T) {
-			for seed := range uint64(seeds) {
-				t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
-					t.Parallel()
-					j := jam{seed: 1 + seed, cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 2, squeezed: squeezed, seconds: 15}
-					shares[seed] = j.play(t).during
-				})
-			}
-		})
-		for _, share := range shares {
-			mean += share / seeds
-		}
-		t.Logf("squeezed to %.2f, it answered %.3f", squeezed, mean)
-		return mean
-	}
-	if enough, short := answered(0.3), answered(0.3*0.8); enough < 0.85 || short > 0.65 {
-		t.Errorf("update docs/known-issues.md if the bug has gone: %.2f were answered, and %.2f on a link a fifth narrower", enough, short)
 	}
 }
