@@ -27,4 +27,5 @@ This was the fifth cure, so we looked for one. A reading can be exact, take one 
 
 So the comparison stays. The second row is what it does wherever it has no range yet, and there a reading is always within a count of an integer of that turn.
 
-**Tests.** `TestSmallFloatIsNotScaledUntilALargeOneShowsWhatTheScaleIsOf` and `TestPointWithNoFloatCostsItsNeighboursNoFraction`. Both finds are cases in known/mended. The first demanded an answer of 0 at once, and now allows a refusal until the first load.
+**Tests.** `TestSmallFloatIsNotScaledUntilALargeOneShowsWhatTheScaleIsOf` and one of points with no float, which a wider table has replaced. Both finds are cases in known/mended. The first demanded an answer of 0 at once, and now allows a refusal until the first load.
+Both fixes were incomplete: see [the search](a-dnp3-point-was-judged-by-its-neighbours.md) and [the small float](a-dnp3-float-of-one-was-scaled.md).

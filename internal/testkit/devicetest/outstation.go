@@ -20,6 +20,8 @@ const OutstationAddress, MasterAddress = 10, 3
 // Online is the flags of a sound point.
 const Online = 0x01
 
+const restarted, noObject, badParameter = 0x80, 0x02, 0x04
+
 // Point is the state of a DNP3 point.
 type Point struct {
 	Flags byte
@@ -50,6 +52,10 @@ type Outstation struct {
 	// With NoFloats, it refuses the whole of a request that asks for one. Integer, unless it is nil, makes an analog's integer from its value.
 	NoFloats bool
 	Integer  func(index int, value float64) float64
+	// FloatErrors is what it indicates for a point with NoFloat. With FallsBack, it gives integers for all of such a request instead,
+	// and with Ignores it sends no reply.
+	FloatErrors        byte
+	FallsBack, Ignores bool
 	// Noise comes before each fragment.
 	Noise []byte
 	// IdleLimit, unless it is zero, is how long it keeps a connection on which no frame comes.
@@ -82,7 +88,7 @@ func StartOutstation(tb testing.TB, point func(group byte, index int) (Point, bo
 	tb.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testtool.Must(tb, err)
-	o := &Outstation{Address: listener.Addr().String(), Point: point, FragmentSize: 2044, tb: tb}
+	o := &Outstation{Address: listener.Addr().String(), Point: point, FragmentSize: 2044, FloatErrors: badParameter, tb: tb}
 	var running sync.WaitGroup
 	running.Go(func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -146,7 +152,9 @@ func (o *Outstation) Send(master uint16, fragment []byte) {
 }
 
 // Overhear takes a request of another master with the same address, and sends that one the reply.
-func (o *Outstation) Overhear(request []byte) { o.lastRequest, o.reply = request, o.answer(request) }
+func (o *Outstation) Overhear(request []byte) {
+	o.lastRequest, o.reply = request, o.answer(request, false)
+}
 
 // LastRequest is its latest read.
 func (o *Outstation) LastRequest() []byte { return slices.Clone(o.lastRequest) }
@@ -174,7 +182,9 @@ func (o *Outstation) take(master uint16, request []byte) {
 		if o.Reads++; !bytes.Equal(request, o.lastRequest) {
 			o.Overhear(request)
 		}
-		o.sent = 0
+		if o.sent = 0; o.reply == nil {
+			return
+		}
 	case request[1] != confirm:
 		o.tb.Errorf("the outstation was sent function %d", request[1])
 		return
@@ -185,9 +195,8 @@ func (o *Outstation) take(master uint16, request []byte) {
 	o.sent++
 }
 
-func (o *Outstation) answer(request []byte) (fragments [][]byte) {
-	const restarted, noObject, badParameter = 0x80, 0x02, 0x04
-	bodies, errs := [][]byte{nil}, o.Errors
+func (o *Outstation) answer(request []byte, asIntegers bool) (fragments [][]byte) {
+	bodies, errs, lacks := [][]byte{nil}, o.Errors, false
 	for rest := request[2:]; len(rest) > 0; {
 		header, first, last := rest[:3], int(rest[3]), int(rest[4])
 		width := 1 + int(header[2])
@@ -198,15 +207,27 @@ func (o *Outstation) answer(request []byte) (fragments [][]byte) {
 			header = []byte{header[0], o.Variation(header[0], header[1]), header[2]}
 		}
 		isFloat := header[0] == 30 && header[1] == 5
-		if isFloat && o.NoFloats {
+		if isFloat && asIntegers {
+			header, isFloat = []byte{30, 1, header[2]}, false
+		} else if isFloat && o.NoFloats {
 			bodies, errs = [][]byte{nil}, errs|noObject
 			break
 		}
 		// stopAt is where the open header has its last index, or 0.
 		for stopAt := 0; first <= last; first++ {
 			p, exists := o.Point(header[0], first)
-			if !exists || isFloat && p.NoFloat || o.StopsShort && errs&badParameter != 0 {
-				errs, stopAt = errs|badParameter, 0
+			switch noFloat := isFloat && p.NoFloat; {
+			case !exists:
+				errs, lacks = errs|badParameter, true
+			case noFloat && o.Ignores:
+				return nil
+			case noFloat && o.FallsBack:
+				return o.answer(request, true)
+			case noFloat:
+				errs, lacks = errs|o.FloatErrors, true
+			}
+			if !exists || isFloat && p.NoFloat || o.StopsShort && lacks {
+				stopAt = 0
 				continue
 			}
 			if header[0] == 30 && !isFloat && o.Integer != nil {
@@ -224,7 +245,7 @@ func (o *Outstation) answer(request []byte) (fragments [][]byte) {
 			bodies[len(bodies)-1] = o.appendPoint(body, header[0], header[1], p)
 		}
 	}
-	if o.AllOrNothing && errs&badParameter != 0 {
+	if o.AllOrNothing && lacks {
 		bodies = [][]byte{nil}
 	}
 	for i, body := range bodies {

@@ -31,8 +31,8 @@ const (
 
 // analog is what one connection has shown of a point with no type.
 type analog struct {
-	// onlyInteger says that it has no float, or one of another scale.
-	onlyInteger bool
+	// onlyInteger says that it has no float, or one of another scale. While it is sought, its float is left out of shared reads.
+	onlyInteger, sought bool
 	// If agreed, the floats from low to high need no comparison.
 	agreed    bool
 	low, high float64
@@ -80,18 +80,19 @@ func (n number) standsApart(before, after number) bool {
 	return !n.isMadeOf(after) && apart > farApart*math.Abs(after.value-before.value)+math.Abs(after.value)/wholeFrom
 }
 
-// isAmbiguous reports whether a float proves nothing by agreeing. With scale=100, 0.9 beside the integer 0 may mean 90, or 0.9.
-func isAmbiguous(p source.Static, float number) bool {
-	return (p.Step() != 1 || !p.KeepsZero()) && math.Abs(float.value) < largeFrom && !float.isWhole()
+// scalesOnlyIntegers reports whether nothing of this size shows what a scale is of. With scale=100, 0.9 beside the integer 0 may mean 90, or 0.9.
+// A float is then used only if it is the integer itself.
+func scalesOnlyIntegers(p source.Static, size float64) bool {
+	return (p.Step() != 1 || !p.KeepsZero()) && size < largeFrom
 }
 
-func (a *analog) covers(float number) bool {
-	return a.agreed && a.low <= float.value && float.value <= a.high
+func (a *analog) covers(p source.Static, float number) bool {
+	return a.agreed && a.low <= float.value && float.value <= a.high && (float.isWhole() || !scalesOnlyIntegers(p, max(-a.low, a.high)))
 }
 
 // agrees counts a comparison, and reports whether its float may be used.
 func (a *analog) agrees(p source.Static, float, integer number) bool {
-	if !integer.isMadeOf(float) || isAmbiguous(p, float) {
+	if !integer.isMadeOf(float) || scalesOnlyIntegers(p, math.Abs(float.value)) && float.value != integer.value {
 		if integer.isFarFrom(float) && a.agreements < enoughAgreements {
 			a.agreements = 0 // Or a jump away could be one agreement, and the jump back the other.
 		}

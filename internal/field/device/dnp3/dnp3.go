@@ -46,6 +46,8 @@ type outstation struct {
 	last, lastRead byte
 	// clear says that no old reply can pass for that of the next read.
 	clear bool
+	// drained says that a read has been given points since the last marker, so that no marker's reply is left either.
+	drained bool
 }
 
 // Speak is the line.Speaker of this protocol.
@@ -108,7 +110,7 @@ func (c *channel) Prepare(prepared *source.Request) line.Asker {
 			q.analogs, q.learntOn = make([]analog, len(q.points)), c.connection
 		}
 		wait := c.parts.WaitFor(part)
-		t := turn{request: q, readings: readings, exchange: func(points []source.Static) (reply, error) {
+		t := turn{request: q, readings: readings, seekFor: max(c.network.Options.Wait, prepared.Period/2), exchange: func(points []source.Static) (reply, error) {
 			defer func() { wait = c.network.Options.Wait }() // There is another request only if this one is answered.
 			return c.readPoints(ctx, points, began, wait)
 		}}
@@ -147,7 +149,8 @@ func (c *channel) readPoints(ctx context.Context, points []source.Static, began 
 	o.lastRead = o.last
 	r, err := c.exchange(ctx, to, appendRanges(nil, points), wait)
 	r.heldUp, r.takes = heldUp, time.Since(began)-heldUp
-	o.clear = o.clear && err == nil && len(r.points) > 0 // An empty reply may have been a marker's.
+	o.drained = o.drained || len(r.points) > 0
+	o.clear, r.mayBeOld = o.clear && err == nil && o.drained, !o.drained
 	return r, err
 }
 
@@ -163,7 +166,7 @@ func (c *channel) clearWay(ctx context.Context, to source.Association, form sour
 		for previous := o.last; o.last == previous || o.last == o.lastRead || (o.last+1)&sequence == o.lastRead; {
 			o.last = byte(rand.Uint32()) & sequence
 		}
-		o.clear = true
+		o.clear, o.drained = true, false
 		if _, err := c.exchange(ctx, to, appendRange(nil, form, source.NoIndex, source.NoIndex), wait); err != nil {
 			o.clear = false
 			return err
@@ -183,6 +186,8 @@ func (c *channel) stray(f fragment) {
 type reply struct {
 	points found
 	errors byte
+	// mayBeOld says that it is empty, and may have been a marker's.
+	mayBeOld bool
 	// heldUp and takes are as in a line.Reading.
 	heldUp, takes time.Duration
 }

@@ -46,7 +46,7 @@ func without(places []int, leave func(i int) bool) []int {
 // readUntyped is read for places of which some may have floats. It asks for floats, integers, floats and integers again.
 // Each request names only the points that are still in doubt, since a slow line has no room for more.
 func (t *turn) readUntyped(places []int) (refused []int, err error) {
-	before, err := t.askSome(without(places, func(i int) bool { return t.analogs[i].onlyInteger }), source.Float32)
+	before, err := t.askSome(without(places, func(i int) bool { return t.analogs[i].onlyInteger || t.analogs[i].sought }), source.Float32)
 	if err != nil {
 		return nil, err
 	}
@@ -68,51 +68,10 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	if err := t.seekFloatless(open, before); err != nil {
 		return nil, err
 	}
-	open = without(open, func(i int) bool { return t.analogs[i].onlyInteger && !t.take(integers, i, source.Int32) })
-	return refused, t.settle(open, before, integers)
-}
-
-// seekFloatless finds which points have no float, of some that have integers. A reply can lack a float for the sake of another point,
-// so each is asked for by halves until it is alone. That is spared if the outstation knows no floats, even for the last point alone.
-func (t *turn) seekFloatless(places []int, floats reply) error {
-	lacking := without(places, func(i int) bool {
-		p := t.points[i]
-		p.Form = source.Float32
-		t.analogs[i].onlyInteger = floats.points.hasAnother(p)
-		return t.analogs[i].onlyInteger || floats.number(p, p.Form).given
+	open = without(open, func(i int) bool {
+		return t.analogs[i].sought || t.analogs[i].onlyInteger && !t.take(integers, i, source.Int32)
 	})
-	if len(lacking) > 1 && floats.errors&(noObject|noFunction) != 0 && !floats.points.hasFloat() {
-		last := lacking[len(lacking)-1:]
-		if err := t.halve(last); err != nil {
-			return err
-		} else if t.analogs[last[0]].onlyInteger {
-			for _, i := range lacking {
-				t.analogs[i].onlyInteger = true
-			}
-			return nil
-		}
-	}
-	return t.halve(lacking)
-}
-
-func (t *turn) halve(places []int) error {
-	if len(places) == 0 || t.reads >= mostReads {
-		return nil
-	}
-	t.reads++
-	floats, err := t.askSome(places, source.Float32)
-	lacking := without(places, func(i int) bool { return floats.number(t.points[i], source.Float32).given })
-	switch {
-	case err != nil || len(lacking) == 0:
-		return err
-	case len(places) == 1:
-		t.analogs[places[0]].onlyInteger = true
-		return nil
-	}
-	if err := t.halve(lacking[:len(lacking)/2]); err != nil {
-		return err
-	}
-	return t.halve(lacking[len(lacking)/2:])
+	return refused, t.settle(open, before, integers)
 }
 
 // settle takes the points whose first float and integer did not agree.
@@ -128,6 +87,8 @@ func (t *turn) settle(open []int, before, integers reply) error {
 		case t.takeIfSettled(after, i) || a.agrees(p, float, integer) && t.takeFloat(after, i):
 		case apart && !isLast:
 			return false
+		case first == float && integer.isMadeOf(float): // Even a whole float may be the truth, as 57 is of 56.99999999.
+			t.readings[i] = line.Unknown(errAmbiguous)
 		case apart && a.showsScaling(float, integer) || first.isWhole() && float.isWhole():
 			t.take(integers, i, source.Int32)
 		case !float.given:
@@ -156,7 +117,7 @@ func (t *turn) takeIfSettled(r reply, i int) bool {
 		return !t.take(r, i, p.Form)
 	}
 	float := r.number(p, source.Float32)
-	return !a.onlyInteger && (a.covers(float) || float.given && math.IsNaN(float.value)) && t.takeFloat(r, i)
+	return !a.onlyInteger && (a.covers(p, float) || float.given && math.IsNaN(float.value)) && t.takeFloat(r, i)
 }
 
 func (t *turn) takeFloat(r reply, i int) (taken bool) {

@@ -33,34 +33,25 @@ func TestSmallFloatIsNotScaledUntilALargeOneShowsWhatTheScaleIsOf(t *testing.T) 
 	}
 }
 
-func TestPointWithNoFloatCostsItsNeighboursNoFraction(t *testing.T) {
-	const points = 90
-	for name, lacks := range map[string]func(int) bool{
-		"the first": func(i int) bool { return i == 0 }, "one": func(i int) bool { return i == 7 },
-		"the last": func(i int) bool { return i == points-1 }, "every other": func(i int) bool { return i%2 == 1 },
-	} {
-		for _, habit := range []string{"skips", "stops", "refuses"} {
-			t.Run(name+", "+habit, func(t *testing.T) {
-				t.Parallel()
-				var want []any
-				for i := range points {
-					want = append(want, map[bool]float64{true: 7, false: 0.97}[lacks(i)])
-				}
-				o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
-					return point{Flags: devicetest.Online, Value: want[i%points].(float64), NoFloat: lacks(i)}, i < points
-				})
-				o.Do(func() { o.StopsShort, o.AllOrNothing = habit == "stops", habit == "refuses" })
-				listed, _ := analogs(points, 1)
-				site := open(t, o, devicetest.Patience, listed...)
-				for range 8 {
-					for i, r := range site.Read() {
-						if r.Err == nil && r.Value != want[i] {
-							t.Fatalf("point %d was read as %v", i, r.Value)
-						}
+// Whatever small values come first, a scale is applied to nothing but the integer.
+func TestNoRunOfSmallValuesHasAScaleAppliedToAFloat(t *testing.T) {
+	for _, scale := range []float64{2, 10, 100} {
+		for name, cut := range map[string]func(float64) float64{"cut": math.Trunc, "rounded": math.Round, "floored": math.Floor} {
+			value, random := 0.0, rand.New(rand.NewPCG(1, 2))
+			o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: value}, i == 0 })
+			o.Do(func() { o.Integer = func(_ int, v float64) float64 { return cut(v / scale) } })
+			site := open(t, o, devicetest.Patience, fmt.Sprintf("analog/0?scale=%v&", scale))
+			for turn := range 300 {
+				o.Do(func() {
+					if value = []float64{0, 1, 1, -1, -1, 2, 0.5, -0.5, 0.75, 1.5}[random.IntN(10)]; turn%10 == 0 {
+						o.Restart()
 					}
+				})
+				if r := site.Read()[0]; r.Err == nil && r.Value != scale*cut(value/scale) {
+					t.Errorf("with scale=%v and integers that are %s, %v was read as %v", scale, name, value, r.Value)
+					break
 				}
-				devicetest.Expect(t, site.Read(), want...)
-			})
+			}
 		}
 	}
 }

@@ -77,15 +77,6 @@ func (all found) hasAnother(p source.Static) bool {
 	return p.Form == source.Float32 && (all[place{source.Int32, p.Index}] != nil || all[place{source.Int16, p.Index}] != nil)
 }
 
-func (all found) hasFloat() bool {
-	for at := range all {
-		if at.Form == source.Float32 {
-			return true
-		}
-	}
-	return false
-}
-
 // cursor reads zeros once it has run short.
 type cursor struct {
 	rest  []byte

@@ -43,6 +43,9 @@ type turn struct {
 	exchange func([]source.Static) (reply, error)
 	readings []line.Reading
 	reads    int
+	// It seeks points with no float for seekFor, which ends at seekUntil.
+	seekFor   time.Duration
+	seekUntil time.Time
 }
 
 func (t *turn) readAll() error {
