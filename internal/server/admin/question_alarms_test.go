@@ -3,11 +3,14 @@ package admin
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -55,4 +58,51 @@ func TestAlarmForEachOfTooManySensorsIsRefused(t *testing.T) {
 	wantText(t, fmt.Sprint(check("count(load > 5) > 0", true)), "may have 150000 sensors")
 	testtool.Must(t, check("count(load > 5) > 0", false))
 	testtool.Must(t, check(`count(load{id!="s7"} > 5) > 0`, true))
+}
+
+// numberTwice has a server raise a hold, and its voter put back a lesser number, which the asker then shows.
+func numberTwice(t *testing.T, questions []api.Standing) (asker *standing.Scheduler, shown api.StandingStatus) {
+	t.Helper()
+	pair := map[int]*standing.Scheduler{1: standing.NewScheduler(1, 1), 2: standing.NewScheduler(2, 2)}
+	for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(standing.TickEvery) {
+		for server := 1; server <= 2; server++ {
+			s, other := pair[server], 3-server
+			s.Use(func() (clock.Time, standing.Listing) { return now, standing.Listing{Revision: 1, Questions: questions} })
+			work := s.Tick(now, standing.Condition{Ready: true, Sure: true, Others: []int{other}})
+			for _, round := range work.Rounds {
+				s.Finish(now, round, &api.Reply{Status: api.Answer, Verdict: api.Yes, InstantMs: 100_000}, func() {}, nil)
+			}
+			post := work.Posts[other]
+			if post == nil {
+				continue
+			}
+			isVote := len(post.Results) > 0 && post.Results[0].Server == other && len(post.Results[0].Raised) > 0
+			if isVote {
+				post.Results[0].Raised = []standing.Hold{{Number: post.Results[0].Raised[0].Number - 2}}
+			}
+			if pair[other].Receive(now, server, post); isVote {
+				return pair[other], pair[other].Statuses(now)[0]
+			}
+		}
+	}
+	t.Fatal("it never held")
+	return nil, shown
+}
+
+func TestAcknowledgementOfEitherNumberGivesAHoldTheGreater(t *testing.T) {
+	for beyond, refusal := range map[uint64]string{0: "", 2: "", 4: "nothing was acknowledged"} {
+		a, host := newAdmin(t)
+		raiseToTwo(a)
+		a.host = checkingHost{host, query.NewSiteCatalog(a.Registry.State().Site, 1, nil)}
+		expect(t, a, PutQuestion, "q", "", `{"query": "sum(load) > 5"}`, "")
+		scheduler, shown := numberTwice(t, a.Registry.State().Questions)
+		a.Scheduler = func() *standing.Scheduler { return scheduler }
+		a.StandingStatus = func(string) (api.StandingStatus, bool) { return shown, true }
+		lesser := shown.Parts[0].Hold
+		expect(t, a, Acknowledge, "q", "", fmt.Sprintf(`{"holds": [%d]}`, lesser+beyond), refusal)
+		state := a.Registry.State()
+		if count := state.Alarms.Transitions("q", ""); refusal == "" && (count != lesser+2 || state.Acknowledged("q", "", count) == nil) {
+			t.Errorf("after an acknowledgement of %d, the log has the hold %d and %+v", lesser+beyond, count, state.Acknowledgements)
+		}
+	}
 }

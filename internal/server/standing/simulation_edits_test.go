@@ -89,6 +89,8 @@ type office struct {
 	acknowledged map[[2]string]*seenHold
 	// mayEndAt is when each alarm last had a reply that could end it.
 	mayEndAt map[[2]string]time.Duration
+	// renumbered counts the acknowledgements that had to settle a hold's number.
+	renumbered int
 }
 
 type seenHold struct {
@@ -194,6 +196,7 @@ func (o *office) acknowledge() {
 				if o.acknowledged[key] = (&seenHold{number: final.Transitions, since: o.w.now}); final.Transitions > part.Hold {
 					o.propose(o.leader, &alarms.Amendment{Counted: []alarms.Alarm{final}})
 					o.apply(o.leader)
+					o.renumbered++
 				}
 			}
 		}
@@ -277,10 +280,15 @@ func playOffice(seed uint64) *office {
 
 func TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning(t *testing.T) {
 	t.Parallel()
+	renumbered := 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		if o := playOffice(seed); o.w.mistake != nil {
+		o := playOffice(seed)
+		if renumbered += o.renumbered; o.w.mistake != nil {
 			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, o.w.lists, o.w.mistake)
 		}
+	}
+	if renumbered > 1+int(*seeds/200) {
+		t.Errorf("%d holds had two numbers, which is no longer rare", renumbered)
 	}
 }
 
