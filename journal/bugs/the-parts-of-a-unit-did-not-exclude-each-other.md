@@ -20,7 +20,19 @@ An RTU is still read from two processes, since each machine must be approved for
 
 **What the new search found.** A part that was waiting was not followed when it moved on. A station that had once had the address did not wait for the last reader of its own sensors. And a unit was forgotten once it was whole at a station that had yet to read it.
 
-**What it costs.** The registers of one Modbus TCP unit can no longer be shared out among processes with different device folders, even if it is a meter on the network itself. New ids for the part that waits, in a later edit, make it another unit.
+**What it costs.** The registers of one Modbus TCP unit can no longer be shared out among processes with different device folders, even if it is a meter on the network itself. Only another address, or a register that both list, makes a part another unit. So a part whose address is merely spelled anew is read, like one that has been rewired.
 
 **The tests.** `TestUnitThatMovesWholeAndIsSplitBeforeItIsReadHasOneMaster`, `TestPartOfAUnitWaitsUnderANewID`, `TestSecondStartThatTakesOneStationOfAUnitWaits`, `TestPartThatIsAssignedBackWaitsForTheRest`, `TestPartOfAUnitBehindAGatewayWaitsForTheRest` and the five cases. The search `TestUnitNeverHasTwoMastersHoweverQuicklyItIsParted` looks at every tick, where the earlier one let each edit settle.
-For sound equipment there are `TestSubstationThatIsBuiltLikeAnotherSucceedsNoneOfItsSensors`, `TestSensorsThatNobodyHasReadTogetherAreNoUnit` and `TestStandbyTakesAllTheStationsOfAUnitFromADeadHolder`.
+For sound equipment there are `TestSubstationsWithOnePrivateAddressAreNotTakenForOneUnit`, `TestSensorsThatNobodyHasReadTogetherAreNoUnit` and `TestStandbyTakesAllTheStationsOfAUnitFromADeadHolder`.
+
+## What the check of this fix found
+
+| how it showed | the cause | the fix |
+| --- | --- | --- |
+| Two substations with one private address were taken for one unit, and a restart blinded one. A third had closed, or a slip had been undone. | History only ever joined. | Stations that list the same register are two units, whatever came before. A closed substation has no successors. |
+| The same followed the raise to level 3, for two machines with one certificate. | Presumed tenures have no place, and were joined. | They are not. |
+| New ids for the part that was read freed the other, and gave wrong answers. | An edit that kept a station's sources was skipped. I had made that the remedy for a false unit. | New ids are always followed. |
+| A rollback to the middle of a move in two edits gave two masters. | No grant is taken back, and the old ledger had the reader as waiting. | A claim says what is being read, and the ledger records that first. |
+| One of two processes that started together with one folder waited for itself after a loss of power. | Each rewrote the list of starts. | They take turns. |
+
+The tests are `TestNewIDsFreeNoPartOfAUnitButANewAddressDoes`, `TestSiteThatGoesBackToTheMiddleOfAMoveHasOneMaster` and `TestStartsThatComeTogetherAreAllNoted`. A slip that is undone still joins two substations that have no register in common, until one gets a host name.

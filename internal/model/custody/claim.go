@@ -80,6 +80,8 @@ type Claim struct {
 	Heirs []Heir
 	// Lent says that a server has let it borrow.
 	Lent bool
+	// Granted has those of the devices that it was already reading when this was sent. A ledger that has gone back may not know.
+	Granted []Device
 }
 
 // Heir says that some devices of one station have gone to another, or with it to another process.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
@@ -28,6 +28,10 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Lent)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Granted)))
+	for za0003 := range z.Granted {
+		o = msgp.AppendUint64(o, uint64(z.Granted[za0003]))
+	}
 	return
 }
 
@@ -126,6 +130,31 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Granted")
+			return
+		}
+		if cap(z.Granted) >= int(zb0005) {
+			z.Granted = (z.Granted)[:zb0005]
+		} else {
+			z.Granted = make([]Device, zb0005)
+		}
+		for za0003 := range z.Granted {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Granted", za0003)
+					return
+				}
+				z.Granted[za0003] = Device(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -144,7 +173,7 @@ func (z *Claim) Msgsize() (s int) {
 	for za0002 := range z.Heirs {
 		s += z.Heirs[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Granted) * (msgp.Uint64Size))
 	return
 }
 

@@ -37,11 +37,7 @@ func (l Ledger) covering(before, after *inventory.Site, was, is func(station str
 			if found || before.Shares(after, uint64(partition)) && was(name) == is(name) {
 				continue
 			}
-			had, kept := sourcesOf(before, name), sourcesOf(after, name)
-			if was(name) != is(name) {
-				kept = nil
-			}
-			if !slices.Equal(had, kept) && len(devicesIn(had)) > 0 {
+			if (was(name) != is(name) || !hasSameSensors(before, after, name)) && len(devicesIn(sourcesOf(before, name))) > 0 {
 				next = append(next, Tenure{Station: name, Forerunners: []string{cmp.Or(was(name), name)}})
 			}
 		}
@@ -60,12 +56,14 @@ func (l Ledger) edited(before, after *inventory.Site) Ledger {
 		if partition, listed := before.PartitionOf(t.Station); listed && before.Shares(after, partition) {
 			continue
 		}
-		if !slices.Equal(sourcesOf(after, t.Station), sourcesOf(before, t.Station)) {
+		if !hasSameSensors(before, after, t.Station) {
 			t.noteDepartures(before, after, wasRead)
 		}
 	}
 	next.followRenamed(before, after)
-	return next.withUnits(nil, after)
+	next = next.withUnits(nil, after)
+	next.forgetClosed(after)
+	return next
 }
 
 func (t *Tenure) noteDepartures(before, after *inventory.Site, wasRead func() map[string]bool) {

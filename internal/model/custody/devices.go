@@ -62,5 +62,16 @@ func Presumed(site *inventory.Site, owner func(station string) string) (l Ledger
 		}
 	}
 	l.sort()
-	return l.joined(site, func(*Tenure) bool { return true })
+	return l
+}
+
+// hasSameSensors reports whether an edit has left a station's ids and sources alone.
+func hasSameSensors(before, after *inventory.Site, station string) bool {
+	flat := func(site *inventory.Site) (all []string) {
+		for id, text := range sensorsOf(site, station) {
+			all = append(all, id, text)
+		}
+		return all
+	}
+	return slices.Equal(flat(before), flat(after))
 }

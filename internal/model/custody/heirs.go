@@ -160,7 +160,7 @@ func (t *Tenure) heirsWithout(hasLetGo func(Heir) bool) (heirs []Heir, ended boo
 	return heirs, ended
 }
 
-// endHeirs is for those that are linked, and claim nothing at their station that it no longer gives them.
+// endHeirs is for those that are linked, and claim nothing at their station that it no longer gives them, nor read what the ledger lacks.
 func (k *Keeper) endHeirs(v *View, w *Work) {
 	hasLetGo := func(h Heir) (heard bool) {
 		for _, l := range k.links {
@@ -168,7 +168,11 @@ func (k *Keeper) endHeirs(v *View, w *Work) {
 			if l.Process != h.Process && (h.Process != h.Station || c == nil && (v.Trial || !l.speaksFor(h.Station))) {
 				continue
 			}
-			if heard = true; c != nil && slices.ContainsFunc(c.Devices, func(d Device) bool { return !l.isRightful(h.Station, v) || !has(v.devicesOf(h.Station), d) }) {
+			isUnaccounted := func(d Device) bool {
+				own := v.Ledger.of(h.Station)
+				return !l.isRightful(h.Station, v) || !has(v.devicesOf(h.Station), d) || has(c.Granted, d) && !own.reads(d)
+			}
+			if heard = true; c != nil && slices.ContainsFunc(c.Devices, isUnaccounted) {
 				return false
 			}
 		}

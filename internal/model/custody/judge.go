@@ -129,7 +129,8 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View, otherMaster func(Devic
 		if blocker := v.blocker(c.Station, d); blocker != nil {
 			waitsFor = blocker.Holder.Process
 		}
-		if reads && has(held.Devices, d) && heir == "" || rightful && has(given, d) && waitsFor == "" {
+		isUnderWay := has(c.Granted, d) // No grant is taken back, so the ledger had better have it.
+		if reads && has(held.Devices, d) && (isUnderWay || heir == "" && !held.Restored) || rightful && has(given, d) && (isUnderWay || waitsFor == "") {
 			return true
 		}
 		grant.Withheld, grant.WaitsFor = append(grant.Withheld, d), cmp.Or(waitsFor, grant.WaitsFor)

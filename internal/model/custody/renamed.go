@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -61,25 +62,51 @@ func (l Ledger) followRenamed(before, after *inventory.Site) {
 	if len(losers) == 0 {
 		return
 	}
-	added := addedTo(before, after)
+	added, inPlace := addedTo(before, after), map[stationsRegister]*inventory.Sensor{}
+	for register, sensors := range added {
+		for _, sensor := range sensors {
+			inPlace[stationsRegister{sensor.Station, register}] = sensor
+		}
+	}
 	for i := range l {
-		t, isOther := &l[i], map[string]bool{}
+		t := &l[i]
 		t.Departed = slices.Clone(t.Departed)
 		for j := range t.Departed {
-			gone := &t.Departed[j]
+			gone, isOther := &t.Departed[j], map[string]bool{}
 			gone.Retired = slices.DeleteFunc(slices.Clone(gone.Retired), func(register uint64) bool {
-				if len(added[register]) != 1 || losers[register] != 1 {
-					return false
+				next := inPlace[stationsRegister{t.Station, register}]
+				if next == nil && len(added[register]) == 1 && losers[register] == 1 {
+					station := added[register][0].Station
+					if _, known := isOther[station]; !known {
+						isOther[station] = overlaps(after, t.Station, station)
+					}
+					if !isOther[station] {
+						next = added[register][0]
+					}
 				}
-				next := added[register][0]
-				if _, known := isOther[next.Station]; !known {
-					isOther[next.Station] = next.Station != t.Station && overlaps(after, t.Station, next.Station)
-				}
-				if !isOther[next.Station] {
+				if next != nil {
 					gone.Sensors = append(slices.Clip(gone.Sensors), strings.Clone(next.ID))
 				}
-				return !isOther[next.Station]
+				return next != nil
 			})
+		}
+	}
+}
+
+type stationsRegister struct {
+	station  string
+	register uint64
+}
+
+// forgetClosed follows followRenamed. Once nothing of a device is left in the inventory, a later sensor at its address is another's.
+func (l Ledger) forgetClosed(site *inventory.Site) {
+	unitOf := sync.OnceValue(l.unitsByID)
+	isListed := func(id string) bool { return site.Sensor(id) != nil }
+	for _, t := range l {
+		for j, gone := range t.Departed {
+			if len(gone.Retired) > 0 && !slices.ContainsFunc(unitOf()[gone.Sensors[0]], isListed) {
+				t.Departed[j].Retired = nil
+			}
 		}
 	}
 }
@@ -92,4 +119,29 @@ func overlaps(site *inventory.Site, a, b string) bool {
 		}
 	}
 	return false
+}
+
+// unitsAmong parts some stations that have one address. Two that list the same register have two units, whatever linked them before.
+func unitsAmong(stations []string, d Device, site *inventory.Site) (units [][]string) {
+	var taken []map[source.Origin]bool
+	for _, station := range stations {
+		var own []source.Origin
+		for _, text := range sensorsOf(site, station) {
+			parsed, _ := source.Parse(text)
+			if at, _ := DeviceOf(parsed); at == d {
+				own = append(own, source.Origins(parsed)[0])
+			}
+		}
+		i := slices.IndexFunc(taken, func(of map[source.Origin]bool) bool {
+			return !slices.ContainsFunc(own, func(o source.Origin) bool { return of[o] })
+		})
+		if i < 0 {
+			i, taken, units = len(taken), append(taken, map[source.Origin]bool{}), append(units, nil)
+		}
+		for _, o := range own {
+			taken[i][o] = true
+		}
+		units[i] = append(units[i], station)
+	}
+	return units
 }

@@ -176,16 +176,21 @@ func (v *View) noteSplits(keeper *Tenure, waits map[Wait]bool) {
 	for _, ids := range keeper.Units {
 		for d, stations := range partsOf(ids, v.Site) {
 			slices.SortFunc(stations, func(a, b string) int { return cmp.Or(v.rank(a, d, keeper)-v.rank(b, d, keeper), strings.Compare(a, b)) })
-			parts := make([]Tenure, len(stations))
-			unit := &split{parts, Stamp{keeper.Station, keeper.Version}}
-			for i, station := range stations {
-				parts[i], v.splits[stationsDevice{station, d}] = v.Ledger.of(station), unit
-			}
-			for i := 1; i < len(parts); i++ {
-				if own, leader := &parts[i], &parts[0]; v.waitsFor(leader, own, d) {
-					waits[Wait{own.Station, v.readerOf(leader), leader.Station}] = true
+			for _, unit := range unitsAmong(stations, d, v.Site) {
+				if len(unit) > 1 {
+					v.noteSplit(keeper, unit, d, waits)
 				}
 			}
+		}
+	}
+}
+
+func (v *View) noteSplit(keeper *Tenure, stations []string, d Device, waits map[Wait]bool) {
+	unit := &split{make([]Tenure, len(stations)), Stamp{keeper.Station, keeper.Version}}
+	for i, station := range stations {
+		unit.parts[i], v.splits[stationsDevice{station, d}] = v.Ledger.of(station), unit
+		if leader := &unit.parts[0]; i > 0 && v.waitsFor(leader, &unit.parts[i], d) {
+			waits[Wait{station, v.readerOf(leader), leader.Station}] = true
 		}
 	}
 }
@@ -261,7 +266,7 @@ func (v *View) sharerOf(held *Tenure, d Device, c Claimant) string {
 // otherMaster names a process that may be reading a part of a station's unit, in another place.
 func (k *Keeper) otherMaster(now clock.Time, l *link, held *Tenure, d Device, v *View, w *Work) string {
 	unit := v.splits[stationsDevice{held.Station, d}]
-	if unit == nil || held.reads(d) && l.follows(held.Holder) {
+	if unit == nil || held.reads(d) && l.follows(held.Holder) && !held.Restored {
 		return ""
 	}
 	name, known := l.masters[unit]

@@ -287,24 +287,78 @@ func TestPartOfAUnitWaitsUnderANewID(t *testing.T) {
 	}
 }
 
-func TestSubstationThatIsBuiltLikeAnotherSucceedsNoneOfItsSensors(t *testing.T) {
-	siteOf := func(registers map[string][]int) *inventory.Site {
-		var sensors []inventory.Sensor
-		for station, all := range registers {
-			for _, n := range all {
-				sensors = append(sensors, inventory.Sensor{
-					ID: fmt.Sprint(station, n), Station: station, Quantity: "load", Limits: interval.Interval{Hi: 1}, Period: time.Second, Cost: 1, Source: new(world).sourceOf(n, 0),
-				})
+// siteOf has each station's registers at one address. A negative one has the id that the station a gives it.
+func siteOf(registers map[string][]int) *inventory.Site {
+	var sensors []inventory.Sensor
+	for station, all := range registers {
+		for _, n := range all {
+			id := fmt.Sprint(station, n)
+			if n < 0 {
+				id, n = fmt.Sprint("a", -n), -n
 			}
+			sensors = append(sensors, inventory.Sensor{
+				ID: id, Station: station, Quantity: "load", Limits: interval.Interval{Hi: 1}, Period: time.Second, Cost: 1, Source: new(world).sourceOf(n, 0),
+			})
 		}
-		return inventory.SiteOf(testtool.MustGet(inventory.New(sensors, nil)))
 	}
-	owner := func(station string) string { return station }
-	before := siteOf(map[string][]int{"a": {1, 101}})
-	for _, after := range []*inventory.Site{siteOf(map[string][]int{"a": {1}, "b": {1, 101}}), siteOf(map[string][]int{"a": {1}, "b": {101}, "c": {101}})} {
-		ledger := Presumed(before, owner).Changed(before, after, owner, owner)
-		if waits := new(Index).View(Registry{Site: after, Owner: owner, Ledger: ledger}).Awaited; len(waits) > 0 {
-			t.Errorf("it gave %v", waits)
+	return inventory.SiteOf(testtool.MustGet(inventory.New(sensors, nil)))
+}
+
+func TestSubstationsWithOnePrivateAddressAreNotTakenForOneUnit(t *testing.T) {
+	for name, sites := range map[string][]map[string][]int{
+		"one repeats the other": {{"a": {1, 101}}, {"a": {1}, "b": {1, 101}}},
+		"two could succeed":     {{"a": {1, 101}}, {"a": {1}, "b": {101}, "c": {101}}},
+		"a third has closed":    {{"a": {1, 101}, "b": {201}, "c": {301}}, {"b": {201}, "c": {301}}, {"b": {1, 201}, "c": {101, 301}}},
+		"a slip is undone":      {{"a": {1, 101}, "b": {1}}, {"a": {1}, "b": {1, -101}}, {"a": {1, 101}, "b": {1}}},
+		"the level is raised":   {{"a": {1}, "b": {101}}},
+	} {
+		owner, site := func(string) string { return "p" }, siteOf(sites[0])
+		ledger := Presumed(site, owner)
+		for _, registers := range sites[1:] {
+			next := siteOf(registers)
+			ledger, site = ledger.Changed(site, next, owner, owner), next
+		}
+		if splits := new(Index).View(Registry{Site: site, Owner: owner, Ledger: ledger}).splits; len(splits) > 0 {
+			t.Errorf("%s: it gave %v", name, splits)
+		}
+	}
+}
+
+func TestNewIDsFreeNoPartOfAUnitButANewAddressDoes(t *testing.T) {
+	for _, renamed := range [][]int{{1}, {101}, {1, 101}} {
+		withUnit(t, true, func(w *world, _ *process) {
+			w.change(func() { w.units[101] = "b" })
+			w.run(3 * time.Second)
+			w.change(func() {
+				for _, unit := range renamed {
+					w.suffixes[unit] = "new"
+				}
+			})
+			w.expectOneMaster(time.Minute, "p")
+			w.change(func() { w.spellings[101]++ })
+			w.expect(3*time.Second, 101, "q")
+		})
+	}
+}
+
+func TestSiteThatGoesBackToTheMiddleOfAMoveHasOneMaster(t *testing.T) {
+	for way, save := range waysBack {
+		for _, heirRestarts := range []bool{false, true} {
+			t.Run(way, func(t *testing.T) {
+				withUnit(t, true, func(w *world, _ *process) {
+					w.change(func() { w.units[101] = "b" })
+					w.run(3 * time.Second)
+					goBack := save(w)
+					w.change(func() { w.units[1] = "b" })
+					if w.expect(4*time.Second, 1, "q"); heirRestarts {
+						w.processes["q"].end(true)
+					}
+					if goBack(); heirRestarts {
+						w.start("q", 2)
+					}
+					w.expectOneMaster(time.Minute, map[bool]string{false: "q", true: "p"}[heirRestarts])
+				})
+			})
 		}
 	}
 }

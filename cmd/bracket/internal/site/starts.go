@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -8,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/gofrs/flock"
 
 	"halden.example/bracket/internal/base/durable"
 )
@@ -22,6 +25,19 @@ const (
 
 // starts is the latest that a process has made with one device folder, oldest first. A clone lacks those since its disk was copied.
 type starts []uint64
+
+// inTurn keeps processes that start together with one folder from undoing each other's files. One that is stuck holds nobody up for long.
+func inTurn(dir string, do func()) {
+	const longest, lookEvery = 5 * time.Second, 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(context.Background(), longest)
+	defer cancel()
+	lock := flock.New(filepath.Join(dir, "starts.lock"))
+	if durable.MkdirAll(dir) == nil {
+		_, _ = lock.TryLockContext(ctx, lookEvery) // A folder that takes no lock takes no other file either, and do warns of that.
+		defer lock.Close()
+	}
+	do()
+}
 
 // noteStart gives a new start's id, once the folder has it.
 func noteStart(dir, process string) (id uint64, earlier starts) {

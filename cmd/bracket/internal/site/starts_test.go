@@ -3,8 +3,10 @@ package site
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"halden.example/bracket/internal/model/custody"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -32,5 +34,21 @@ func TestFolderLacksNoneOfItsOwnStarts(t *testing.T) {
 			}
 		}
 		all = append(all, id)
+	}
+}
+
+func TestStartsThatComeTogetherAreAllNoted(t *testing.T) {
+	command := stationCommand{Station: []string{"p"}, deviceFlags: deviceFlags{DeviceDir: t.TempDir()}}
+	all := make([]custody.Claimant, 4)
+	var starting sync.WaitGroup
+	for i := range all {
+		starting.Go(func() { all[i], _ = command.claimant(nil) })
+	}
+	starting.Wait()
+	next, earlier := command.claimant(nil)
+	for _, who := range all {
+		if who.Place != next.Place || earlier.lacks(who.Start) {
+			t.Errorf("%+v is not among %v of %+v", who, earlier, next)
+		}
 	}
 }
