@@ -14,6 +14,8 @@
 
 **A wrong guess.** I first marked the tenure as a pair of clones whenever such a copy took it. The real case then found that the copy could not restart.
 
+**What the check of this fix found.** That second's wait let a new standby displace a restart before the ledger had it, and the standby then waited for the dead start for good. Any linked start that shows another's end now does so for all. `TestNewStandbyDoesNotWaitForAStartWhoseMachineHasRestarted` failed before.
+
 **The tests.** `TestCloneOfAnEarlierDiskWaitsForItsTwinThatIsCutOff`, `TestCloneWaitsForItsTwinThatOnlyAnotherServerHears`, `TestHolderThatRestartsAsItsStandbyFirstReturnsDoesNotWaitForItself` and the case `clone-of-an-earlier-disk-waits` each fail without their part. For sound equipment there are `TestFolderLacksNoneOfItsOwnStarts` and `TestRestartOfAMachineAfterACrashNeedsNoOperator`.
 
 **What is left** is a copy that was made while the holder ran, and starts while that is cut off. [Nothing affordable can tell it](a-process-that-is-cut-off-must-go-on-polling.md).

@@ -102,6 +102,8 @@ func (k *Keeper) passRival(now clock.Time, l *link, c *heard, held *Tenure, v *V
 		c.outwaited = now.Sub(c.rivalSince) >= sharedWait
 		w.Pending = w.Pending || !c.outwaited
 		return nil, c.outwaited
+	case !moved && !follows && !held.Cloned && k.hasSuccessor(now, held.Holder, w):
+		return nil, true
 	}
 	if !moved && !held.Wanted {
 		if w.Pending = true; now.Sub(c.at) >= twinWait { // One that is linked has let go by then.
@@ -161,6 +163,15 @@ func (k *Keeper) hasEnded(now clock.Time, t *Tenure, l *link, v *View, w *Work) 
 		return c == nil || !slices.ContainsFunc(c.Devices, func(d Device) bool { return has(t.Devices, d) })
 	}
 	return k.succeeds(now, l, t.Holder, w)
+}
+
+// hasSuccessor is for a start that was displaced before the ledger had it.
+func (k *Keeper) hasSuccessor(now clock.Time, earlier Claimant, w *Work) (has bool) {
+	for _, l := range k.links {
+		has = k.succeeds(now, l, earlier, w) || has
+		w.Pending = w.Pending || len(l.earlier) > 0
+	}
+	return has
 }
 
 // succeeds reports whether a link's start shows that an earlier one of its process has ended.

@@ -43,7 +43,7 @@ func (k *Keeper) awaitsTwin(now clock.Time, start Claimant, l *link) bool {
 }
 
 // noteStandby tells a holder of its standby through the ledger, since they may have no server in common.
-func (l *link) noteStandby(c *heard, v *View, w *Work) {
+func (k *Keeper) noteStandby(l *link, c *heard, v *View, w *Work) {
 	if !c.Shared || len(c.Devices) > 0 {
 		return
 	}
@@ -51,7 +51,7 @@ func (l *link) noteStandby(c *heard, v *View, w *Work) {
 	if !held.Reading || held.Holder == l.Claimant || !l.isRightful(c.Station, v) {
 		return
 	}
-	if cloned := held.Cloned || l.follows(held.Holder) && l.outlives(held.Holder); !held.isPaired() || cloned != held.Cloned {
+	if cloned := held.Cloned || l.follows(held.Holder) && l.outlives(held.Holder) && (k.isTwin(held.Holder, l) || !k.hasStandby(l, c.Station)); !held.isPaired() || cloned != held.Cloned {
 		held.Standby, held.Cloned = true, cloned
 		w.put(held)
 	}

@@ -230,3 +230,23 @@ func TestStandbyIsWaryOfASilentHolderUntilThatHasLetGo(t *testing.T) {
 		})
 	}
 }
+
+func TestNewStandbyDoesNotWaitForAStartWhoseMachineHasRestarted(t *testing.T) {
+	for _, hasClaimed := range []bool{false, true} {
+		withSite(t, func(w *world, dead, _ *process) {
+			dead.end(false)
+			w.run(5 * time.Second)
+			restart := w.start("p", 1)
+			if restart.displaced = true; hasClaimed {
+				restart.takeBack()
+			}
+			standby := w.start("p", 2)
+			standby.takeBack()
+			w.run(500 * time.Millisecond)
+			restart.standBy()
+			if w.expect(4*time.Second, 1, "p"); !standby.reads(1) {
+				t.Error("the standby does not read")
+			}
+		})
+	}
+}

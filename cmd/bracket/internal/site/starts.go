@@ -34,7 +34,7 @@ func inTurn(dir string, do func()) {
 	lock := flock.New(filepath.Join(dir, "starts.lock"))
 	if durable.MkdirAll(dir) == nil {
 		_, _ = lock.TryLockContext(ctx, lookEvery) // A folder that takes no lock takes no other file either, and do warns of that.
-		defer lock.Close()
+		defer func() { _ = lock.Close() }()
 	}
 	do()
 }
