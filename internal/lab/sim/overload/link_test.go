@@ -323,3 +323,29 @@ func TestFineQuestionsAreAnsweredOverALinkThatHasSlowedForGood(t *testing.T) {
 		t.Error(a)
 	}
 }
+
+// This link counts headers, so joining messages makes 0.3 of the usual traffic just enough. One run's share moves by a tenth
+// with any change of timing, so the mean of several is judged.
+func TestLinkThatIsALittleTooNarrowLosesFewAnswers(t *testing.T) {
+	for squeezed, least := range map[float64]float64{0.3: 0.85, 0.3 * 0.8: 0.65} {
+		t.Run(fmt.Sprint(squeezed), func(t *testing.T) {
+			t.Parallel()
+			var shares [8]float64
+			t.Cleanup(func() {
+				mean := 0.0
+				for _, share := range shares {
+					mean += share / float64(len(shares))
+				}
+				if t.Logf("it answered %.3f", mean); mean < least {
+					t.Fail()
+				}
+			})
+			for i := range shares {
+				t.Run(fmt.Sprint(1+i), func(t *testing.T) {
+					t.Parallel()
+					shares[i] = jam{seed: uint64(1 + i), cause: squeeze, scale: 0.06, servers: 3, processes: 4, room: 2, squeezed: squeezed, seconds: 15}.play(t).during
+				})
+			}
+		})
+	}
+}
