@@ -90,14 +90,11 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 		return nil, err
 	}
 	sel.weights = &Weights{first: first, masks: make([]uint8, end-first)}
-	byValue, skipped, names := map[string][]int32{}, map[int32]string{}, 0
+	byValue, skipped := map[string][]int32{}, map[int32]string{}
 	for i, part := range parts {
 		for _, set := range part.sets {
 			if err := m.spend(lengthOver(set.Value) / bytesCopiedInAStep); err != nil {
 				return nil, err
-			}
-			if byValue[set.Value] == nil {
-				names += len(set.Value)
 			}
 			byValue[set.Value] = append(byValue[set.Value], set.Members...)
 			for _, sensor := range set.Members {
@@ -108,7 +105,7 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 			skipped[sensor] = part.skippedIDs[k]
 		}
 	}
-	if err := checkGroups(len(byValue), names); err != nil {
+	if err := checkGroups(len(byValue)); err != nil {
 		return nil, err
 	}
 	if err := sel.weights.addFactors(operands); err != nil {

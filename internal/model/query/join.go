@@ -65,7 +65,7 @@ func (c *cache) remember(text string, find func() (*selection, error)) (*selecti
 }
 
 func (c *Catalog) join(find func(slice *Catalog) (*selection, error)) (*selection, error) {
-	whole, byValue, names := new(selection), map[string]*Set{}, 0
+	whole, byValue := new(selection), map[string]*Set{}
 	for _, slice := range c.slices {
 		part, err := find(slice)
 		if err != nil {
@@ -73,11 +73,11 @@ func (c *Catalog) join(find func(slice *Catalog) (*selection, error)) (*selectio
 		}
 		for _, set := range part.sets {
 			if byValue[set.Value] == nil {
-				byValue[set.Value], names = &Set{Key: set.Key, Value: set.Value}, names+len(set.Value)
+				byValue[set.Value] = &Set{Key: set.Key, Value: set.Value}
 			}
 			byValue[set.Value].inParts += len(set.Members)
 		}
-		if err := checkGroups(len(byValue), names); err != nil {
+		if err := checkGroups(len(byValue)); err != nil {
 			return nil, err
 		}
 		whole.parts, whole.grouped = append(whole.parts, selectionPart{selection: part}), part.grouped

@@ -15,9 +15,6 @@ import (
 // MaxGroups is the most groups that a by clause may make.
 const MaxGroups = 10_000
 
-// Their names may take maxNamesBytes, which the catalog's cache can hold. An engine gets no question in any other way.
-const maxNamesBytes = 24 << 20
-
 // Joining labels and looking the result up goes through bytesCopiedInAStep. Quoting them for a key takes a step for each.
 const bytesCopiedInAStep = 8
 
@@ -98,7 +95,7 @@ func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error
 // groups are in the order of their values. Sensors that lack the label form a group whose value is empty.
 // A group has the key of the selector that names it outright, so the two share evidence and probes, unless that is long.
 func (s *sliceSelector) groups(members []int32, skipped bool, m *meter) ([]*Set, error) {
-	byValue, names := map[string]*Set{}, 0
+	byValue := map[string]*Set{}
 	for len(members) > 0 {
 		run := 1 // Neighbours mostly share a value.
 		for run < len(members) && s.sameGroup(members[run], members[0]) {
@@ -107,10 +104,10 @@ func (s *sliceSelector) groups(members []int32, skipped bool, m *meter) ([]*Set,
 		value := s.groupOf(members[0])
 		set := byValue[value]
 		if set == nil {
-			set, names = &Set{Value: value}, names+len(value)
+			set = &Set{Value: value}
 			byValue[value] = set
 		}
-		if err := cmp.Or(checkGroups(len(byValue), names), m.spend(lengthOver(value)/bytesCopiedInAStep)); err != nil {
+		if err := cmp.Or(checkGroups(len(byValue)), m.spend(lengthOver(value)/bytesCopiedInAStep)); err != nil {
 			return nil, err
 		}
 		set.Members, members = append(set.Members, members[:run]...), members[run:]
@@ -144,13 +141,9 @@ func lengthOver(value string) int {
 	return max(0, len(value)-short)
 }
 
-// checkGroups takes their number, and the bytes of their names.
-func checkGroups(groups, names int) error {
-	switch {
-	case groups > MaxGroups:
+func checkGroups(groups int) error {
+	if groups > MaxGroups {
 		return mistake(CodeTooManyGroups, "by makes more than %d groups; narrow the selector", MaxGroups)
-	case names > maxNamesBytes:
-		return mistake(CodeTooManyGroups, "by makes groups whose names take over %d MiB; narrow the selector, or use shorter labels", maxNamesBytes>>20)
 	}
 	return nil
 }
