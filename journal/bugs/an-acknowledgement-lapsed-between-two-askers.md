@@ -24,4 +24,4 @@
 
 **Tests.** `TestAnAcknowledgementOutlastsTheSecondNumberOfTwoAskers` has the four seeds that failed, and `TestAVoteForANumberOutlastsAnEditThatKeepsTheHold` the second cause. The judge of `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` has lost its allowance for this, and no acknowledgement lapsed in its first 10,000 seeds.
 
-Three of those fail for another reason: 2165, 5503 and 9617. A hold is agreed just as an edit makes its question a figure, and its alarm then ends only at a server that is sure of its log. In those worlds none ever is, although edits commit, which no real site does. Each passes if its servers become sure at the end. The search was left as it is.
+Three of those fail for [another reason](a-hold-outlasted-its-question.md): 2165, 5503 and 9617.

@@ -25,3 +25,19 @@
 A comparison must end after some requests. Take an outstation with true floats, whose value is 230.5 whenever a float is asked for, and 0.97 whenever an integer is. Take another whose integers have a scale and an offset, so that a steady 230.5 is 0. They give the same bytes to any list of requests, and the truths are 0.97 and 0. So either the first is misread, or every scaled outstation is refused, and the release read those rightly. More requests only make the flicker that is needed longer. It is now two jumps away and back, in step with the requests.
 
 **Tests.** `TestNoJumpAwayAndBackMisleadsAComparison` puts a jump of one to four requests at each of the first eight, for seven pairs of values. Six of those failed before. `TestKnownBugFlickerInStepWithTheRequestsMisleadsAComparison` shows what is left.
+
+## A second reading
+
+A reader who wrote none of this **agrees for the misread scale, and not for the lost fraction.**
+
+**The lost fraction has a safe reply.** The two runs above are sound, but to misread or to refuse are not the only choices. The integer 0, widened by a count, holds both 0.97 and 0. Only points whose integer is taken in place of a float that differs would be widened. That is affordable, since a scaled outstation has itself rounded to that count.
+It was not built. A reading has one value, and only a deadband widens it, which the servers take from the source's text. A width for each reading needs a new message, and a change to the evidence. It would also spare [the wait for points with no float](a-dnp3-point-was-judged-by-its-neighbours.md). So this half is now listed as a fix still to be made.
+
+**The misread scale has none that is affordable.** The argument did not cover it, so here are its two runs. A source has `scale=0.125`. One outstation holds a steady 16 in both forms, which means 2. Another has integers in eighths, flickers between 16 and 2 during the comparisons, and then rests at 16. They give the same bytes for as long as only floats are read, and the truths are 2 and 16.
+
+| idea | why not |
+| --- | --- |
+| Read both forms in every turn | It is safe, but left 4 of 40 sums answered on a slow line. |
+| Read only the integer of a source with a scale, and widen it | It is safe, but whole numbers with a `scale` are plain use, and none would be answered exactly again. |
+| Compare again now and then, or at random times | That shortens the misreading, or makes it rarer. Between comparisons the bytes are still the same. |
+| Ask for both forms in one request | An outstation may refuse a point that is named twice, or read it twice, so the comparison would have to stay. |

@@ -266,16 +266,25 @@ func (o *office) step() {
 }
 
 func playOffice(seed uint64) *office {
+	o := runOffice(seed)
+	o.checkEnd()
+	return o
+}
+
+func runOffice(seed uint64) *office {
 	w := newWorld(seed, troubles{harsh: seed%2 == 0})
 	o := newOffice(w)
 	if len(w.machines) >= 3 && seed%3 > 0 {
 		o.parted = w.machines[1]
 	}
-	for ; w.now < faultsEnd+18*time.Second && w.mistake == nil; w.step() {
+	o.runUntil(faultsEnd + 18*time.Second)
+	return o
+}
+
+func (o *office) runUntil(end time.Duration) {
+	for w := o.w; w.now < end && w.mistake == nil; w.step() {
 		o.step()
 	}
-	o.checkEnd()
-	return o
 }
 
 func TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning(t *testing.T) {
@@ -295,6 +304,40 @@ func TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning(t *testing.T) {
 func TestAnAcknowledgementOutlastsTheSecondNumberOfTwoAskers(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{503, 2188, 2703, 4023} {
+		if err := playOffice(seed).w.mistake; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// In each of these a follower counts a hold just before it applies the edit that makes the question a figure, and no server is sure of its log.
+var holdsThatCrossAnEdit = []uint64{2165, 5503, 9617}
+
+func TestKnownBugHoldThatCrossesTheEndOfItsQuestionLastsWhileThereIsNoLeader(t *testing.T) {
+	t.Parallel()
+	for _, seed := range holdsThatCrossAnEdit {
+		if err := playOffice(seed).w.mistake; err == nil || !strings.Contains(err.Error(), "ends with") {
+			t.Errorf("seed %d gives %v: if the bug is fixed, remove this test and its known issue", seed, err)
+		}
+	}
+}
+
+func TestHoldThatCrossesTheEndOfItsQuestionEndsOnceThereIsALeader(t *testing.T) {
+	t.Parallel()
+	for _, seed := range holdsThatCrossAnEdit {
+		o := runOffice(seed)
+		o.w.unsure = false
+		o.runUntil(o.w.now + 3*time.Second)
+		if o.checkEnd(); o.w.mistake != nil {
+			t.Errorf("seed %d: %v", seed, o.w.mistake)
+		}
+	}
+}
+
+// These are the seeds that have shown what is wrong with ending such a hold sooner.
+func TestServerThatLagsEndsNoHoldOfALaterEdition(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{16, 55, 2629} {
 		if err := playOffice(seed).w.mistake; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
