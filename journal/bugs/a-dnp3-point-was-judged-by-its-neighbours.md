@@ -14,7 +14,7 @@ An empty reply could be a late one to a marker, and that was taken as a refusal 
 
 **What it deleted.** The halving, the shortcut, and the rule for integers in a shared reply.
 
-**Cost.** An outstation with no floats takes one request for each point on each connection. That was five with "parameter error", but none with "object unknown", so such an outstation now waits longer on a slow line: 20 s for 200 points at 100 ms a request. `type=int32` spares it.
+**Cost.** An outstation with no floats takes one request for each point on each connection. That was five with "parameter error", but none with "object unknown", so such an outstation now waits longer on a slow line. With 200 points and 100 ms a request, on real processes, the first sum took 24 s, where it took 2 s. `type=int32` spares it.
 
 No exact answer can be cheaper. Take an outstation with no floats, and another whose point *k* alone holds 7.5, and which refuses any read that names a float that it lacks. They differ only in the reply to *k* alone, for any *k*.
 
