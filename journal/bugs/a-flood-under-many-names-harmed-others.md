@@ -27,7 +27,7 @@ This is 100 known questions under 400 names, at 20,000 a second, on two of the s
 ## What it costs
 
 A real crowd of known questions waits outside sooner. Three pairs of `trip` on 16 quiet cores each were all valid. They had 12, 0 and 1 bad refusals against 2, 1 and 1, and a p99 of 267, 239 and 237 ms against 253, 233 and 238.
-A server of four cores still answered over 99% of 70,000 recurring queries a second. We did not go down to 4 windows, which `trip` was not tried with.
+A server of four cores answered 99.3 to 99.9% of 70,000 recurring queries a second, against 98.6 to 99.9%. We did not go down to 4 windows, which `trip` was not tried with.
 
 ## What failed
 
@@ -35,5 +35,5 @@ We wanted to keep 32 windows while the engine's turns are short, and to cut them
 
 ## What is left
 
-Seeds 31, 68, 69 and 103 still fail. Until the gate has measured a flood, it looks like a crowd and gets its thousand places. On cores that are twenty times slower than real ones, the others lose up to a tenth of a short flood's time, and up to about 100 of its replies are late.
+Seeds 31, 68, 69 and 103 still fail. Until the gate has measured a flood, it looks like a crowd and gets its thousand places. On cores that are twenty times slower than real ones, the others lose up to a tenth of their answers in a flood of 4 s, and up to about 100 of its replies are late.
 Every site recovers. `TestKnownBugFloodUnderManyNamesDoesHarmAsItBegins` shows it.

@@ -35,8 +35,8 @@ Three of twelve rules for crowds were deleted. Four of the others are kept on we
 
 ## Leads
 
-- **The check of offered load may be worse on a divided site.** It answers about as many new counts, but missed its 90% in three runs of three, where e5d2cb5c missed it in one. Only two of its five levels were run.
-- **Late replies when CPU is short.** `trip` had a few in 8 of 26 such runs since callers began to cover, and in 1 of 14 before. One run on a host that was very busy had 1,934. A server that is offered twice what it can answer is late a few times in 10,000, where it almost never was.
+- **The check of offered load** seemed worse on a divided site, in two of its five levels. [The whole check](the-checks-under-pressure-after-the-work-on-speed.md) has since shown no loss.
+- **Late replies when CPU is short.** `trip` had a few in 8 of 26 such runs since callers began to cover, and in 1 of 14 before. One run on a host that was very busy had 1,934. A server that is offered twice what it can answer is late a few times in 10,000, where it almost never was. The first is [traced, and covers were not its cause](../bugs/late-replies-when-a-caller-is-short-of-cpu.md). The second is [still open](the-checks-under-pressure-after-the-work-on-speed.md#late-replies-at-over-twice-the-capacity).
 - **`trip`** was valid in five runs of six on 16 cores, and e5d2cb5c in four. Neither is valid on 8.
 - **Real stopped servers** refuse more than simulated ones, and no such run with two cores for each has been valid.
 - **Aged `tail`** has a thirteenth of the bad refusals, and is still not valid.
