@@ -16,3 +16,4 @@
 
 - Going back to servers that know no split units was seen only between two builds that were never released. The last release refuses both the disk and the backup of a site at level 3, and below that level no split is noted. The manual now says so.
 - An RTU that is moved in two edits has two masters in between, and the pause that protects its SCADA then lasts up to 19 s past the second edit. That is the documented wait, and was left.
+- A move after a second copy of a process was killed waits for that name only if the copy was on another machine, where nothing shows that it has ended. `bracket process stopped` ends it.
