@@ -33,6 +33,8 @@ For sound equipment there are `TestSubstationsWithOnePrivateAddressAreNotTakenFo
 | The same followed the raise to level 3, for two machines with one certificate. | Presumed tenures have no place, and were joined. | They are not. |
 | New ids for the part that was read freed the other, and gave wrong answers. | An edit that kept a station's sources was skipped. I had made that the remedy for a false unit. | New ids are always followed. |
 | A rollback to the middle of a move in two edits gave two masters. | No grant is taken back, and the old ledger had the reader as waiting. | A claim says what is being read, and the ledger records that first. |
+| A substation added a register whose number an unlike one had once retired, and was joined to it. | A successor could be at a station that already had the address. | It cannot, unless that is a part of the unit. |
+| With full disks, the restart of a standby blinded a unit at two stations. | A part was lent only in the place that the ledger had for the leader, and never after a wait had been named. | It is lent with the leader, and a lease is waited for in silence. |
 | One of two processes that started together with one folder waited for itself after a loss of power. | Each rewrote the list of starts. | They take turns. |
 
-The tests are `TestNewIDsFreeNoPartOfAUnitButANewAddressDoes`, `TestSiteThatGoesBackToTheMiddleOfAMoveHasOneMaster` and `TestStartsThatComeTogetherAreAllNoted`. A slip that is undone still joins two substations that have no register in common, until one gets a host name.
+The tests are `TestNewIDsFreeNoPartOfAUnitButANewAddressDoes`, `TestSiteThatGoesBackToTheMiddleOfAMoveHasOneMaster`, `TestStandbyIsLentAllTheStationsOfAUnit` and `TestStartsThatComeTogetherAreAllNoted`. A slip that is undone still joins two substations that have no register in common, until one gets a host name.

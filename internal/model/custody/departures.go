@@ -60,7 +60,7 @@ func (l Ledger) edited(before, after *inventory.Site) Ledger {
 			t.noteDepartures(before, after, wasRead)
 		}
 	}
-	next.followRenamed(before, after)
+	next.followRenamed(before, after, sync.OnceValue(l.unitsByID))
 	next = next.withUnits(nil, after)
 	next.forgetClosed(after)
 	return next

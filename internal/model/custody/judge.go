@@ -36,6 +36,9 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 		return nil
 	}
 	next, grant := l.tenureFor(c, &held, v, func(d Device) string { return k.otherMaster(now, l, &held, d, v, w) })
+	if l.outwaitsPart && grant.WaitsFor != "" {
+		return nil // A process that has been told of a wait borrows nothing.
+	}
 	if held.Holder != l.Claimant {
 		next.Forerunners, next.Sleepers = held.forerunnersOf(l.Process), held.sleepersAfter(l.Claimant, held.Reading && c.outwaited)
 		inherits := held.isPaired() && l.Process == held.Holder.Process // The standby may only be away.
@@ -63,7 +66,7 @@ func (k *Keeper) judge(now clock.Time, l *link, c *heard, v *View, standing Stan
 	}
 	isLed := true
 	if next.Reading && (!held.Reading || !l.isRestart(&held, &next)) {
-		next.Beside, isLed = v.keepersOf(&next)
+		next.Beside, isLed = v.keepersOf(&next, l)
 	}
 	if w.put(next); standing == Behind || !isLed { // Two places could borrow a part each.
 		return nil

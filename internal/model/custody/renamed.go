@@ -13,7 +13,7 @@ import (
 )
 
 // A sensor may move under a new id, so a departure also keeps the registers of those that were retired. Substations that are built alike
-// have the same ones. So a new sensor succeeds an old one only if no other could, and its station repeats nothing that the old one still has.
+// have the same ones. So a new sensor succeeds an old one only if no other could, and its station had no such device, and repeats nothing that the old one still has.
 
 // registerAt stands for what a source reads, at its address. The ledger stores it.
 func registerAt(text string) uint64 {
@@ -50,7 +50,7 @@ func addedTo(before, after *inventory.Site) map[uint64][]*inventory.Sensor {
 }
 
 // followRenamed adds the successors to their departures, in a ledger that nobody else has yet.
-func (l Ledger) followRenamed(before, after *inventory.Site) {
+func (l Ledger) followRenamed(before, after *inventory.Site, unitOf func() map[string][]string) {
 	losers := map[uint64]int{}
 	for _, t := range l {
 		for _, gone := range t.Departed {
@@ -78,7 +78,7 @@ func (l Ledger) followRenamed(before, after *inventory.Site) {
 				if next == nil && len(added[register]) == 1 && losers[register] == 1 {
 					station := added[register][0].Station
 					if _, known := isOther[station]; !known {
-						isOther[station] = overlaps(after, t.Station, station)
+						isOther[station] = overlaps(after, t.Station, station) || gone.isAnotherAt(station, before, unitOf())
 					}
 					if !isOther[station] {
 						next = added[register][0]
@@ -91,6 +91,19 @@ func (l Ledger) followRenamed(before, after *inventory.Site) {
 			})
 		}
 	}
+}
+
+// isAnotherAt reports whether a station has a device of its own at the address, which is no part of this one.
+func (gone *Departure) isAnotherAt(station string, site *inventory.Site, unitOf map[string][]string) (has bool) {
+	isPart := func(id string) bool { return slices.Contains(gone.Sensors, id) }
+	for id, text := range sensorsOf(site, station) {
+		if d, _ := deviceAt(text); d == gone.Device {
+			if has = true; isPart(id) || slices.ContainsFunc(unitOf[id], isPart) {
+				return false
+			}
+		}
+	}
+	return has
 }
 
 type stationsRegister struct {

@@ -283,17 +283,20 @@ func (k *Keeper) otherMaster(now clock.Time, l *link, held *Tenure, d Device, v 
 func (k *Keeper) takesOver(now clock.Time, l *link, part *Tenure, v *View, w *Work) bool {
 	passes := l.isPresumedHolder(part, v)
 	if c := l.claims[part.Station]; !passes && c != nil && len(c.Devices) > 0 {
-		_, passes = k.passRival(now, l, c, part, v, w)
+		var answer *Grant
+		answer, passes = k.passRival(now, l, c, part, v, w)
+		l.outwaitsPart = l.outwaitsPart || !passes && answer == nil && part.Shared && !c.recorded
 	}
 	return passes
 }
 
-// keepersOf gives the tenures that keep a tenure's units, and reports whether it is in the place of each part that leads.
-func (v *View) keepersOf(t *Tenure) (keepers []Stamp, isLed bool) {
+// keepersOf gives the tenures that keep a tenure's units, and reports whether its holder has or claims each part that leads.
+func (v *View) keepersOf(t *Tenure, l *link) (keepers []Stamp, isLed bool) {
 	isLed = true
 	for _, d := range t.Devices {
 		if unit := v.splits[stationsDevice{t.Station, d}]; unit != nil {
-			isLed = isLed && (unit.parts[0].Station == t.Station || unit.parts[0].Holder.Place == t.Holder.Place)
+			c := l.claims[unit.parts[0].Station]
+			isLed = isLed && (c != nil && has(c.Devices, d) || unit.parts[0].Holder.Place == l.Place)
 			if !slices.Contains(keepers, unit.keeper) {
 				keepers = append(keepers, unit.keeper)
 			}

@@ -309,6 +309,7 @@ func TestSubstationsWithOnePrivateAddressAreNotTakenForOneUnit(t *testing.T) {
 		"one repeats the other": {{"a": {1, 101}}, {"a": {1}, "b": {1, 101}}},
 		"two could succeed":     {{"a": {1, 101}}, {"a": {1}, "b": {101}, "c": {101}}},
 		"a third has closed":    {{"a": {1, 101}, "b": {201}, "c": {301}}, {"b": {201}, "c": {301}}, {"b": {1, 201}, "c": {101, 301}}},
+		"one was there already": {{"a": {1, 101}, "b": {201}}, {"a": {1}, "b": {201}}, {"a": {1}, "b": {101, 201}}},
 		"a slip is undone":      {{"a": {1, 101}, "b": {1}}, {"a": {1}, "b": {1, -101}}, {"a": {1, 101}, "b": {1}}},
 		"the level is raised":   {{"a": {1}, "b": {101}}},
 	} {
@@ -502,4 +503,17 @@ func TestUnitNeverHasTwoMastersHoweverQuicklyItIsParted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStandbyIsLentAllTheStationsOfAUnit(t *testing.T) {
+	withTwoStations(t, func(w *world, first *process) {
+		first.holder.Share("a")
+		first.holder.Share("c")
+		w.run(2 * time.Second)
+		first.end(false)
+		w.stuck = true
+		w.start("p", 2)
+		w.expect(4*sharedWait, 1, "p")
+		w.expect(0, 101, "p")
+	})
 }
