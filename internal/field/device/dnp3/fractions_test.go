@@ -341,6 +341,18 @@ func TestNoJumpAwayAndBackMisleadsAComparison(t *testing.T) {
 	}
 }
 
+// Each flicker passes for a scaling once. The floats between them must undo that.
+func TestFlickersThatAreApartDropNoLaterFraction(t *testing.T) {
+	var values []float64
+	o := inTurn(t, &values)
+	site := open(t, o, devicetest.Patience, "analog/0")
+	for _, level := range []float64{230.5, 900.5, 4000.5} {
+		o.Do(func() { values = []float64{level, 3, level, 3, level} })
+		devicetest.Expect(t, site.Read(), 3.0)
+		devicetest.Expect(t, site.Read(), level)
+	}
+}
+
 // Each gives the same replies as a steady value at an outstation of the other kind.
 func TestKnownBugFlickerInStepWithTheRequestsMisleadsAComparison(t *testing.T) {
 	for options, c := range map[string]struct {
