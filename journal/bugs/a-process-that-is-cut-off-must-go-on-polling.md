@@ -1,6 +1,6 @@
 # A process that is cut off must go on polling
 
-Two forms of [moved meters](moved-meters-gave-other-registers-values.md) remain in which the old reader is cut off, and nobody else knows of it. This is the argument that they have no affordable fix. It awaits a second reader.
+Two forms of [moved meters](moved-meters-gave-other-registers-values.md) remain in which the old reader is cut off, and nobody else knows of it. This is the argument that they have no affordable fix.
 
 ## The same bytes
 
@@ -31,3 +31,17 @@ It would also leave unread any station whose round trip is over 4 s, and have a 
 A folder could note a number each minute that the servers also hear, which would catch a copy from over a minute before the cut. That costs a sync and a message for good, and leaves the copy that is made because the link is down.
 
 The expected failures are `TestKnownBugCloneOfARunningDiskPassesForARestartWhileItsTwinIsCutOff` and `TestKnownBugRestoreForgetsAMoveFromAProcessThatHasBeenAwayEverSince`.
+
+## The second reader's verdict
+
+**I agree that neither form has a complete fix, but the argument leaves out the line.** The servers get the same bytes in both runs. The process that starts need not, since it may see the other's replies. So there is a third cure: after a loss of power or a restore, be [wary](a-woken-holder-polled-beside-its-standby.md) for a while.
+I tried that on real processes, with a clone of a running disk beside its twin. There were 18 registers on three serial servers that give each reply to every connection, and each run took 30 s.
+
+| build | runs with a wrong answer | registers that got one, in all |
+| --- | --- | --- |
+| as it is | 11 of 16 | 62 |
+| always wary, with a marker after a jump | 6 of 16 | 10 |
+| the same, with the twin stopped | 0 of 4, and all were answered | 0 |
+
+So it narrows the harm, and does not end it. Listening before the first request would find the twin on such a server. But one that replies only to the last asker shows nothing, and a twin whose meters are read when asked may be quiet for any time. There the line has the same bytes too, and the proof stands.
+Neither narrowing was built. Each would cost every restart after a loss of power something, and needs its own check.

@@ -7,7 +7,7 @@
 **The causes.** Only the driver's goroutine looked at the lease, and the pollers woke with it. And a lease lapses by its holder's clock, so one that stood still has not lapsed.
 
 **The fix.** Each write to a device, and each connection, looks at the lease first.
-For a stopped clock the standby must protect itself. The ledger notes a holder that lost its station by silence, until it lets go, restarts, or is stated to be stopped. Meanwhile, and for 10 s more, the station no longer goes by `sole_master`, so it reads a changed value again. On a serial line a jump must also be followed at once by the reply to a marker, whose length varies.
+For a stopped clock the standby must protect itself. The ledger notes a holder that lost its station by silence, until it lets go, restarts, or is stated to be stopped. Meanwhile, and for 10 s more, the station no longer goes by `sole_master`, so it reads a changed value again. On a serial line a change must also be followed at once by the reply to a marker, whose length varies.
 
 | build, with the clock stopped | wakings with a wrong answer |
 | --- | --- |
@@ -20,9 +20,15 @@ For a stopped clock the standby must protect itself. The ledger notes a holder t
 
 **What I decided against.** The woken process could look for the standby's replies in its socket. But a paused machine's kernel has received nothing either.
 
-**What it costs.** After a takeover from a silent holder, a changed value takes two requests and a jump three, until that holder is heard or `bracket process stopped` is run. The log says so. A unit whose stray replies were seen is unknown for at least 10 s, as before.
+**What it costs.** After a takeover from a silent holder, a changed value takes two requests, or three on a serial line, until that holder is heard or `bracket process stopped` is run. The log says so. A unit whose stray replies were seen is unknown for at least 10 s, as before.
 
-**What is left** has no complete fix, which awaits a second reader. A process whose clocks all stood still has the same bytes as one that never paused, so it will send its next request. Asking a server before each one only moves the pause to just after the answer. The standby has the same bytes as if that process were dead, and no serial device can be told to refuse it. So only waiting for an operator is safe, which is to have no standby.
+**What is left** has no complete fix. A process whose clocks all stood still has the same bytes as one that never paused, so it will send its next request. Asking a server before each one only moves the pause to just after the answer. The standby has the same bytes as if that process were dead, and no serial device can be told to refuse it. So only waiting for an operator is safe, which is to have no standby.
 A unit that hears only the woken process, twice in a row, can still pass off a value that does not stand out. So can one that ignores every marker. That is `TestKnownBugWaryStationTakesRepliesThatDoNotStandOut`.
 
 **The tests.** `TestNoRequestLeavesOnceTheLeaseHasEnded`, `TestStandbyIsWaryOfASilentHolderUntilThatHasLetGo`, and `TestWaryStationTakesNoReplyOfAProcessThatWakes`, which fails on half of its seeds with no marker. For sound equipment there is `TestWaryStationReadsAMeterThatJumps`.
+
+## The second reader's verdict
+
+**The argument holds, but it covered less than was left.** A pause can fall between any check and its write, so the request cannot be prevented. If the unit also misses the standby's requests, the replies are those of a meter that changed.
+But at first only a jump was followed by a marker. Two queued requests of the woken process, with none lost, then passed off another register in 4 of 40 wakings, if its value was near. Those bytes do differ, since two more replies are still to come.
+Every change is now followed by a marker, and that gave 0 of 40. `TestWaryStationTakesNoQueuedRepliesThatLookLikeAChange` failed before. A serial line of moving values that was over a third full now falls behind while it is wary, where that took a half.

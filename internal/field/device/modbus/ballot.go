@@ -121,9 +121,8 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary()
 	b.severalOwed = b.severalOwed || owed > 1
 	u, allowedFor := b.q.units[first.Unit], owed <= 1 && !oneMaster
-	jumps, _ := b.compare(readings)
-	u.mustSeal = u.mustSeal || b.q.wary && jumps > 0
-	switch {
+	u.mustSeal = u.mustSeal || b.q.wary
+	switch jumps, _ := b.compare(readings); {
 	case jumps == 0 || owed == 0 && !restless && !b.moves[0].isKnown() && (allowedFor || !b.isQuick()):
 	case foreign && b.isQuick() && time.Since(u.overrunAt) > waryFor && b.q.spare.take(share):
 		u.pressedAt = time.Now()

@@ -85,6 +85,29 @@ func TestWaryStationTakesNoReplyOfAProcessThatWakes(t *testing.T) {
 	})
 }
 
+// Both repeats then bring the other process's register, which is no further off than the value often moves.
+func TestWaryStationTakesNoQueuedRepliesThatLookLikeAChange(t *testing.T) {
+	for wakeAt := 150; wakeAt < 156; wakeAt++ {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			p, round, served := new(permit), 0, 0
+			p.wary.Store(true)
+			g.serve = func(q query) []byte {
+				if served++; served == wakeAt {
+					g.wake([2]int{3, 106}, [2]int{3, 106})
+				}
+				time.Sleep(20 * time.Millisecond)
+				return q.give(4 * (round % 2))
+			}
+			for s := g.openPermitted(t, p, "100"); round < 120; round++ {
+				if r := s.Read()[0]; r.Err == nil && r.Value > 104 || r.Err != nil && round == 119 {
+					t.Fatalf("after a waking at request %d, round %d gave %+v", wakeAt, round, r)
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
 func TestWaryStationReadsAMeterThatJumps(t *testing.T) {
 	for _, markers := range []string{"answers", "refuses", "ignores", "ignores long"} {
 		withGateway(t, func(t *testing.T, g *gateway) {

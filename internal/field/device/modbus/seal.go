@@ -7,9 +7,9 @@ import (
 	"halden.example/bracket/internal/model/inventory/source"
 )
 
-var errUnsealed = errors.New("its value jumped while a field process that was paused may be asking too, and the reply could not be shown to be the station's")
+var errUnsealed = errors.New("its value changed while a field process that was paused may be asking too, and the reply could not be shown to be the station's")
 
-// seal follows a jump on a serial line where another process may ask. If a serial server queues its requests with the station's,
+// seal follows a change on a serial line where another process may ask. If a serial server queues its requests with the station's,
 // each reply comes several places late, and so repeats can agree on another block's. Only a marker shows that none was still to come.
 func (m *modbus) seal(ctx context.Context, u *served, want block, path source.Path) error {
 	marker := u.nextSeal(want)
