@@ -14,3 +14,9 @@
 Those are the very bytes of a device that sends its load and then its mode, so one of the two must lose. Bursts are common, and we know of no meter that reports such pulses. It is a known issue, with `TestKnownBugRegularPulseLooksLikeABurst`.
 
 **Test.** `TestOnlyTheUsualRestOfABurstLeavesTheValue`. The finder's case went from none or few of 40 queries answered to all.
+
+## The second reader's verdict
+
+**I do not agree that the pulse has no fix.** The two runs do have the same bytes, and different truths. But one reply is safe in both, which is to take the value as unknown. It is affordable too, since a device that sends bursts needs only to state `partial_messages`, at any level.
+That is the very trade that was made for every other message that lacks its value, where the true answer won. Here the guess is the default, and the safe reading cannot be chosen at all.
+This fix also widened the wrong answer. A pulse that ends with a flag was refused before it, and the finder's case held then.
