@@ -21,7 +21,7 @@ Both builds were offered the same rates, which are multiples of the best that e5
 No reply was late or untrue. Neither build holds every level: the old one failed 12 of 60, and the new one 10.
 
 - **Most failures are the other callers' 99%,** in floods of counts. They had as little as 96.7% with the old build, and 96.8% with the new. Some of those were at half the best rate, so the shared cores may have played a part.
-- **The new build missed the 90% more often in counts,** at five levels against one. That is judged against a curve's own best level, which has risen. In four partitions it answered more than the old build at eight of the nine overloaded levels, and 2% fewer at the ninth.
+- **The new build missed the 90% more often in counts,** at five levels against two. That is judged against a curve's own best level, which has risen. In four partitions it answered more than the old build at eight of the nine overloaded levels, and 2% fewer at the ninth.
 
 ## Stalls and healing
 
