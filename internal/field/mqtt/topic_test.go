@@ -61,15 +61,18 @@ func TestRetainedMessageAfterASilenceCountsOnlyIfThatIsItsTopicsHabit(t *testing
 }
 
 func TestSlowDeviceThatSendsEachFieldApartIsRead(t *testing.T) {
-	const first, second = "mqtt://b/t?json=a", "mqtt://b/t?json=b"
-	b := newOddBroker(first, second)
-	for i := range 8 {
-		b.run(9 * time.Second)
-		clear(b.values)
-		b.publish("t", `{"a": 1}`)
-		b.publish("t", `{"b": 2}`)
-		if b.run(time.Second); i >= habit && (!strings.HasPrefix(b.shown(first), "1 of") || !strings.HasPrefix(b.shown(second), "2 of")) {
-			t.Fatalf("round %d gave %s and %s", i, b.shown(first), b.shown(second))
+	for trial, facts := range map[bool]string{true: "", false: partial} {
+		first, second := "mqtt://b/t?json=a"+facts, "mqtt://b/t?json=b"+facts
+		b := newOddBroker(first, second)
+		b.Trial = trial
+		for i := range 8 {
+			b.run(9 * time.Second)
+			clear(b.values)
+			b.publish("t", `{"a": 1}`)
+			b.publish("t", `{"b": 2}`)
+			if b.run(time.Second); i >= habit && (!strings.HasPrefix(b.shown(first), "1 of") || !strings.HasPrefix(b.shown(second), "2 of")) {
+				t.Fatalf("with%s, round %d gave %s and %s", facts, i, b.shown(first), b.shown(second))
+			}
 		}
 	}
 }
