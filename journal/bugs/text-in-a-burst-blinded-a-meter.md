@@ -11,7 +11,7 @@
 **Left.** `{"state":"ON"}` still ends the value, since `{"state":"fault"}` has the same shape. Such a topic states `partial_messages`.
 
 **Its price,** which the attempt to break it showed. A meter that leaves out zeros, and sends `{"load":412}` and 100 ms later `{"idle":true}` each time, is answered as 412 between its pulses. That was already so if the second message had a number.
-Those are the very bytes of a device that sends its load and then its mode, so one of the two must lose. Bursts are common, and we know of no meter that reports such pulses. It is a known issue, with `TestKnownBugRegularPulseLooksLikeABurst`.
+Those are the very bytes of a device that sends its load and then its mode, so one of the two must lose. Bursts are common, and we know of no meter that reports such pulses. So we kept it at first, and [then made it a trial's guess](a-pulse-passed-for-a-burst.md).
 
 **Test.** `TestOnlyTheUsualRestOfABurstLeavesTheValue`. The finder's case went from none or few of 40 queries answered to all.
 
