@@ -132,7 +132,7 @@ func TestSplitUnitHasOneMasterWhereverItsPartsGo(t *testing.T) {
 				w.change(func() { w.units[1], w.units[101] = "d", "d" })
 				w.expect(4*time.Second, 1, "r")
 				w.expect(0, 101, "r")
-				if i := slices.IndexFunc(w.ledger, func(t Tenure) bool { return len(t.Units) > 0 || t.isEmpty() }); i >= 0 {
+				if i := slices.IndexFunc(w.ledger, func(t Tenure) bool { return len(t.Units) > 0 || len(t.Devices)+len(t.Departed) == 0 }); i >= 0 {
 					t.Errorf("the ledger still has %+v", w.ledger[i])
 				}
 			})
