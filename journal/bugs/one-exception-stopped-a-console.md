@@ -7,7 +7,7 @@
 **Causes.** Each of the page's loops ended at its first exception. One came from a refusal that had passed between servers, and had `"sensors": null` for a station whose sensors found no room. The other came from giving 140,000 suggestions to one call as its arguments.
 
 **Fix.** Each loop runs its turn through `contain`, which takes down what was half shown and goes on. The suggestions stop at 10,000.
-A blocked station now writes its own JSON, and never a null. The record of replies had been mended for the same thing by itself, and that copy is gone.
+Unpacking gives the empty list back, as the record of replies already did. We first had a blocked station write its own JSON, so that the rule stood once. That made a large refusal twice as dear to write (188 µs against 99), just when a server has thousands of them.
 
 **A test had hidden it.** The test of packing removed such stations before it compared. It no longer does.
 

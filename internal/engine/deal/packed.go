@@ -71,6 +71,9 @@ func (p *packedReply) swap(r *api.Reply) {
 		p.BlockedStations = append(p.BlockedStations, packedStation{s.Station, s.Sensors, s.SilentMs})
 	}
 	for _, s := range packed {
+		if s.Sensors == nil {
+			s.Sensors = []string{} // The codec drops an empty list, and the API has no null there.
+		}
 		r.BlockedStations = append(r.BlockedStations, api.BlockedStation{Station: s.Station, Sensors: s.Sensors, SilentMs: s.SilentMs})
 	}
 }

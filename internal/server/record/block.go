@@ -160,6 +160,11 @@ func (b block) decode(words []string) ([]Record, error) {
 		r.ID = wire.ReplyID{Origin: uint64(c.Origin[i]), Made: clock.Time(c.Made[i]), Serial: uint64(c.Serial[i])}.String()
 		r.AtMs, r.InstantMs, r.Version = c.AtMs[i], c.AtMs[i]-c.Age[i], uint64(c.Version[i])
 		r.Low, r.High, r.SharedCost, r.SampleAgeMs = c.Low[i], c.High[i], c.SharedCost[i], c.SampleAgeMs[i]
+		for j := range r.BlockedStations {
+			if station := &r.BlockedStations[j]; station.Sensors == nil {
+				station.Sensors = []string{} // Gob drops an empty list, and the API has no null there.
+			}
+		}
 	}
 	return c.Rest, nil
 }

@@ -1,8 +1,6 @@
 package record
 
 import (
-	"encoding/json"
-	"strings"
 	"testing"
 
 	"halden.example/bracket/api"
@@ -15,7 +13,7 @@ func TestStationWithNoListedSensorComesBackWithAnEmptyList(t *testing.T) {
 	data, _, err := encodeBlock(records)
 	testtool.Must(t, err)
 	blocks, _ := splitBlocks(data)
-	if got := testtool.MustGet(blocks[0].decode(nil))[0].BlockedStations; !strings.Contains(string(testtool.MustGet(json.Marshal(got))), `"sensors":[]`) {
+	if got := testtool.MustGet(blocks[0].decode(nil))[0].BlockedStations; got[0].Sensors == nil {
 		t.Errorf("got %#v", got)
 	}
 }
