@@ -110,7 +110,8 @@ func (m *member) bound(late time.Duration, now clock.Time) {
 		m.brokenAt, m.brokenBy = m.reads, late
 	}
 	if m.reads%steadyReads == 0 {
-		if enough := m.withRoom(m.worst); 2*enough < m.lateness.Late {
+		// Near a whole period, a bound leaves no time in which the sample is certain. It then falls without having to halve.
+		if enough, nearly := m.withRoom(m.worst), m.period-m.period/10; 2*enough < m.lateness.Late || enough < nearly && m.lateness.Late >= nearly {
 			m.boundFrom(now, enough, 0)
 		}
 		m.worst = 0
