@@ -15,7 +15,11 @@ import (
 
 func TestPromisesHoldAcrossPartitions(t *testing.T) {
 	for _, family := range []uint64{0, OnDemandSeeds, SecondTrySeeds, LateReadSeeds, StandstillSeeds, LoneSeeds, AnyStopSeeds} {
-		t.Run(fmt.Sprint(family), func(t *testing.T) { runTrials(t, PartitionSeeds+family+*firstSeed, (*seeds+74)/75) })
+		count := (*seeds + 74) / 75
+		if family == LoneSeeds { // Only about one in four stops the clock while a query spans partitions.
+			count = (*seeds + 9) / 10
+		}
+		t.Run(fmt.Sprint(family), func(t *testing.T) { runTrials(t, PartitionSeeds+family+*firstSeed, count) })
 		t.Run(fmt.Sprint(family+EditSeeds), func(t *testing.T) { runTrials(t, PartitionSeeds+family+EditSeeds+*firstSeed, (*seeds+149)/150) })
 	}
 }
