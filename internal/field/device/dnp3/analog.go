@@ -86,6 +86,8 @@ func scalesOnlyIntegers(p source.Static, size float64) bool {
 	return (p.Step() != 1 || !p.KeepsZero()) && size < largeFrom
 }
 
+func (a *analog) hasGivenAFloat() bool { return a.agreed || a.agreements > 0 }
+
 func (a *analog) covers(p source.Static, float number) bool {
 	return a.agreed && a.low <= float.value && float.value <= a.high && (float.isWhole() || !scalesOnlyIntegers(p, max(-a.low, a.high)))
 }

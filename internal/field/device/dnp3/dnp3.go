@@ -22,7 +22,7 @@ import (
 )
 
 // These are among the errors that a reply indicates.
-const noFunction, noObject, badParameter, corruptSettings = 0x01, 0x02, 0x04, 0x20
+const noFunction, noObject, badParameter, alreadyExecuting, corruptSettings = 0x01, 0x02, 0x04, 0x10, 0x20
 
 // mostFragments keeps a reply that never ends from holding the line.
 const mostFragments = 256

@@ -9,7 +9,7 @@ import (
 )
 
 // For the sake of one point with no float, an outstation may refuse a whole read of floats, cut it short or give it as integers.
-// So what a shared reply lacks shows nothing. A point has no float only if it was asked for alone, and until then it is unknown.
+// So what a shared reply lacks shows nothing. A point has no float only if it was asked for alone and has given none, and until then it is unknown.
 // That takes a request for each such point, on each connection, since the next may lead to other settings.
 
 var errSeeking = errors.New("it is not yet known whether it has a float; add type to spare that search")
@@ -32,7 +32,7 @@ func (t *turn) seekFloatless(places []int, floats reply) error {
 		r, err := t.askSome(places[:size], source.Float32)
 		if err != nil {
 			return err
-		} else if r.mayBeOld || r.errors&corruptSettings != 0 {
+		} else if r.mayBeOld || r.errors&(corruptSettings|alreadyExecuting) != 0 {
 			break
 		}
 		left := lacking(places[:size], r)
@@ -42,6 +42,8 @@ func (t *turn) seekFloatless(places []int, floats reply) error {
 			size *= 2
 		case size > 1:
 			size /= 2
+		case t.analogs[places[0]].hasGivenAFloat():
+			t.readings[places[0]], places = line.Unknown(errSeeking), places[1:]
 		default:
 			t.analogs[places[0]], places = analog{onlyInteger: true}, places[1:]
 		}

@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/model/inventory/source"
 	"halden.example/bracket/internal/testkit/devicetest"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 const plantSize = 120
@@ -159,5 +160,68 @@ func TestRefusalThatMayBeAMarkersShowsNothing(t *testing.T) {
 	q := plantRequest(t)
 	if err := turnOf(q, layouts()["all"], true).readAll(); err != nil || q.analogs[0].onlyInteger {
 		t.Errorf("the first point is %+v: %v", q.analogs[0], err)
+	}
+}
+
+func TestEmptyRepliesOfABusySpellCostNoFraction(t *testing.T) {
+	for _, c := range []struct {
+		soundTurns int
+		errors     byte
+	}{{0, alreadyExecuting}, {3, alreadyExecuting}, {3, 0}, {3, badParameter}} {
+		q, sound := plantRequest(t), func(int) bool { return false }
+		for range c.soundTurns {
+			testtool.Must(t, turnOf(q, sound, false).readAll())
+		}
+		busy := turnOf(q, sound, false)
+		exchange := busy.exchange
+		busy.exchange = func(points []source.Static) (reply, error) {
+			if points[0].Form == source.Float32 {
+				return reply{errors: c.errors}, nil
+			}
+			return exchange(points)
+		}
+		testtool.Must(t, busy.readAll())
+		last := busy
+		for turns := range 2 * plantSize {
+			if i := slices.IndexFunc(last.readings, func(r line.Reading) bool { return r.Err == nil && r.Value != 0.75 }); i >= 0 {
+				t.Fatalf("%+v: %d turns after the spell, point %d reads %v", c, turns, i, last.readings[i].Value)
+			}
+			last = turnOf(q, sound, false)
+			testtool.Must(t, last.readAll())
+		}
+		if slices.ContainsFunc(last.readings, func(r line.Reading) bool { return r.Err != nil }) {
+			t.Errorf("%+v: some did not come back", c)
+		}
+	}
+}
+
+func TestPointWithNoFloatIsSoughtWhileItIsOffline(t *testing.T) {
+	const tap = 1
+	q := plantRequest(t)
+	for range 2 * plantSize {
+		turn := turnOf(q, func(i int) bool { return i == tap }, false)
+		exchange := turn.exchange
+		turn.exchange = func(points []source.Static) (reply, error) {
+			r, err := exchange(points)
+			if raw := r.points[place{source.Int32, tap}]; raw != nil {
+				raw[0] = 0
+			}
+			return r, err
+		}
+		if testtool.Must(t, turn.readAll()); turn.readings[tap].Err == nil {
+			t.Fatal("the point that is offline was read")
+		}
+	}
+	if !q.analogs[tap].onlyInteger {
+		t.Error("it still spoils each read of floats")
+	}
+}
+
+func TestKnownBugEmptyRepliesBeforeTheFirstFloatCostItsFraction(t *testing.T) {
+	q := plantRequest(t)
+	testtool.Must(t, turnOf(q, func(int) bool { return true }, false).readAll())
+	sound := turnOf(q, func(int) bool { return false }, false)
+	if testtool.Must(t, sound.readAll()); sound.readings[0].Err != nil || sound.readings[0].Value != 0 {
+		t.Errorf("it reads %+v, so update docs/known-issues.md", sound.readings[0])
 	}
 }

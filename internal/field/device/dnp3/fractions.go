@@ -57,8 +57,10 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	}
 	open = without(open, func(i int) bool {
 		p, a := t.points[i], &t.analogs[i]
-		if integer := integers.number(p, source.Int32); p.Untyped && !a.onlyInteger && !math.IsNaN(integer.value) {
-			return a.agrees(p, before.number(p, source.Float32), integer) && t.takeFloat(before, i)
+		// One that is marked as bad is sought too, or it would go on spoiling the others' floats.
+		float, integer := before.number(p, source.Float32), integers.number(p, source.Int32)
+		if p.Untyped && !a.onlyInteger && (!math.IsNaN(integer.value) || integer.given && !float.given) {
+			return a.agrees(p, float, integer) && t.takeFloat(before, i)
 		}
 		if t.take(integers, i, p.Form) {
 			refused = append(refused, i)
