@@ -184,6 +184,16 @@ var bugs = []bug{
 		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas"),
 	},
 	{
+		"a holder cuts a result that is already agreed",
+		[]edit{{"server/standing/doubt.go", "if r.Agreed {", "if false {"}},
+		test("server/standing", "TestAHolderCutsOnlyAResultThatIsNotYetAgreed"),
+	},
+	{
+		"any gap in the results puts a no in doubt",
+		[]edit{{"server/standing/result.go", "cut.Off = r.offAfter(earlier.Off)", "if cut.Off = r.offAfter(earlier.Off); r.since(earlier) > 1500*time.Millisecond { cut.Off = r.offAfter(Names{}) }"}},
+		test("server/standing", "TestOnlyARestartOrAYesPutsANoInDoubtUnderAnyFaults"),
+	},
+	{
 		"an edit takes every alarm for off",
 		[]edit{{"server/standing/doubt.go", "prior{off, b.tickedAt}", "prior{allBut(nil), b.tickedAt}"}},
 		test("server/standing", "TestNoServerSaysNoInsideTheMarginOfAHoldThatNoDiskHas"),
