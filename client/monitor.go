@@ -55,7 +55,7 @@ func (s *server) monitor(ctx context.Context) {
 func (s *server) check(ctx context.Context, quiet time.Duration) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	start, patience, timeout := time.Now(), checkGrace+3*s.checkTime, max(s.timeout, checkTimeout)
+	start, patience, timeout := time.Now(), s.grace+3*s.checkTime, max(s.timeout, checkTimeout)
 	ctx, roundTrip := timing(ctx, s.handshakes())
 	result := make(chan error, 1)
 	go func() { result <- s.carrier.check(ctx) }()

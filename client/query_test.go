@@ -52,7 +52,7 @@ func TestSlowRepliesAreNotHedgedAndAQuestionKeepsItsServer(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, f := range fakes {
 		f.delay.Store(int64(100 * time.Millisecond))
-		c.streamed.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
+		c.streamed.servers[i].grace = time.Minute // a busy test machine must not look like silence
 	}
 	for range 6 {
 		mustAnswer(t, c)
@@ -107,7 +107,7 @@ func TestFailsOverFromASickServer(t *testing.T) {
 
 func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.streamed.servers[1].checkTime = time.Minute
+	c.streamed.servers[1].grace = time.Minute
 	fakes[0].pause()
 	mustAnswer(t, c)
 	if hedge := fakes[1].last.Load(); hedge.DeadlineMs != aQuestion.DeadlineMs || hedge.SpentMs == 0 || hedge.AgeMs == 0 {
@@ -129,7 +129,7 @@ func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 
 func TestQueriesShareOneStreamAndOutliveIt(t *testing.T) {
 	c, fakes := cluster(t, 1)
-	c.streamed.servers[0].checkTime = time.Minute
+	c.streamed.servers[0].grace = time.Minute
 	ask := func() {
 		var queries errgroup.Group
 		for range 100 {
@@ -181,7 +181,7 @@ func TestKeepsTheTightestRefusal(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, width := range []float64{9, 4, 7} {
 		fakes[i].reply.Store(refusal(api.Overloaded, width))
-		c.streamed.servers[i].checkTime = time.Minute
+		c.streamed.servers[i].grace = time.Minute
 	}
 	if got := mustRefuse(t, c, 10_000).Reply; got.High != 4 {
 		t.Errorf("got %+v", got)
@@ -192,7 +192,7 @@ func TestOverloadIsNotPassedToAServerThatHasJustRefused(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, s := range c.streamed.servers {
 		fakes[i].reply.Store(refusal(api.Overloaded, 9))
-		s.checkTime = time.Minute
+		s.grace = time.Minute
 		s.fullUntil.Store(int64(clock.Now().Add(time.Hour)))
 	}
 	reason := mustRefuse(t, c, 10_000).Reply.Reason
@@ -203,7 +203,7 @@ func TestOverloadIsNotPassedToAServerThatHasJustRefused(t *testing.T) {
 
 func TestRefusalAboutSensorsIsFinal(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.streamed.servers[0].checkTime = time.Minute
+	c.streamed.servers[0].grace = time.Minute
 	fakes[0].reply.Store(refusal(api.Unreachable, 9))
 	if got := mustRefuse(t, c, 10_000).Reply; got.Reason != api.Unreachable || fakes[1].queries.Load() != 0 {
 		t.Errorf("got %+v after %d retries", got, fakes[1].queries.Load())

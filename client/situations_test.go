@@ -37,7 +37,7 @@ func TestSituationsThatEveryClientMeets(t *testing.T) {
 					s.Reply.ID = strconv.Itoa(i)
 					fakes[i].reply.Store(&s.Reply)
 					fakes[i].delay.Store(s.AfterMs * int64(time.Millisecond))
-					c.streamed.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
+					c.streamed.servers[i].grace, c.single.servers[i].grace = time.Minute, time.Minute // a busy test machine must not look like silence
 				}
 				if s.Fault == "old connections refuse" {
 					request.List = true // It goes by itself. A stream carries its own health checks.

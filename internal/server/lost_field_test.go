@@ -11,14 +11,24 @@ import (
 
 var settledByLimits = api.Request{Query: "sum(load) > 30", DeadlineMs: 300}
 
+// firstFromEvidence passes over the refusals of a server that had no core to begin on the query. Those have no version, and say nothing of the field.
+func (s *site) firstFromEvidence(request api.Request) (reply *api.Reply) {
+	s.t.Helper()
+	testtool.Eventually(s.t, "the engine begins on a query", func() bool {
+		reply = s.ask(1, request)
+		return reply.Version != 0 || reply.Reason != api.Overloaded && reply.Reason != api.NoQuorum
+	})
+	return reply
+}
+
 func TestLimitsSettleNothingBeforeTheSensorsAreHeard(t *testing.T) {
 	s := newSite(t, 1, false)
 	time.Sleep(1100 * time.Millisecond) // Until then a new generation gives no answer at all.
-	if reply := s.ask(1, settledByLimits); reply.Status != api.Refusal {
+	if reply := s.firstFromEvidence(settledByLimits); reply.Status != api.Refusal {
 		t.Errorf("with no field yet, got %+v", reply)
 	}
 	s.startField()
-	if reply := s.ask(1, settledByLimits); reply.Verdict != api.No {
+	if reply := s.firstFromEvidence(settledByLimits); reply.Verdict != api.No {
 		t.Errorf("with every sensor heard, got %+v", reply)
 	}
 }
@@ -46,7 +56,7 @@ func TestLostFieldShowsAlthoughNobodyAsks(t *testing.T) {
 	if field := s.status(1).Field; field.Unreachable != 3 || field.StationsSynced != 0 || !strings.Contains(metrics, "bracket_sensors_unreachable 3") {
 		t.Errorf("a lost field shows as %+v", field)
 	}
-	if reply := s.ask(1, settledByLimits); reply.Unreachable != 3 {
+	if reply := s.firstFromEvidence(settledByLimits); reply.Unreachable != 3 {
 		t.Errorf("the first reply is %+v", reply)
 	}
 	s.startField()

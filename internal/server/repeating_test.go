@@ -103,7 +103,8 @@ func (s *site) keepsItsRun(n int, change func()) {
 	rounds := map[string]bool{}
 	testtool.Eventually(s.t, "three rounds are shown", func() bool {
 		status = api.StandingStatus{}
-		if s.do(n, "GET /v1/questions/busy", "", &status); status.Reply != nil {
+		// One of two servers rightly withholds this whenever the other is starved for a moment. The run must outlast that too.
+		if s.callServer(s.admin, n, "GET /v1/questions/busy", "", &status) == nil && status.Reply != nil {
 			rounds[status.Reply.ID] = true
 		}
 		return len(rounds) == 3
