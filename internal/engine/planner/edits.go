@@ -49,6 +49,7 @@ func (p *Planner) recallWaiters() []*waiter {
 		p.abandon(r)
 		for _, w := range r.waiters {
 			w.startAt(r.instant.At)
+			w.noteLoss(r)
 		}
 		waiters = append(waiters, r.waiters...)
 	}

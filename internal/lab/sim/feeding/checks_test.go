@@ -79,6 +79,13 @@ func (w *world) checkReply(a *asking) {
 	}
 }
 
+// checkReplied runs at a query's deadline.
+func (w *world) checkReplied(a *asking) {
+	if a.reply == nil && a.start == w.starts {
+		w.failf("%s, which was sent at %v, had no reply", a.Query, a.sent.Sub(0))
+	}
+}
+
 // checkAggregate wants a reply to hold all that its sensors' intervals allow.
 func (w *world) checkAggregate(a *asking) {
 	if len(a.reply.Explain) == 0 || len(a.reply.Explain) != a.reply.Sensors {
@@ -120,11 +127,18 @@ func (w *world) checkSampled(a *asking, q *quantity, x api.Explanation) {
 		// The last sample of a value lasts out its own period. Only its heartbeat can carry it further, as while its station is paused.
 		age, inPeriod := opens.Sub(s.measured)-feed.Prompt, w.machine.reading(opens).Sample(q.period) <= w.machine.reading(s.taken).Sample(q.period)
 		stood := (age <= q.heartbeat || inPeriod && age <= q.heartbeat+q.period) && (i+1 == len(q.samples) || q.samples[i+1].taken >= opens)
-		proven = proven || stood && holds(x, q.at(s.measured))
+		proven = proven || stood && !w.superseded(q, s, opens) && holds(x, q.at(s.measured))
 	}
 	if !proven {
 		w.failf("%s was said to be in [%v, %v] from %v on; its last samples are %v", q.id, x.Low, x.High, a.sent.Sub(0), q.samples[max(0, len(q.samples)-3):])
 	}
+}
+
+// superseded reports whether the station had had a turn since a newer value came. A value in doubt gives no sample, and still ends the last one.
+func (w *world) superseded(q *quantity, s sample, at clock.Time) bool {
+	return slices.ContainsFunc(q.come, func(d delivery) bool {
+		return d.measured > s.measured.Add(feed.Prompt+unprovenStops) && at.Sub(max(d.at, s.taken, w.idleAt)) > q.period+2*feed.Prompt
+	})
 }
 
 func (w *world) checkAge(a *asking, q *quantity) {

@@ -109,6 +109,8 @@ type world struct {
 	serverRestarts bool
 	// lastRestart is the latest time for which one has been arranged.
 	lastRestart clock.Time
+	// idleAt is the last time at which the process was paused or stopped.
+	idleAt clock.Time
 	// device, unless it is nil, measures every quantity in place of the feeders.
 	device *device
 	// broker, unless it is nil, brings every quantity in place of the feeders.
@@ -132,6 +134,8 @@ type asking struct {
 	api.Request
 	sent  clock.Time
 	reply *api.Reply
+	// start is that of the server which it was sent to.
+	start uint64
 }
 
 // opens is the earliest instant that its reply may speak of. With no desk here, the reply's age is that at the query's arrival.
@@ -262,6 +266,9 @@ func (w *world) pass(d time.Duration) {
 		if w.broker != nil {
 			w.broker.turn()
 		}
+		if w.now <= max(w.machine.stoppedUntil, w.process.pausedUntil) {
+			w.idleAt = w.now
+		}
 		if w.machine.runs(w.now) {
 			for _, f := range w.feeders {
 				f.turn()
@@ -274,8 +281,9 @@ func (w *world) pass(d time.Duration) {
 
 func (w *world) ask(request api.Request) *asking {
 	request.Explain = true
-	w.asked = append(w.asked, &asking{Request: request, sent: w.now})
+	w.asked = append(w.asked, &asking{Request: request, sent: w.now, start: w.starts})
 	a := w.asked[len(w.asked)-1]
+	w.after(time.Duration(request.DeadlineMs)*ms, func() { w.checkReplied(a) })
 	w.node.Ask(w.now, uint64(len(w.asked)), node.Ask{Request: request, Left: time.Duration(request.DeadlineMs) * ms * 9 / 10})
 	return a
 }
@@ -283,6 +291,14 @@ func (w *world) ask(request api.Request) *asking {
 func (w *world) Reply(ticket uint64, reply *api.Reply) {
 	w.asked[ticket-1].reply = reply
 	w.checkReply(w.asked[ticket-1])
+}
+
+// Fallback is what the desk would send if no reply followed. It does not wait for a read, so it cannot know of a jump that only a read would show.
+func (w *world) Fallback(ticket uint64, refusal *api.Reply) {
+	a := w.asked[ticket-1]
+	if a.reply = refusal; !slices.ContainsFunc(w.quantities, func(q *quantity) bool { return q.jumpedAt != 0 && !q.foundBroken }) {
+		w.checkReply(a)
+	}
 }
 
 func (w *world) ToField(link uint64, down *wire.Down) {
@@ -308,12 +324,11 @@ func (w *world) Amend(a *breach.Amendment) bool {
 	return true
 }
 
-func (*world) ToPeer(int, *node.Message)   {}
-func (*world) Renew(uint64)                {}
-func (*world) Using(*node.Grid)            {}
-func (*world) Alarm(_, _ string)           {}
-func (*world) Fallback(uint64, *api.Reply) {}
-func (*world) LinksChanged(_, _ []string)  {}
+func (*world) ToPeer(int, *node.Message)  {}
+func (*world) Renew(uint64)               {}
+func (*world) Using(*node.Grid)           {}
+func (*world) Alarm(_, _ string)          {}
+func (*world) LinksChanged(_, _ []string) {}
 
 func (*world) Resolve(grid *node.Grid, text string, skip bool) {
 	_, _ = grid.Catalog.Resolve(text, skip)
