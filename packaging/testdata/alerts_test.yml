@@ -204,3 +204,12 @@ tests:
       - {expr: *blind, eval_time: 10m, exp_samples: *firing}
       - {expr: *blind, eval_time: 680s, exp_samples: *firing}
       - {expr: *blind, eval_time: 690s, exp_samples: []}
+  - name: the only server that knew of an end is lost, and one that never heard of it returns with the old hold
+    interval: 10s
+    input_series:
+      - {series: 'bracket_question_transitions{instance="one", question="over", part="17"}', values: 5x5 6x5 stale}
+      - {series: 'bracket_question_transitions{instance="two", question="over", part="17"}', values: _x36 5x12}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BracketQuestionHolds"})', eval_time: 40s, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="BracketQuestionHolds"})', eval_time: 6m10s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BracketQuestionHolds"})', eval_time: 8m, exp_samples: []}

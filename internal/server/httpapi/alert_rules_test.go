@@ -312,15 +312,24 @@ func (s *alarmSite) look(m *alarmServer) bool {
 
 // lookForLateHolds notes a true hold that found its majority only after an outage, when it was too old for the list.
 func (s *alarmSite) lookForLateHolds(m *alarmServer) {
+	for name, asked := range s.countedHolds(m) {
+		m.heldAt[name], s.groups[name].shownAt = max(m.heldAt[name], asked), max(s.groups[name].shownAt, asked)
+	}
+}
+
+// countedHolds gives the beginning of each true hold that a server's counts tell of, whichever server showed it.
+func (s *alarmSite) countedHolds(m *alarmServer) map[string]clock.Time {
+	const unit = 100 * time.Millisecond
+	began := map[string]clock.Time{}
 	for _, alarm := range m.Alarms(s.now).News {
-		const unit = 100 * time.Millisecond
-		g, from := s.groups[alarm.Group], clock.Time(time.Duration((alarm.Transitions-1)/2)*unit)
+		from := clock.Time(time.Duration((alarm.Transitions-1)/2) * unit)
 		for asked := from; asked < from.Add(unit); asked = asked.Add(standing.TickEvery) {
-			if g.due[asked] {
-				m.heldAt[alarm.Group], g.shownAt = max(m.heldAt[alarm.Group], asked), max(g.shownAt, asked)
+			if s.groups[alarm.Group].due[asked] {
+				began[alarm.Group] = asked
 			}
 		}
 	}
+	return began
 }
 
 func (s *alarmSite) sample(m *alarmServer, began clock.Time, series, value string) {
@@ -368,12 +377,16 @@ func (s *alarmSite) scrape(t *testing.T, m *alarmServer) {
 			s.groups[alarm.Group].desk = s.questions[0].Labels["desk"]
 		}
 	}
-	current := s.look(m)
+	current, counted := s.look(m), s.countedHolds(m)
 	for name, g := range s.groups {
 		held, no := m.heldAt[name], m.noAt[name]
 		// Of a hold from before its return, it must first hear from the others.
-		if back := max(m.awayUntil, s.rebuiltAt); held > g.heldAt && (len(s.servers) == 1 || held > back || s.now.Sub(back) > 2*time.Second) {
-			g.heldAt, g.learnedAt, g.seenOn = held, s.now, g.seenOn && g.spells[held] == g.spells[g.heldAt] && g.heldAt > s.rebuiltAt
+		told := counted[name]
+		if back := max(m.awayUntil, s.rebuiltAt); len(s.servers) == 1 || held > back || s.now.Sub(back) > 2*time.Second {
+			told = max(told, held)
+		}
+		if told > g.heldAt {
+			g.heldAt, g.learnedAt, g.seenOn = told, s.now, g.seenOn && g.spells[told] == g.spells[g.heldAt] && g.heldAt > s.rebuiltAt
 		}
 		if current && no > g.clearedAt {
 			g.clearedAt = no
@@ -395,17 +408,20 @@ func (s *alarmSite) verdict(g *alarmGroup) (fires, certain bool) {
 	sinceLearned := s.now.Sub(g.learnedAt)
 	told, longGone := g.seenOn || sinceLearned > 3*time.Minute, s.now.Sub(g.goneSince) > s.scrapeEvery+10*time.Second
 	switch {
-	case g.shownAt == 0:
+	case g.heldAt == 0:
 		return false, true
 	case g.heldAt > g.excusedAt:
 		g.seenOn = true
 		return true, true
-	case g.heldAt > 0 && sinceLearned < s.evaluateEvery:
+	case sinceLearned < s.evaluateEvery:
 		return true, true
-	case g.spells[g.shownAt] != g.spells[g.heldAt] || g.heldAt == 0: // Another server may tell of it first.
-		return false, false
 	}
-	return false, told && s.now > g.orphanUntil && (longGone || g.clearedAt > g.shownAt)
+	// A later hold that no scrape has told of is no reason to fire.
+	lastHeld := g.heldAt
+	if g.spells[g.shownAt] == g.spells[g.heldAt] {
+		lastHeld = max(lastHeld, g.shownAt)
+	}
+	return false, told && s.now > g.orphanUntil && (longGone || g.clearedAt > lastHeld)
 }
 
 // expectations lets a hold be told by an alert that was still firing when it began.
