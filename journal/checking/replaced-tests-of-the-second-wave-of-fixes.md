@@ -37,11 +37,16 @@ One case held by refusing what is owed, and five successors were weaker. All six
 | `TestMoveBringsASnapshotOnceALostFrameIsOld` | `TestMoveBringsASnapshotOnlyOnceManyLostFramesAreOld` | It fails if there is always a snapshot, or never. |
 | `TestHostLeavesItsServersGapBetweenMessages`, and the driver's mock server | The same | Only the mocks changed, which now answer. |
 | `TestKnownBugStallJustAfterAStopMarksASoundRate` | The same, as a scene | It has two controls. Its old seed now has no fault. |
-| `TestStationWithNoListedSensorComesBackWithAnEmptyList`, and the packing of replies | The same | They look at the JSON, and at more replies. |
+| `TestKnownBugRegularPulseLooksLikeABurst`, and the tests of bursts | `TestSiteWithCredentialsTakesNoPulseForABurst`, `TestKnownBugTrialTakesARegularPulseForABurst`, and the same on a trial | They fail if a burst is always guessed, or never. A burst with the fact must still be read. |
+| The judge of the search of feeding | The same | Stricter. It demands a reply, and fails with the old planner. A fallback goes unjudged while a jump is yet to be found, where none was judged before. |
+| The judge of the alert rules | The same | Stricter, by reading. It gives a verdict where it gave none. |
+| The tests of a lost field, and of a run that outlives a removal | The same | By reading, they ask again after a refusal that has no evidence, or after a failed request, and then demand the same. So they no longer notice one such refusal from an idle server, which the search of feeding does. |
+| The client's tests that must not take a busy machine for silence | The same | Only that guard changed, which used to wear off. |
+| The packing of replies | The same | It no longer leaves out stations with no sensors. |
 | The race detector's run of overloads | Their search and the cold start | By coverage, the scenes that were left out start no thread that these do not. A planted race fails `make race-slow`. |
 | The testers' cases that are now in known/mended | The same | Most lost only their controls, and four also count the meters that are answered. |
 
-No planted bug was changed. The limit of 150,000 sensors for `--each` is checked only when a question is put, so stored ones and backups still run. But it narrows a promise, and a larger stored question can no longer be edited.
+No planted bug was changed, and two were added. The limit of 150,000 sensors for `--each` is checked only when a question is put, so stored ones and backups still run. But it narrows a promise, and a larger stored question can no longer be edited.
 
 ## Earlier changes that had no second reader
 
@@ -61,4 +66,4 @@ No planted bug was changed. The limit of 150,000 sensors for `--each` is checked
 | --- | --- |
 | [A clone of a running disk, and a restore past a move](../bugs/a-process-that-is-cut-off-must-go-on-polling.md#the-second-readers-verdict) | Agreed. It left out what the line shows, which would narrow the harm but not end it. |
 | [A woken holder](../bugs/a-woken-holder-polled-beside-its-standby.md#the-second-readers-verdict) | Agreed, once a form that it did not cover was fixed. |
-| [A pulse that looks like a burst](../bugs/text-in-a-burst-blinded-a-meter.md#the-second-readers-verdict) | Refuted. A safe reply is affordable. |
+| [A pulse that looks like a burst](../bugs/text-in-a-burst-blinded-a-meter.md#the-second-readers-verdict) | Refuted. A safe reply is affordable, and [is now given](../bugs/a-pulse-passed-for-a-burst.md) except on a trial. |
