@@ -174,9 +174,13 @@ type answers struct {
 	probes         float64
 	// replies and pushes count its reports. A snapshot's promises count as pushes.
 	replies, pushes int
+	vouched         bool
 }
 
 func (s *Store) noteAnswers(now clock.Time, from *Process, a answers) {
+	if a.vouched {
+		s.Flow.Vouched(&from.Gauge)
+	}
 	if a.leftAt > s.absent { // Otherwise it has waited for this server, and not for its link.
 		s.backlogged = backlogged{now, now.Sub(a.cameAt)}
 		// A crowd of queries holds frames up for a moment, which fewer probes would not mend.
@@ -188,7 +192,7 @@ func (s *Store) noteAnswers(now clock.Time, from *Process, a answers) {
 	}
 }
 
-// answered notes that a station has spoken.
+// answered notes that a station has spoken. It runs on several cores, so whatever is not the station's own goes through noteAnswers.
 func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Frame) (a answers) {
 	state, own := &s.stations[station], &s.Inventory.Stations[station]
 	if len(f.Rows) > 0 || state.OnDemand {
@@ -209,8 +213,7 @@ func (s *Store) answered(now clock.Time, left Moment, station int32, f *wire.Fra
 	state.OwedSince, state.ReplyDue = clock.Never, clock.Never
 	state.SpokeAt, state.heldLonger = now.Add(-min(held, wire.Heartbeat)), max(0, held-wire.Heartbeat)
 	if f.Vouch != nil {
-		state.VouchedAt = state.SpokeAt
-		s.Flow.Vouched(&state.Process.Gauge)
+		state.VouchedAt, a.vouched = state.SpokeAt, true
 	}
 	a.leftAt, a.cameAt = left.Latest.Add(-state.timeOnTheWay(f.Sampling, left)), left.Latest
 	if state.leftAt = a.leftAt; f.Snapshot {
