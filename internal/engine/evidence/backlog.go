@@ -38,7 +38,7 @@ func (f *Field) Lateness(now clock.Time, p *Process) time.Duration {
 	if b := f.backlogged; b.by > Slack && now < b.at.Add(2*flow.LongQueue) {
 		late += min(b.by, flow.LongQueue) // The rest counts as a queue.
 	}
-	if f.Flow.AnyNarrow(now) && f.Flow.IsNarrow(now, &p.Gauge) {
+	if f.Flow.IsFull(now, &p.Gauge) || f.Flow.AnyNarrow(now) && f.Flow.TakesTurns(now, &p.Gauge) {
 		return max(late, flow.LongQueue)
 	}
 	return late
@@ -50,7 +50,7 @@ func (f *Field) LinkQueue(now clock.Time, key uint64) (queue time.Duration, full
 		return 0, false
 	}
 	p := f.byKey[key]
-	if p == nil || !f.Flow.IsNarrow(now, &p.Gauge) {
+	if p == nil || !f.Flow.TakesTurns(now, &p.Gauge) {
 		return 0, false
 	}
 	return max(time.Millisecond, p.Gauge.LastWait().Round(time.Millisecond)), f.Flow.Rations(now, &p.Gauge)

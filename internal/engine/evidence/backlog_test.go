@@ -34,14 +34,20 @@ func TestQueueEndsWithAPromptFrameOrWithNone(t *testing.T) {
 	if wait := b.QueueWait(midway(5), process); wait < time.Second {
 		t.Errorf("a queue of 2 s counts as %v, while its next frame may still be in it", wait)
 	}
-	if wait := b.QueueWait(midway(7), process); wait != 0 {
+	// A frame that left as the last one came has had its time by then.
+	if wait := b.QueueWait(midway(6).Add(time.Millisecond), process); wait != 0 {
 		t.Errorf("a queue of %v outlasts the frames", wait)
 	}
-	if b.Congested(midway(10), rated) || b.Lateness(midway(10), process) != 0 {
-		t.Error("a silent link stays full")
+	if b.Congested(midway(9), rated) || b.Lateness(midway(9), process) != 0 {
+		t.Error("a silent link stays full for over 5 s")
 	}
-	if b.hear(4, wire.Frame{}); b.QueueWait(midway(4), process) != 0 {
+	if b.hear(4, wire.Frame{}); b.QueueWait(midway(4), process) != 0 || b.LinkTrip(midway(4), process) != process.RoundTrip {
 		t.Error("it outlasts a prompt frame")
+	}
+	for k := int64(5); k <= 9; k++ {
+		if b.hear(k, wire.Frame{}); b.Congested(midway(k), rated) != (k < 9) {
+			t.Errorf("%d s after its queue, a link with prompt frames is wrongly full, or wrongly not", k-4)
+		}
 	}
 }
 

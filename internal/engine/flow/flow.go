@@ -138,7 +138,7 @@ func (c *Control) Came(now clock.Time, g *Gauge, delay time.Duration, replies, p
 	}
 	wait, slowed := g.waitIn(now, delay, leastRise)
 	if c.window.came(max(1, replies+pushes), wait); slowed {
-		c.narrow.rate, c.leapAt = max(c.narrow.rate, c.uncut), now
+		c.narrow.rate, c.leapAt, c.all.turnsUntil = max(c.narrow.rate, c.uncut), now, min(c.all.turnsUntil, g.turnsUntil)
 	}
 	if now != g.heardAt { // The frames of a message come together.
 		g.rough.note(wait)

@@ -299,3 +299,17 @@ func TestFullLinkIsRationedUnlessItIsUneven(t *testing.T) {
 		}
 	}
 }
+
+func TestSlightlyUnevenLinkTakesNoTurnsForLong(t *testing.T) {
+	l, random := filled(), rand.New(rand.NewPCG(1, 0))
+	if !l.TakesTurns(l.now, &l.gauge) {
+		t.Error("a full one takes none")
+	}
+	for end := l.now.Add(turnsFor); l.now < end; {
+		l.now = l.now.Add(50 * ms)
+		l.Came(l.now, &l.gauge, l.own+time.Duration(random.IntN(80))*ms, 0, 5)
+	}
+	if l.TakesTurns(l.now, &l.gauge) {
+		t.Error("it still takes turns")
+	}
+}

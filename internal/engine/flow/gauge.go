@@ -16,6 +16,8 @@ const (
 	emptyAfter = 500 * time.Millisecond
 	// A link counts as narrow, or full, until it has had no queue for memory.
 	memory = 5 * time.Second
+	// Processes take turns for turnsFor after a queue of over turnsAbove. A shorter wait may be only unevenness, which turns would add to.
+	turnsAbove, turnsFor = 100 * time.Millisecond, time.Minute
 	// A delay that is the same in three spans of steadyFor is the link's own. Restraint would have changed a queue by then.
 	steadyFor = 500 * time.Millisecond
 	// An uneven link delays a frame by up to jitterReach times its jitter, which is averaged over jitterMemory messages.
@@ -36,7 +38,9 @@ type queue struct {
 	stoodAt clock.Time
 	narrow  bool
 	longest time.Duration
-	rough   roughness
+	// turnsUntil is zero unless it has stood at over turnsAbove.
+	turnsUntil clock.Time
+	rough      roughness
 	// load is what has been put in it, apart from the latest, which is counted when a frame next comes.
 	load   clock.Count
 	unseen int
@@ -54,10 +58,14 @@ func (q *queue) note(now clock.Time, wait time.Duration, leastLoad float64) (sta
 	if q.wait, q.heardAt = wait, now; !q.stands() {
 		return false
 	}
-	q.longest = max(wait, q.peak(now))
+	if q.longest = max(wait, q.peak(now)); wait > turnsAbove {
+		q.turnsUntil = now.Add(turnsFor)
+	}
 	q.narrow, q.stoodAt = true, now
 	return true
 }
+
+func (q *queue) hasTurns(now clock.Time) bool { return q.turnsUntil != 0 && now < q.turnsUntil }
 
 func (q *queue) stands() bool { return q.heardAt.Sub(q.lateSince) >= standFor }
 
@@ -135,7 +143,9 @@ func (g *Gauge) waitIn(now clock.Time, delay, leastRise time.Duration) (wait tim
 	if now.Sub(g.spanFrom) >= steadyFor {
 		low, high := slices.Min(g.least[:]), slices.Max(g.least[:])
 		if rise := low - g.usual; rise > leastRise && high-low < max(shortQueue, rise/8)/2 && !g.IsRationed(now) {
-			g.usual, slowed = low, true
+			if g.usual, slowed = low, true; rise > LongQueue {
+				g.turnsUntil = 0
+			}
 		}
 		g.least, g.spanFrom = [...]time.Duration{delay, g.least[0], g.least[1]}, now
 	}

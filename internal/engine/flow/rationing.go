@@ -23,6 +23,11 @@ func (r *roughness) note(wait time.Duration) {
 	r.last, r.uneven = wait, r.drops > 0.1 || r.uneven && r.drops > 0.02
 }
 
+// TakesTurns reports whether a process should wait for the answer to each message.
+func (c *Control) TakesTurns(now clock.Time, g *Gauge) bool {
+	return c.IsNarrow(now, g) && (g.hasTurns(now) || c.all.hasTurns(now) || g.IsRationed(now))
+}
+
 // Rations reports whether a process should cut its messages to keep the queue short. On an uneven link that would only leave stations out.
 // Its own messages may be too far apart to tell, and those of all may have come by different links, so both must seem uneven.
 func (c *Control) Rations(now clock.Time, g *Gauge) bool {

@@ -25,7 +25,8 @@
 //
 // # A narrow link
 //
-//   - A link that has owed an answer for 250 ms, and for longer than usual, is given no more frames until it answers.
+//   - A link that has owed an answer for 250 ms, and for longer than usual, is given a message only every 25 ms. A second later it is
+//     given none until it answers.
 //   - A server that finds a queue names a gap, and says how long the queue is. The process then waits for the answer to each message,
 //     unless the link is so long that none could have come yet. So a message takes all that has gathered, and a queue holds one of each process.
 //   - If the queue has passed 250 ms, the process also cuts its messages to what keeps it at 70 ms. Its stations go first in a fixed order, and

@@ -71,9 +71,11 @@ func (r *route) checkLinks(now clock.Time) clock.Time {
 // mayBeQueued reports whether the link in use may be late only because of what is on it.
 // A server cannot tell that from a cut, and a move would put them all in the same queue again.
 func (r *route) mayBeQueued(now clock.Time) bool {
-	if r.isNarrow() || r.stillBringsOrders() || r.isDraining(now) || r.waited(now) > resendFor {
-		return true
-	}
+	return r.isNarrow() || r.stillBringsOrders() || r.isDraining(now) || r.waited(now) > resendFor || r.hasManyReplies()
+}
+
+// hasManyReplies reports whether those are on their way.
+func (r *route) hasManyReplies() bool {
 	replies := 0
 	for _, i := range r.riders {
 		for _, frame := range r.host.stations[i].unacked {

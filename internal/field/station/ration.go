@@ -31,6 +31,7 @@ type ration struct {
 	fullAt, toldAt clock.Time
 	// usualQueue is the mean of the last few.
 	usualQueue time.Duration
+	trial      trial
 	// These are what the two parts have yet to spend. They are negative after a large frame.
 	prompt, late float64
 	// turn is the rider that the late part comes to next.
@@ -50,7 +51,7 @@ func (a *ration) news(now clock.Time) bool {
 // follow takes the queue that the server has found.
 func (a *ration) follow(now clock.Time, down *wire.Down) {
 	if !down.Full && !a.cut {
-		a.bytes, a.changedAt, a.prompt, a.late = 0, now, 0, 0
+		a.bytes, a.changedAt, a.prompt, a.late, a.trial = 0, now, 0, 0, trial{}
 		return
 	}
 	queue, target, used := down.Queue, wire.RationedQueue, 2*a.spent+leastRation
@@ -59,6 +60,7 @@ func (a *ration) follow(now clock.Time, down *wire.Down) {
 	} else {
 		target = liftedQueue + now.Sub(a.fullAt)/2
 	}
+	target = max(target, a.trial.target(now, a, queue))
 	if a.bytes > 0 {
 		used = min(used, a.bytes)
 	}
@@ -68,6 +70,39 @@ func (a *ration) follow(now clock.Time, down *wire.Down) {
 		fitting = max(fitting, a.bytes)
 	}
 	a.bytes, a.changedAt = fitting, now
+}
+
+// trial finds out whether a delay that the least ration has not shortened is a queue at all. If larger messages do not lengthen it, it is not.
+type trial struct {
+	// The last stuck answers, since a time, found the ration at its least and the delay long. The first had that delay.
+	stuck int
+	since clock.Time
+	first time.Duration
+	// own is the delay that is taken for the link's, or zero.
+	own time.Duration
+}
+
+// target takes an answer's queue, and returns the one to allow, or zero.
+func (t *trial) target(now clock.Time, a *ration, queue time.Duration) time.Duration {
+	const answers, lasting = 3, time.Second
+	switch {
+	case t.own > 0 && a.cut && queue > 5*t.own/2:
+		*t = trial{}
+	case t.own > 0:
+		t.own = min(t.own, 2*a.usualQueue)
+	case !a.cut || a.bytes > 2*leastRation || queue < wire.RationedQueue*3/2 || queue < t.first/3:
+		*t = trial{}
+	case t.stuck == 0:
+		*t = trial{stuck: 1, since: now, first: queue}
+	default:
+		if t.stuck++; t.stuck >= answers && now.Sub(t.since) >= lasting {
+			t.own = max(a.usualQueue, queue)
+		}
+	}
+	if t.own > 0 && t.own < wire.RationedQueue/2 {
+		*t = trial{}
+	}
+	return 4 * t.own
 }
 
 // bytesOf is roughly what a frame takes on a link.

@@ -2,6 +2,7 @@ package station
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -106,5 +107,22 @@ func TestDelayThatNoRationShortensIsLeftToTheServers(t *testing.T) {
 	}
 	if r.rationed > 0 {
 		t.Error("the servers could never take it for the link's own")
+	}
+}
+
+func TestRationIsLiftedIfLargerMessagesAddNoDelay(t *testing.T) {
+	r, random := newRow(100), rand.New(rand.NewPCG(1, 0))
+	distant := func(int) time.Duration { return time.Duration(300+random.IntN(250)) * time.Millisecond }
+	for turn := range 40 {
+		if spoke := r.turn(distant, true); turn >= 10 && len(spoke) < 100 {
+			t.Fatalf("only %d stations spoke in turn %d", len(spoke), turn)
+		}
+	}
+	link := perFrame(40 * time.Millisecond)
+	for range 3 {
+		r.turn(link, true)
+	}
+	if spoke := r.turn(link, true); len(spoke) > 10 {
+		t.Errorf("%d still spoke once the delay followed their number", len(spoke))
 	}
 }

@@ -188,7 +188,8 @@ func (r *route) isBetter(now clock.Time, spare int, took time.Duration) bool {
 	if r.isDraining(now) || waited > resendFor && took > r.links[spare].quickest+queuedAbove {
 		return false // A move would add snapshots to a link that is full.
 	}
-	if r.isNarrow() && r.stillBringsOrders() && waited < resendFor {
+	// The first wave of a generation fills a link before any server can say that it is narrow.
+	if r.stillBringsOrders() && (r.isNarrow() && waited < resendFor || now < r.settledAt && r.hasManyReplies()) {
 		return false // A new connection spells everything out anew, which a narrow link cannot afford.
 	}
 	// A spare that is hardly quicker shares a slow way out with the link in use.

@@ -13,8 +13,9 @@ import (
 // Its news gathers meanwhile. One message then takes all of it, and one vouch stands for all that fell due.
 
 const (
-	// A link that has owed an answer for stalledAfter, and for longer than usual, gets no more frames until it gives one.
-	stalledAfter = 250 * time.Millisecond
+	// A link that has owed an answer for stalledAfter, and for longer than usual, gets fewer messages, since only its way back may have stalled.
+	// After stalledFor more, it gets none until it answers.
+	stalledAfter, stalledFor = 250 * time.Millisecond, time.Second
 	// Messages that follow each other down a long link, before the first could have been answered, are leastSpacing apart.
 	leastSpacing = 25 * time.Millisecond
 	// A query is waiting for the reply to a probe, so that may join a queue of up to replyLead.
@@ -80,10 +81,14 @@ func (r *route) isNarrow() bool { return r.inUse != none && r.links[r.inUse].las
 
 // sendAt is when frames may next leave, or Never if that takes an answer.
 func (r *route) sendAt(now clock.Time) clock.Time {
-	if r.inUse == none || r.waits.since != clock.Never && now.Sub(r.waits.since) > max(stalledAfter, r.waits.patience()) {
+	stalled := now.Sub(min(now, r.waits.since)) - max(stalledAfter, r.waits.patience())
+	switch {
+	case r.inUse == none || stalled > stalledFor:
 		return clock.Never
-	}
-	if !r.takesTurns() {
+	case r.takesTurns():
+	case stalled > 0:
+		return r.sentAt.Add(leastSpacing)
+	default:
 		return -clock.Never
 	}
 	l := &r.links[r.inUse]

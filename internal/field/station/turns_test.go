@@ -34,9 +34,9 @@ func isSnapshot(f wire.Frame) bool { return f.Snapshot }
 
 func TestStalledLinkIsGivenNoMoreAndLosesNothing(t *testing.T) {
 	y := newYard()
-	y.pushes(10, 100*time.Millisecond)
+	y.pushes(10, 500*time.Millisecond)
 	before := y.frames()
-	if len(before) > 3 {
+	if len(before) != 3 {
 		t.Errorf("%d frames went into the stall", len(before))
 	}
 	y.order(wire.Order{Ack: before[0].Seq})
@@ -150,5 +150,23 @@ func TestHostIsSlowToLeaveANarrowLinkThatStillBringsOrders(t *testing.T) {
 	}
 	if answerSpares(time.Second); y.inUse == first {
 		t.Error("it stays on a link that is cut one way")
+	}
+}
+
+func TestFrameThatIsSentAgainCountsASilenceFromItsStart(t *testing.T) {
+	y := newYard()
+	y.now = y.now.Add(3 * time.Second)
+	y.order(wire.Order{VouchNow: true})
+	y.pass(60 * time.Millisecond)
+	first := y.frames()[0]
+	y.pass(15 * time.Second)
+	y.frames()
+	y.Receive(y.now, y.inUse, nil)
+	y.Receive(y.now, y.inUse, status(y.inUse))
+	y.pass(time.Millisecond)
+	frames := y.frames()
+	again := frames[slices.IndexFunc(frames, func(f wire.Frame) bool { return f.Seq == first.Seq })]
+	if was, is := first.Sampling.Add(-first.Health[0].SilentFor), again.Sampling.Add(-again.Health[0].SilentFor); was != is || was == first.Sampling {
+		t.Errorf("it began at %v, and now at %v", was, is)
 	}
 }
