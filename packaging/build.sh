@@ -15,7 +15,7 @@ stage_files() {
 	cp clients/python/bracket/{*.py,py.typed} "$STAGE/share/python/bracket"
 	# The manual and all that it links, laid out as in the source. Links to the journal, which is left out, become text.
 	cp LICENSE "$STAGE/doc/copyright"
-	cp --parents README.md CHANGELOG.md SECURITY.md LICENSE docs/*.* docs/tasks/* audit/*.md known/*.case api/openapi.json \
+	cp --parents README.md CHANGELOG.md SECURITY.md LICENSE docs/*.* docs/tasks/* audit/*.md known/*.case known/heavy/*.case api/openapi.json \
 		clients/python/examples/*.py internal/server/testdata/dozen-questions.json packaging/{alerts.yml,dashboard.json} "$STAGE/doc"
 	find "$STAGE/doc" -name '*.md' -exec sed -i -E 's|\[([^]]*)\]\((\.\./)*(journal/[^)#]*)[^)]*\)|\1 (\3 in the source)|g' {} +
 	chmod -R a+rX,go-w "$STAGE/doc" "$STAGE/share"

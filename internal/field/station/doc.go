@@ -27,10 +27,11 @@
 //
 //   - A link that has owed an answer for 250 ms, and for longer than usual, is given a message only every 25 ms. A second later it is
 //     given none until it answers.
-//   - A server that finds a queue names a gap, and says how long the queue is. The process then waits for the answer to each message,
+//   - A server that finds a queue of 100 ms names a gap, and says how long the queue is. The process then waits for the answer to each message,
 //     unless the link is so long that none could have come yet. So a message takes all that has gathered, and a queue holds one of each process.
 //   - If the queue has passed 250 ms, the process also cuts its messages to what keeps it at 70 ms. Its stations go first in a fixed order, and
 //     an eighth of each message goes round them all. The servers are told, so that they do not take the steady queue for the link's own delay.
+//     If the least messages leave the delay long, it tries larger ones, and goes back only if they lengthen it.
 //
 // # When a sample was read
 //

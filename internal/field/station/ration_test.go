@@ -10,15 +10,15 @@ import (
 	"halden.example/bracket/internal/model/wire"
 )
 
-// row is a yard of many stations, each of which pushes once in every turn.
+// row is a yard of 100 stations, each of which pushes once in every turn.
 type row struct {
 	*yard
 	// rationed counts the messages that said so.
 	rationed int
 }
 
-func newRow(stations int) *row {
-	y, names := &yard{}, make([]string, stations)
+func newRow() *row {
+	y, names := &yard{}, make([]string, 100)
 	for i := range names {
 		names[i] = fmt.Sprint("s", i)
 	}
@@ -62,7 +62,7 @@ func perFrame(took time.Duration) func(int) time.Duration {
 }
 
 func TestFullLinkCarriesTheFirstStationsPromptlyAndTheOthersInTurn(t *testing.T) {
-	r, link := newRow(100), perFrame(4*time.Millisecond)
+	r, link := newRow(), perFrame(4*time.Millisecond)
 	for range 5 {
 		r.turn(link, true)
 	}
@@ -88,7 +88,7 @@ func TestFullLinkCarriesTheFirstStationsPromptlyAndTheOthersInTurn(t *testing.T)
 }
 
 func TestShortQueueLeavesNoStationOut(t *testing.T) {
-	r := newRow(100)
+	r := newRow()
 	for range 10 {
 		if spoke := r.turn(perFrame(2*time.Millisecond), false); len(spoke) < 100 {
 			t.Fatalf("only %d spoke", len(spoke))
@@ -97,7 +97,7 @@ func TestShortQueueLeavesNoStationOut(t *testing.T) {
 }
 
 func TestDelayThatNoRationShortensIsLeftToTheServers(t *testing.T) {
-	r, longer := newRow(100), func(int) time.Duration { return 300 * time.Millisecond }
+	r, longer := newRow(), func(int) time.Duration { return 300 * time.Millisecond }
 	for range 4 {
 		r.turn(longer, true)
 	}
@@ -111,7 +111,7 @@ func TestDelayThatNoRationShortensIsLeftToTheServers(t *testing.T) {
 }
 
 func TestRationIsLiftedIfLargerMessagesAddNoDelay(t *testing.T) {
-	r, random := newRow(100), rand.New(rand.NewPCG(1, 0))
+	r, random := newRow(), rand.New(rand.NewPCG(1, 0))
 	distant := func(int) time.Duration { return time.Duration(300+random.IntN(250)) * time.Millisecond }
 	for turn := range 40 {
 		if spoke := r.turn(distant, true); turn >= 10 && len(spoke) < 100 {
