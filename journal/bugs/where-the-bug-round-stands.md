@@ -1,27 +1,36 @@
 # Where the bug round stands
 
-The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs/known-issues.md) has each open symptom, with its test. Of the 126 cases that the round began with, 119 held near its end. Three no longer apply, and have successors. The other four are in the rows of bugs 13, 20 and 26.
+The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs/known-issues.md) has each open symptom, with its test.
+The round began with 126 cases. We last ran 113 of them at 5753012b, and 109 held. Three no longer apply, and have successors. The other is bug 13's disks. The 13 that need quiet cores or make a release were not run again.
 
 | bug | state |
 | --- | --- |
-| 1, moved meters | Fixed, and so are a second start beside a process that is cut off, a respelled address, and a serial unit that is split among processes. Still open: a clone that looks like its twin, a restore or a rebuild that knows nothing of a move, and 5 s of overlap while no server can write its log. |
+| 1, moved meters | Fixed, with many more forms that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), most clones and most restores. **Open:** a split under a new spelling of the address. A clone of a running disk, a restore past a process that has been away ever since, and a woken holder's stray that does not stand out [cannot be told](a-process-that-is-cut-off-must-go-on-polling.md), and a second reader agrees. |
 | 2, 4 and 5, dates, ages and verdicts | Fixed. |
 | 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
-| 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed. Two askers can still give a new hold two numbers, for a moment. |
-| 12, misread files | Fixed, and a file that is ambiguous is refused by name. A DNP3 float with no `type` keeps its fraction, unless it jumps away and back during a comparison. |
-| 13, known losses | Fixed, except for disks that take no write. [That is a trade](disks-that-take-no-write-are-a-trade.md), and a second reader agrees. |
-| 14, 27 and 33, the other admitted rows | Mostly not reached. [Five rows of 14 were tried](../checking/five-admitted-rows-on-real-processes.md), and W24 is fixed. |
+| 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed, and so are [a paused lone server](a-lone-server-showed-results-from-before-its-pause.md) and [two askers](an-acknowledgement-lapsed-between-two-askers.md). **Tried and failed:** [a hold can outlast its question](a-hold-outlasted-its-question.md) while there is no leader. |
+| 12, misread files | Fixed. **Open:** a DNP3 analog with no `type` can lose its fraction to [a flicker](one-jump-misled-a-dnp3-comparison.md), or to [refusals before its first float](a-busy-outstation-seemed-to-have-no-floats.md). |
+| 13, known losses | Fixed, except for two trades with which second readers agree: [disks that take no write](disks-that-take-no-write-are-a-trade.md), and [the last seconds before a power cut](the-last-seconds-before-a-power-cut-are-a-trade.md). **Open:** a jump across the reboot of a machine with no battery clock. |
+| 14, the other admitted wrong answers | [Five rows](../checking/five-admitted-rows-on-real-processes.md) and [the rest](../checking/the-other-admitted-rows-on-real-processes.md) were tried on real processes, apart from W39, W40 and W45. |
 | 15 to 19, crashes, holes and blind partitions | Fixed. |
-| 20, collapse under load | A data race, a restarted station, a long wait and the gate that stayed shut are fixed. The narrow field link is open. |
-| 21 to 25, and 28 to 30 | Fixed. |
-| 26, lost sensors and report numbers | Fixed in part. Report numbers at level 1, a retired sensor's rate, P8, P14 and P15 are open. |
-| 31, tests that hide bugs | The bench's false alarm, T7 and the named seeds are fixed. The rest is open. |
-| 32, the manual | Its pages agree. Most of the weakened promises are known issues again, and not fixed. |
+| 20, collapse under load | Fixed for the gate, a restarted station and a long wait. [A narrow link](a-narrow-link-stopped-almost-all-answers.md) now answers over 90% down to 80% of its need. **Open:** half of the need, links under about 20 kbit/s, jam 156, and the first second of [a flood under many names](a-flood-under-many-names-harmed-others.md). |
+| 21 to 24, and 28 to 30 | Fixed. |
+| 25, ages | Fixed, and `tail` is [valid with an age](an-age-overloaded-the-planner.md). About one large count in 1,000 is still refused at a still. |
+| 26, lost sensors and report numbers | Fixed for a retired sensor's rate, P15, and report numbers within a partition. [P17 is no wrong answer](../checking/short-cuts-that-prove-more.md). **Open:** report numbers between partitions at level 1, P8 and P14. |
+| 27, lateness and loose refusals | Fixed for long labels, a long deadline in a crowd, `spread`, and [decisions about when-asked meters](a-decision-about-when-asked-meters-was-refused.md). **Tried and failed:** [lateness at twice a server's capacity](../checking/the-checks-under-pressure-after-the-work-on-speed.md). **Not reached:** a flood of POSTs, and P12's open bounds. |
+| 31, tests that hide bugs | [Most are strict again](../checking/tests-that-did-not-look.md). T12, T14, T15, T17 and T18 were not reached. |
+| 32, the manual | Its pages agree. Most of the weakened promises are known issues, and not fixed. It has about 59,500 words, where the release had 56,766. |
+| 33, the other admitted rows | Mostly not reached. C1 has [a limit](one-alarm-starved-the-servers.md), and no cure. |
 
-## The narrow field link
+## Fixes that no tester has tried
 
-This is the worst open outage. With a link of 110% of the site's need, 0 to 14% of queries were answered, and at 95%, 80% and 50% almost none. At 150%, one stall was enough to halve them.
-Three causes were seen, and none has been tried: vouches are never shed, requests for vouches are not paced, and `pushShare` never rises.
+Each fix of custody and of DNP3 brought new finds, so these deserve a tester first.
+
+- The last cure of narrow links, cc4f1a82, and the count of vouches that followed it.
+- A busy DNP3 outstation, and an offline point with no float.
+- A lone server's refusal after an edit, 8deafd16, and a bound on lateness that recovers, 1dc62a72.
+- The console's loops, its signing out, and groups with very long names.
+- A window for long standing results, a long deadline's turn, the flood under many names, saved readings with no battery clock, retired rates, and report numbers at level 1. Those met only a general check of a record, or none.
 
 ## Leads
 
@@ -29,43 +38,39 @@ Nobody has shown these on real processes, unless it says so.
 
 **Moves and the field**
 
-- A move of 20,000 stations outlasts the 3 s of `someWaiting`, and tells the operator to stop a sound process.
-- Seen once: a second copy of a process was killed and its stations were moved. They waited for its name for good, although a process of that name was linked.
-- Not tried: a rollback around a move, and a claim of only some devices.
+- Seen once each: after a server's restart and a pause, a standby pair ended with one station each of a unit. After several restores, a move waited for an old process that was linked.
+- Seen once: two processes polled one device for a second or two, during moves one after another on a site that was half upgraded.
+- Seen: a DNP3 outstation that is moved in two edits stays unknown for 15 to 19 s, by the documented back-off.
+- A restored ledger may still list a pair that has been dissolved. Standbys have been tried only on one machine.
+- The cure for two units that were falsely joined is a host name for one. The same edit gives a unit that is truly one two masters.
+- The tests of like substations pass without the check for a repeated register in `followRenamed`.
 - `link.local` is never cleared if a server leaves the station's machine.
-- A DNP3 marker that takes over a second may keep an outstation unread.
-- A machine with no battery clock resumes its wall clock from its shutdown, so each reboot could break sound rates.
+- A DNP3 marker that takes over a second may keep an outstation unread. DNP3 has met only mocks.
 - Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read, and so it seems does 73100137, which passed at e5d2cb5c.
-- A holder with no lease whose machine restarts just as its standby first returns may wait for its own dead start.
-- Read, and not tried: a unit that moves whole and is split before its new station reads it, and stale heirs in a standby's folder after a restore.
-- Seen: going back to servers that know no split units gives such a unit two masters, until it is joined.
-- Two stalls of a station in a row might fake a burst of unstamped MQTT messages. DNP3's comparison of floats has met only mocks.
-- Seen three times: when-asked meters were read twice in a period, on divided sites that had lost a majority.
-- No tester has tried `GET /v1/clocks`, the last fixes of split units, or those of DNP3's comparison.
+- On a narrow link, one station of 1,000 sensors may starve the others. Terse links, leases and memory in a long stall have not been tried under a ration.
 
-**The registry and access**
+**The registry, access and the console**
 
-- A dry run and `GET /v1/level` check their token only before they wait.
-- `State.Covers` wants all of an earlier state's revocations, but sign-outs lapse. After 12 hours a log that was set aside may be called not covered.
-- `passEpoch` runs before a restore's checks, so a refused restore can cause an election.
-- `audit --since` may miss entries of a leader whose clock is slow. `audit --follow` with a filter may miss what a restore adds.
-- Seen: `GET /v1/questions/NAME` gives `edition`, and a PUT that keeps it gets 400.
-- A summary's `change` takes "near either end" from a reach that has the present period, which is the shape of bug 10.
+- `audit --since` misses the entries of a leader whose clock is slow by more than that.
+- A stored `--each` question over 150,000 sensors can no longer be edited.
+- After a revocation, Browse keeps its catalog behind the dialog. The alarms' table can call a sound sensor silent inside its margin.
+- An operator might create `label:assume`, and so change what that heading means for administrators.
+- Seen once: during an upgrade, an aged alarm's hold changed its number, which would drop an acknowledgement.
+- With five servers, a leader could hear only the lesser of a hold's two numbers.
 
-**Load and healing**
+**Queries, load and healing**
 
-- Seen: aged runs are sometimes twice as dear. [The burst at each still](../planning/resting-between-searches.md#what-it-did-not-cure) is the likely cause.
-- [The work on speed](../checking/where-the-work-on-speed-stands.md#leads) has left leads of its own.
-- Cancelling does not pass through `bracket proxy`, or the Go client's shared stream. The token stays charged until the deadline.
-- A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart.
+- Seen: when two of five divided servers die, the Go client is late with about 3 replies in 1,000. Decoding large refusals takes 45% of its CPU.
+- Seen on a noisy host: servers of one core, asked 5,000 new counts a second, answered 40 to 80% after stalls, at two or three times the cost.
+- Seen: beside a dead meter, a refused sum names sound on-demand meters as blockers. One refusal on a divided site was a whole sensor too wide.
+- Seen: when a lone server loses its distant witness, a local alarm is unknown for about 0.3 s.
+- A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart, with no query between.
 - A link that lets one beat through in each 10 s is never timed as cut.
 - A partition that answers from one current holder is still rebuilt after 10 s if the other two lag or are lost, which may cause a brief refusal.
-- Healing seed 10000100777000216 refuses after the site has healed. Links of the field are counted, and not named, when a partition moves.
-- Seen twice: with 100,000 standing groups on 5 cores, alarms stayed unknown for 25 to 70 s after a blackout. A late post is dropped in `Scheduler.hear`, and has everything sent again.
-- Seen once: twenty standing questions with long labels left an unrelated alarm unknown. The limits count groups, and not their bytes.
+- Links of the field are counted, and not named, when a partition moves.
 - Adding standing questions slows to about 25 a second near 5,000.
 - `bracket bench` without `--save` does not judge a refusal's reachable part.
-- `TestLostFieldShowsAlthoughNobodyAsks` can fail on a crowded machine, as it did at e5d2cb5c.
+- [The work on speed](../checking/where-the-work-on-speed-stands.md#leads) has left leads of its own.
 
 **Not yet measured on quiet cores**
 

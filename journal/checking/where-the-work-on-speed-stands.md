@@ -39,9 +39,8 @@ Three of twelve rules for crowds were deleted. Four of the others are kept on we
 - **Late replies when CPU is short.** `trip` had a few in 8 of 26 such runs since callers began to cover, and in 1 of 14 before. One run on a host that was very busy had 1,934. A server that is offered twice what it can answer is late a few times in 10,000, where it almost never was. The first is [traced, and covers were not its cause](../bugs/late-replies-when-a-caller-is-short-of-cpu.md). The second is [still open](the-checks-under-pressure-after-the-work-on-speed.md#late-replies-at-over-twice-the-capacity).
 - **`trip`** was valid in five runs of six on 16 cores, and e5d2cb5c in four. Neither is valid on 8.
 - **Real stopped servers** refuse more than simulated ones, and no such run with two cores for each has been valid.
-- **Aged `tail`** has a thirteenth of the bad refusals, and is still not valid.
+- **Aged `tail`** had a thirteenth of the bad refusals, and was still not valid. [It is now](../bugs/an-age-overloaded-the-planner.md).
 - A coordinator now replies to at most 256 long deadlines in a tick. What that costs a real flood is not measured.
-- The client's lookout has not been tried through a proxy. The Python client does not spread by load.
+- The Python client does not spread by load.
 - Rounds across partitions still make up for late sensors at the old price.
-- The narrow link's test now judges the mean of eight seeds. Its limit of 0.85 is near the mean of 24, which is 0.88, so a change of timing may flip it.
 - One failure of `TestWhatEachEditDoesToAnAcknowledgedAlarm` on starved cores was an acknowledgement that was refused for "another hold". It is not traced.
