@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 // Opens is the earliest instant that the reply may speak of. Only an answer may be older than its query.
@@ -33,13 +34,16 @@ func (j *judge) judgeAge(t *trial) {
 // judgeLater holds an answer about an earlier instant to the reports that had been acknowledged. Each sensor's interval must hold
 // every report since the instant, and the true value of some sample from the newest until the reply.
 func (j *judge) judgeLater(t *trial, acknowledged [][]Ack) {
-	for i := 0; i < len(t.Reply.Explain) && t.Opens() < t.Sent && j.Editions == nil; i++ {
+	for i := 0; i < len(t.Reply.Explain) && t.Opens() < t.Sent; i++ {
 		e := &t.Reply.Explain[i]
 		sensor, known := j.Inventory.Find(e.Sensor)
-		if !known || len(acknowledged[sensor]) == 0 || j.Inventory.List()[sensor].Read != "" {
+		if !known || len(acknowledged[sensor]) == 0 || j.edited(sensor, t.Received) {
 			continue
 		}
 		spec, truth, acks := &j.Inventory.List()[sensor], &j.Truth[sensor], acknowledged[sensor]
+		if spec.Read == inventory.WhenAsked && truth.Lapses == nil {
+			continue // Its reads were not recorded, which judgeTruth reports.
+		}
 		holds := func(k int64) bool {
 			v := span{spec.Limits.Lo, spec.Limits.Hi}.clamp(truth.At(k))
 			return span{e.Low, e.High}.covers(span{v, v}, 0)

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 )
 
 func aged(maxAgeMs int, instantAgeMs int64) func(*Record) {
@@ -76,6 +77,38 @@ func TestEarlierInstantMustHoldEveryReportSince(t *testing.T) {
 		run.Acks = []Ack{{At: 3050 * ms, Incarnation: 1, Seq: 2, Sample: 3}, {At: 4050 * ms, Incarnation: 1, Seq: 3, Sample: 4}}
 		if r := Judge(run); r.Wrong != wrong || len(r.Offences) != wrong {
 			t.Errorf("with a up to %v: %v", high, r)
+		}
+	}
+}
+
+// Sensor a is 17 from 7 s, and a reply leaves out the 19 that has been acknowledged since.
+func TestLaterReportsCountForEveryKindOfSensorAndBesideEdits(t *testing.T) {
+	for name, c := range map[string]struct {
+		read     string
+		editedAt time.Duration
+		stale    int
+	}{
+		"on demand":           {inventory.OnDemand, 0, 1},
+		"when asked":          {inventory.WhenAsked, 0, 1},
+		"before its own edit": {"", 20 * time.Second, 1},
+		"after its own edit":  {"", 9 * time.Second, 0},
+	} {
+		record := asked(9900, `sum(load{id="a"})`, 5, 17, 18, sensors(1), aged(2000, 2000), explaining(1, 2, 17, 18))
+		record.Reply.Explain[0].Sensor = "a"
+		run := smallRun(t, record)
+		run.Acks = []Ack{{At: 9050 * ms, Incarnation: 1, Seq: 2, Sample: 9}}
+		if run.Inventory.List()[0].Read = c.read; c.read == inventory.WhenAsked {
+			for k := range run.Truth[0].Values {
+				at := time.Duration(k) * time.Second
+				run.Truth[0].Times, run.Truth[0].Lapses = append(run.Truth[0].Times, at), append(run.Truth[0].Lapses, at+time.Second)
+			}
+		}
+		if next := smallRun(t).Inventory; c.editedAt > 0 {
+			next.List()[0].Period *= 2
+			run.Editions = []Edition{{Inventory: run.Inventory, Truth: run.Truth, Until: never}, {Inventory: next, Truth: run.Truth, From: c.editedAt, Until: never}}
+		}
+		if r := Judge(run); r.Stale != c.stale || len(r.Offences) != c.stale {
+			t.Errorf("%s: %v", name, r)
 		}
 	}
 }

@@ -45,6 +45,20 @@ func (j *judge) judgeEditions() {
 	}
 }
 
+// edited reports whether a sensor's row may have changed by a time. Its reports may then be of another station or another device.
+func (j *judge) edited(sensor int32, by time.Duration) bool {
+	row := j.Inventory.List()[sensor]
+	return slices.ContainsFunc(j.Editions, func(e Edition) bool {
+		other, listed := e.Inventory.Find(row.ID)
+		return e.From <= by && (!listed || !sameTruth(row, e.Inventory.List()[other]))
+	})
+}
+
+func sameTruth(a, b inventory.Sensor) bool {
+	a.Cost, a.Latency = b.Cost, b.Latency // These have no bearing on it.
+	return a == b
+}
+
 // inForce is the time of the judge's edition, and of those before and after it in which the question has the very same sensors.
 func (j *judge) inForce(q *question, skipOutOfService bool, groups []group) period {
 	if j.Editions == nil {
@@ -57,9 +71,7 @@ func (j *judge) inForce(q *question, skipOutOfService bool, groups []group) peri
 		other := j.Editions[number].Inventory
 		return slices.EqualFunc(groups, newIndex(other).groups(q, skipOutOfService), func(a, b group) bool {
 			return a.value == b.value && slices.Equal(a.weights, b.weights) && slices.EqualFunc(a.sensors, b.sensors, func(x, y int32) bool {
-				row := j.Inventory.List()[x]
-				row.Cost, row.Latency = other.List()[y].Cost, other.List()[y].Latency // These have no bearing on the truth.
-				return row == other.List()[y] && q.sameNumbers(j.Inventory, x, other, y)
+				return sameTruth(j.Inventory.List()[x], other.List()[y]) && q.sameNumbers(j.Inventory, x, other, y)
 			})
 		})
 	}

@@ -129,7 +129,7 @@ func (j *judge) eachReport(t *trial, visit func(sensor int32, r report)) {
 	for i := range t.Reply.Explain {
 		e := &t.Reply.Explain[i]
 		sensor, known := j.Inventory.Find(e.Sensor)
-		if !known {
+		if !known || j.edited(sensor, t.Received) {
 			continue
 		}
 		if limits := j.Inventory.List()[sensor].Limits; e.Low > limits.Lo || e.High < limits.Hi {

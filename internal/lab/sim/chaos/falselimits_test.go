@@ -300,6 +300,13 @@ func (f *falseTrial) judge() error {
 			}
 		}
 	}
+	// What is acknowledged is kept, whether or not a reply has shown it. A snapshot's promise is acknowledged too, and tells no value.
+	for _, ack := range f.Acks {
+		v := shownValue{f.Inventory.List()[ack.Sensor].ID, f.Readings[ack.Sensor].At(ack.Sample)}
+		if at, told := f.told[v]; told && at <= ack.At {
+			show(v, ack.At)
+		}
+	}
 	for i, r := range f.Records {
 		if r.Reply == nil || r.Reply.Reason == api.NoQuorum || r.Reply.Version == 0 {
 			continue

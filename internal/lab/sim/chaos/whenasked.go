@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/inventory"
@@ -29,16 +30,36 @@ func (p *process) answered(station string, spec wire.Spec, read sim.AskedRead) {
 	p.reads[at] = append(p.reads[at], askedRead{read, p.world.Now()})
 }
 
-// asRead is the truth of a when-asked sensor. Nothing stands before its first read.
-func (w *World) asRead(row *inventory.Sensor) workload.Series {
-	var reads []askedRead
+// readsOf gives those of a when-asked sensor, in the order of their answers.
+func (w *World) readsOf(row *inventory.Sensor) (reads []askedRead) {
 	for _, p := range w.processes {
 		reads = append(reads, p.reads[wiring{row.Station, row.Spec()}]...)
 	}
 	slices.SortFunc(reads, func(a, b askedRead) int { return cmp.Compare(a.answered, b.answered) })
+	return reads
+}
+
+// acksAsRead gives each acknowledged report of a when-asked sensor the number of its read in asRead, in place of the time of its request.
+func (w *World) acksAsRead() []check.Ack {
+	acks, reads := slices.Clone(w.Acks), map[int32][]askedRead{}
+	for i, a := range acks {
+		row := &w.Inventory.List()[a.Sensor]
+		if row.Read != inventory.WhenAsked {
+			continue
+		}
+		if reads[a.Sensor] == nil {
+			reads[a.Sensor] = w.readsOf(row)
+		}
+		acks[i].Sample = 1 + int64(slices.IndexFunc(reads[a.Sensor], func(r askedRead) bool { return r.Requested.Sample(wire.LiveSample) == a.Sample }))
+	}
+	return acks
+}
+
+// asRead is the truth of a when-asked sensor. Nothing stands before its first read.
+func (w *World) asRead(row *inventory.Sensor) workload.Series {
 	device := w.deviceOf(row)
 	s := workload.Series{Values: []float64{row.Limits.Lo}, Times: []time.Duration{0}, Lapses: []time.Duration{-forever}}
-	for _, read := range reads {
+	for _, read := range w.readsOf(row) {
 		s.Values, s.Times = append(s.Values, device.At(read.Sample)), append(s.Times, read.answered)
 		s.Lapses = append(s.Lapses, w.whenRead(row, read.Requested.Add(row.Period)))
 	}
