@@ -29,6 +29,15 @@ func TestWhenAskedTrialsThatOnceRefusedAreAnswered(t *testing.T) {
 	}
 }
 
+// A copy of a field process has lost its station, and reads a meter for a server that has yet to hear of that.
+// The replies rest on the other copy's read, which still stands.
+func TestKnownBugReadOfAReplacedProcessIsNotUsed(t *testing.T) {
+	result, _ := Trial(WhenAskedSeeds+AgedSeeds+LateReadSeeds+EditSeeds+31000135, Seams{}, nil)
+	if result == nil || result.Wrong != 2 || result.Broken() != 2 {
+		t.Errorf("update docs/known-issues.md if the bug has gone: %v", result)
+	}
+}
+
 func askedMeters(n int, reads func(i, second int) float64) []meter {
 	meters := loneMeters(n, time.Second, reads)
 	for i := range meters {
