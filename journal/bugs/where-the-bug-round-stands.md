@@ -6,7 +6,7 @@ The round began with 126 cases. We last ran 113 of them at 5753012b, and 109 hel
 | bug | state |
 | --- | --- |
 | 1, moved meters | Fixed, with many more forms that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), most clones and most restores. **Open:** a split under a new spelling of the address. A clone of a running disk, a restore past a process that has been away ever since, and a woken holder's stray that does not stand out [cannot be told](a-process-that-is-cut-off-must-go-on-polling.md), and a second reader agrees. |
-| 2, 4 and 5, dates, ages and verdicts | Fixed. |
+| 2, 4 and 5, dates, ages and verdicts | Fixed. **Open, and not tried:** in [one simulated seed](../checking/tests-that-did-not-look.md), a process that had just lost its station read a when-asked meter, and replies gave the reading before. |
 | 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
 | 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed, and so are [a paused lone server](a-lone-server-showed-results-from-before-its-pause.md) and [two askers](an-acknowledgement-lapsed-between-two-askers.md). **Tried and failed:** [a hold can outlast its question](a-hold-outlasted-its-question.md) while there is no leader. |
 | 12, misread files | Fixed. **Open:** a DNP3 analog with no `type` can lose its fraction to [a flicker](one-jump-misled-a-dnp3-comparison.md), or to [refusals before its first float](a-busy-outstation-seemed-to-have-no-floats.md). |
