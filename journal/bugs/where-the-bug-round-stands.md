@@ -60,6 +60,7 @@ Nobody has shown these on real processes, unless it says so.
 
 **Queries, load and healing**
 
+- Seed 1000103500310019 refuses two queries on a healed site, since a station seems silent for 2 s. It passes at 82ab5ffe and fails from cc4f1a82, the last cure of narrow links. That may be only timing, or a process that waits for a lost acknowledgement. It is not traced, and has an expected failure.
 - Seen: when two of five divided servers die, the Go client is late with about 3 replies in 1,000. Decoding large refusals takes 45% of its CPU.
 - Seen on a noisy host: servers of one core, asked 5,000 new counts a second, answered 40 to 80% after stalls, at two or three times the cost.
 - Seen: beside a dead meter, a refused sum names sound on-demand meters as blockers. One refusal on a divided site was a whole sensor too wide.

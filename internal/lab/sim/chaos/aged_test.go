@@ -8,6 +8,10 @@ import (
 )
 
 func TestPromisesHoldForAgedQueries(t *testing.T) {
+	// Only about one seed in 250 has a promise that lapses between a still and its probe.
+	for _, seed := range []uint64{310105, 310143, 310236, 310538} {
+		runTrials(t, AgedSeeds+seed, 1)
+	}
 	runTrials(t, AgedSeeds+*firstSeed, *seeds/5)
 	for _, kind := range []uint64{
 		OnDemandSeeds, SecondTrySeeds, LateReadSeeds, EditSeeds, StandstillSeeds, LoneSeeds, AnyStopSeeds, TerseSeeds, CrowdSeeds,

@@ -3,6 +3,7 @@ package chaos
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,6 +120,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		if _, err := survive(seed, nil); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestKnownBugHealedStationSeemsSilentToTwoQueries(t *testing.T) {
+	if _, err := survive(1000103500310019, nil); err == nil || !strings.Contains(err.Error(), "the healed site did not answer") {
+		t.Errorf("update docs/known-issues.md if the bug has gone: %v", err)
 	}
 }
 
