@@ -89,18 +89,19 @@ func TestWaryStationTakesNoReplyOfAProcessThatWakes(t *testing.T) {
 func TestWaryStationTakesNoQueuedRepliesThatLookLikeAChange(t *testing.T) {
 	for wakeAt := 150; wakeAt < 156; wakeAt++ {
 		withGateway(t, func(t *testing.T, g *gateway) {
-			p, round, served := new(permit), 0, 0
+			p, served := new(permit), 0
+			var round atomic.Int32 // The gateway may still be serving the other process when a round ends.
 			p.wary.Store(true)
 			g.serve = func(q query) []byte {
 				if served++; served == wakeAt {
 					g.wake([2]int{3, 106}, [2]int{3, 106})
 				}
 				time.Sleep(20 * time.Millisecond)
-				return q.give(4 * (round % 2))
+				return q.give(4 * int(round.Load()%2))
 			}
-			for s := g.openPermitted(t, p, "100"); round < 120; round++ {
-				if r := s.Read()[0]; r.Err == nil && r.Value > 104 || r.Err != nil && round == 119 {
-					t.Fatalf("after a waking at request %d, round %d gave %+v", wakeAt, round, r)
+			for s := g.openPermitted(t, p, "100"); round.Load() < 120; round.Add(1) {
+				if r := s.Read()[0]; r.Err == nil && r.Value > 104 || r.Err != nil && round.Load() == 119 {
+					t.Fatalf("after a waking at request %d, round %d gave %+v", wakeAt, round.Load(), r)
 				}
 				time.Sleep(time.Second)
 			}
