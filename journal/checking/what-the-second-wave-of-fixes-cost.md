@@ -2,7 +2,7 @@
 
 **Fresh queries cost no more than in the last release.** On a quiet host, `day`, `tail` and `trip` were valid in every run of the new code, and so were divided `day`, aged `day` and aged `tail`. The release is not valid on aged `tail`. Fresh `tail` is 12 to 14% cheaper.
 
-**Aged `trip` is not settled.** One of the new code's three quiet runs was not valid, and cost 85% more than the release beside it. [We could not tie that to a commit](#aged-trip-has-a-dear-state).
+**Aged `trip` is not always valid,** before or after these fixes. One of the new code's first three quiet runs was not, and cost 85% more than the release beside it. [Nine more pairs](#nine-more-pairs) showed no loss against 8754da48.
 On a very busy host, most runs of both builds were not valid. No reply of any run was wrong, stale or failed.
 
 ## The method
@@ -74,7 +74,18 @@ We then replayed both seeds with `bracket replay --check --max-age 5s`. All six 
 | 83122 | 14,194 | 14,190 | 14,179 |
 
 One guess is untested. Since 9d78b53d, a large question with an age can go straight to a fresh round while the planner is behind (`findOrSendOn`), which is part of [the cure for aged `tail`](../bugs/an-age-overloaded-the-planner.md). At the trip, the probes of those rounds might keep the planner behind. That cannot explain the release's dear run.
-To settle it, run ten quiet pairs of that commit and its parent on seed 83122, and compare `cost_by_second` in a dear report and a cheap one. We kept only the reports' totals.
+We kept only the reports' totals of those runs.
+
+### Nine more pairs
+
+We ran 8754da48 beside fd48e7f4 on seed 83122, on 16 cores each, and swapped the sides each time. The cores waited 0.3 to 1.2 s. No reply was wrong or late, and neither build reached the dear state. So nothing supports that guess, and the state is still not traced.
+
+| build | valid | bad refusals | field cost |
+| --- | --- | --- | --- |
+| 8754da48 | 6 of 9 | 17; 44; 0; 3; 114; 42; 70; 6; 14 | 14,770 to 19,506 |
+| fd48e7f4 | 8 of 9 | 0; 1; 8; **396**; 0; 3; 35; 3; 12 | 15,479 to 17,997 |
+
+A tenth pair came first, and was cut off after 150 s with no report, where the others took 80 s. We do not know why. It was the first to write the machine's memory.
 
 ## What was not measured
 
