@@ -20,7 +20,7 @@ An RTU is still read from two processes, since each machine must be approved for
 
 **What the new search found.** A part that was waiting was not followed when it moved on. A station that had once had the address did not wait for the last reader of its own sensors. And a unit was forgotten once it was whole at a station that had yet to read it.
 
-**What it costs.** The registers of one Modbus TCP unit can no longer be shared out among processes with different device folders, even if it is a meter on the network itself. Only another address, or a register that both list, makes a part another unit. So a part whose address is merely spelled anew is read, like one that has been rewired.
+**What it costs.** The registers of one Modbus TCP unit can no longer be shared out among processes with different device folders, even if it is a meter on the network itself. Only another address, or a register that both list, makes a part another unit. So a part whose address was merely spelled anew was read, like one that has been rewired, until [that was fixed](a-part-of-a-unit-hid-behind-a-host-name.md).
 
 **The tests.** `TestUnitThatMovesWholeAndIsSplitBeforeItIsReadHasOneMaster`, `TestPartOfAUnitWaitsUnderANewID`, `TestSecondStartThatTakesOneStationOfAUnitWaits`, `TestPartThatIsAssignedBackWaitsForTheRest`, `TestPartOfAUnitBehindAGatewayWaitsForTheRest` and the five cases. The search `TestUnitNeverHasTwoMastersHoweverQuicklyItIsParted` looks at every tick, where the earlier one let each edit settle.
 For sound equipment there are `TestSubstationsWithOnePrivateAddressAreNotTakenForOneUnit`, `TestSensorsThatNobodyHasReadTogetherAreNoUnit` and `TestStandbyTakesAllTheStationsOfAUnitFromADeadHolder`.
@@ -37,4 +37,4 @@ For sound equipment there are `TestSubstationsWithOnePrivateAddressAreNotTakenFo
 | With full disks, the restart of a standby blinded a unit at two stations. | A part was lent only in the place that the ledger had for the leader, and never after a wait had been named. | It is lent with the leader, and a lease is waited for in silence. |
 | One of two processes that started together with one folder waited for itself after a loss of power. | Each rewrote the list of starts. | They take turns. |
 
-The tests are `TestNewIDsFreeNoPartOfAUnitButANewAddressDoes`, `TestSiteThatGoesBackToTheMiddleOfAMoveHasOneMaster`, `TestStandbyIsLentAllTheStationsOfAUnit` and `TestStartsThatComeTogetherAreAllNoted`. A slip that is undone still joins two substations that have no register in common, until one gets a host name.
+The tests are `TestNewIDsFreeNoPartOfAUnitButANewAddressDoes`, `TestSiteThatGoesBackToTheMiddleOfAMoveHasOneMaster`, `TestStandbyIsLentAllTheStationsOfAUnit` and `TestStartsThatComeTogetherAreAllNoted`. A slip that is undone still joins two substations that have no register in common, until one gets a host name and new ids.

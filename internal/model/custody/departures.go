@@ -70,8 +70,12 @@ func (t *Tenure) noteDepartures(before, after *inventory.Site, wasRead func() ma
 	given, gone := devicesIn(sourcesOf(after, t.Station)), t.stillDeparted(after)
 	units, isSplit := map[Device][]string{}, map[Device]bool{}
 	for id, text := range sensorsOf(before, t.Station) {
-		d, isModbus := modbusUnitAt(text)
-		now := after.Sensor(id)
+		at, isModbus := modbusUnitAt(text)
+		d, now := at.Device, after.Sensor(id)
+		if isModbus && now != nil && now.Source != text && has(given, d) {
+			next, _ := modbusUnitAt(now.Source)
+			isSplit[d] = isSplit[d] || next.Device != d && at.mayBe(next) && (has(t.Devices, d) || wasRead()[id])
+		}
 		id, leaves := strings.Clone(id), isModbus && (now == nil || now.Station != t.Station)
 		if units[d] = append(units[d], id); d == 0 || !leaves && has(given, d) {
 			continue
@@ -84,7 +88,10 @@ func (t *Tenure) noteDepartures(before, after *inventory.Site, wasRead func() ma
 	}
 	t.Departed = nil
 	for _, d := range slices.Sorted(maps.Keys(gone)) {
-		if t.Departed = append(t.Departed, Departure{d, sorted(gone[d].Sensors), gone[d].WasRead, sorted(gone[d].Retired)}); isSplit[d] {
+		t.Departed = append(t.Departed, Departure{d, sorted(gone[d].Sensors), gone[d].WasRead, sorted(gone[d].Retired)})
+	}
+	for _, d := range slices.Sorted(maps.Keys(isSplit)) {
+		if isSplit[d] {
 			t.Units = append(slices.Clip(t.Units), units[d])
 		}
 	}

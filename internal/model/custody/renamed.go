@@ -134,15 +134,17 @@ func overlaps(site *inventory.Site, a, b string) bool {
 	return false
 }
 
-// unitsAmong parts some stations that have one address. Two that list the same register have two units, whatever linked them before.
-func unitsAmong(stations []string, d Device, site *inventory.Site) (units [][]string) {
+// unitsAmong parts some stations that may have one address. Two that list the same register have two units, whatever linked them before.
+func unitsAmong(parts []stationsDevice, site *inventory.Site) (units [][]stationsDevice) {
 	var taken []map[source.Origin]bool
-	for _, station := range stations {
+	for _, part := range parts {
 		var own []source.Origin
-		for _, text := range sensorsOf(site, station) {
+		for _, text := range sensorsOf(site, part.station) {
 			parsed, _ := source.Parse(text)
-			if at, _ := DeviceOf(parsed); at == d {
-				own = append(own, source.Origins(parsed)[0])
+			if at, _ := DeviceOf(parsed); at == part.Device {
+				register := source.Origins(parsed)[0]
+				register.Device = ""
+				own = append(own, register)
 			}
 		}
 		i := slices.IndexFunc(taken, func(of map[source.Origin]bool) bool {
@@ -154,7 +156,7 @@ func unitsAmong(stations []string, d Device, site *inventory.Site) (units [][]st
 		for _, o := range own {
 			taken[i][o] = true
 		}
-		units[i] = append(units[i], station)
+		units[i] = append(units[i], part)
 	}
 	return units
 }

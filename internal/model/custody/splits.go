@@ -2,25 +2,17 @@ package custody
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/inventory"
-	"halden.example/bracket/internal/model/inventory/source"
 )
 
 // Sensors that one place has read at one address are on one unit. While they are at several stations, the ledger keeps their ids,
 // wherever they go next. No part of the unit is granted while another place reads one. And so that a restart does not lose the unit to
-// a part that waits, one of the stations that have them at one address leads.
-
-// modbusUnitAt reports false for an RTU, which may keep its masters apart. A Modbus gateway gives a late reply to whoever asks next.
-func modbusUnitAt(text string) (Device, bool) {
-	parsed, _ := source.Parse(text)
-	_, isModbus := parsed.(source.Register)
-	d, _ := DeviceOf(parsed)
-	return d, isModbus
-}
+// a part that waits, one of the stations that may have them at one address leads.
 
 // heldDevice has the index of a tenure.
 type heldDevice struct {
@@ -85,8 +77,8 @@ func (l Ledger) unitsAt(left []heldDevice, site *inventory.Site) map[int][][]str
 			continue
 		}
 		for id, text := range sensorsOf(site, t.Station) {
-			if d, isModbus := modbusUnitAt(text); isModbus && isLeft(d) {
-				ids[placeOf(t, d)] = append(ids[placeOf(t, d)], strings.Clone(id))
+			if at, isModbus := modbusUnitAt(text); isModbus && isLeft(at.Device) {
+				ids[placeOf(t, at.Device)] = append(ids[placeOf(t, at.Device)], strings.Clone(id))
 			}
 		}
 	}
@@ -129,7 +121,7 @@ func (l Ledger) withUnits(added map[int][][]string, site *inventory.Site) Ledger
 		next[i].Units = nil
 	}
 	for _, u := range all {
-		if slices.Sort(u.ids); len(stationsOf(u.ids, site)) > 1 {
+		if slices.Sort(u.ids); len(stationsOf(u.ids, site)) > 1 || len(partsOf(u.ids, site)) > 0 {
 			next[u.tenure].Units = append(next[u.tenure].Units, slices.Compact(u.ids))
 		}
 	}
@@ -164,65 +156,86 @@ type stationsDevice struct {
 	Device
 }
 
-// split is a unit at one address.
+// split is a unit at what may be one address.
 type split struct {
-	// parts has the tenures of its stations. The first leads.
-	parts  []Tenure
+	// The first of its parts leads.
+	parts  []part
 	keeper Stamp
+}
+
+// part has a station's tenure, and the unit as that station spells it.
+type part struct {
+	Tenure
+	device Device
 }
 
 // noteSplits finds those of the units that a tenure keeps.
 func (v *View) noteSplits(keeper *Tenure, waits map[Wait]bool) {
 	for _, ids := range keeper.Units {
-		for d, stations := range partsOf(ids, v.Site) {
-			slices.SortFunc(stations, func(a, b string) int { return cmp.Or(v.rank(a, d, keeper)-v.rank(b, d, keeper), strings.Compare(a, b)) })
-			for _, unit := range unitsAmong(stations, d, v.Site) {
+		for _, parts := range partsOf(ids, v.Site) {
+			slices.SortFunc(parts, func(a, b stationsDevice) int {
+				return cmp.Or(v.rank(a.station, a.Device, keeper)-v.rank(b.station, b.Device, keeper), strings.Compare(a.station, b.station), cmp.Compare(a.Device, b.Device))
+			})
+			for _, unit := range unitsAmong(parts, v.Site) {
 				if len(unit) > 1 {
-					v.noteSplit(keeper, unit, d, waits)
+					v.noteSplit(keeper, unit, waits)
 				}
 			}
 		}
 	}
 }
 
-func (v *View) noteSplit(keeper *Tenure, stations []string, d Device, waits map[Wait]bool) {
-	unit := &split{make([]Tenure, len(stations)), Stamp{keeper.Station, keeper.Version}}
-	for i, station := range stations {
-		unit.parts[i], v.splits[stationsDevice{station, d}] = v.Ledger.of(station), unit
-		if leader := &unit.parts[0]; i > 0 && v.waitsFor(leader, &unit.parts[i], d) {
-			waits[Wait{station, v.readerOf(leader), leader.Station}] = true
+func (v *View) noteSplit(keeper *Tenure, parts []stationsDevice, waits map[Wait]bool) {
+	unit := &split{make([]part, len(parts)), Stamp{keeper.Station, keeper.Version}}
+	for i, at := range parts {
+		unit.parts[i], v.splits[at] = part{v.Ledger.of(at.station), at.Device}, unit
+		if leader := &unit.parts[0]; at.station != leader.Station && v.waitsFor(leader, &unit.parts[i].Tenure, at.Device) {
+			waits[Wait{at.station, v.readerOf(&leader.Tenure), leader.Station}] = true
 		}
 	}
 }
 
-func (v *View) waitsFor(leader, own *Tenure, d Device) bool {
+func (v *View) waitsFor(leader *part, own *Tenure, d Device) bool {
 	if !has(own.Devices, d) || v.hasMoved(own) {
-		return !has(own.Devices, d) || v.Owner(own.Station) != v.readerOf(leader)
+		return !has(own.Devices, d) || v.Owner(own.Station) != v.readerOf(&leader.Tenure)
 	}
 	isTheirs := own.Holder.Place == leader.Holder.Place && own.Holder.Process != leader.Holder.Process // That process is only stopped.
-	return !own.Reading && leader.reads(d) && !isTheirs
+	return !own.Reading && leader.reads(leader.device) && !isTheirs
 }
 
 func (t *Tenure) reads(d Device) bool { return t.Reading && has(t.Devices, d) }
 
-// partsOf gives the stations that have some of a unit's sensors, by the address at which they have them.
-func partsOf(ids []string, site *inventory.Site) map[Device][]string {
-	stations := stationsOf(ids, site)
-	if delete(stations, ""); len(stations) < 2 {
-		return nil
+// partsOf gives the stations that have some of a unit's sensors, in a list for each address that several may share.
+func partsOf(ids []string, site *inventory.Site) (lists [][]stationsDevice) {
+	type located struct {
+		station string
+		spelling
 	}
-	seen, parts := map[stationsDevice]bool{}, map[Device][]string{}
+	seen, addresses := map[located]bool{}, map[spelling]bool{}
 	for _, id := range ids {
 		if sensor := site.Sensor(id); sensor != nil {
-			if d, isModbus := modbusUnitAt(sensor.Source); isModbus {
-				seen[stationsDevice{sensor.Station, d}] = true
+			if at, isModbus := modbusUnitAt(sensor.Source); isModbus {
+				seen[located{sensor.Station, at}], addresses[at] = true, true
 			}
 		}
 	}
-	for part := range seen {
-		parts[part.Device] = append(parts[part.Device], part.station)
+	first, isAmbiguous := map[outlet]spelling{}, map[outlet]bool{}
+	for at := range addresses {
+		if other, found := first[at.outlet]; !found {
+			first[at.outlet] = at
+		} else if at.mayBe(other) {
+			isAmbiguous[at.outlet] = true
+		}
 	}
-	return parts
+	parts := map[spelling][]stationsDevice{}
+	for part := range seen {
+		at := part.spelling
+		if isAmbiguous[at.outlet] {
+			at = spelling{outlet: at.outlet}
+		}
+		parts[at] = append(parts[at], stationsDevice{part.station, part.Device})
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Values(parts)), func(list []stationsDevice) bool { return len(list) < 2 })
 }
 
 // rank is least for the station that should lead: one that has had the unit, and above all one that is staying with its process.
@@ -256,7 +269,7 @@ func (v *View) sharerOf(held *Tenure, d Device, c Claimant) string {
 	if unit == nil || unit.parts[0].Station == held.Station || has(held.Devices, d) && held.Holder.Process == c.Process {
 		return ""
 	}
-	leader := &unit.parts[0]
+	leader := &unit.parts[0].Tenure
 	if moved := v.hasMoved(leader); !moved && leader.Holder.Place == c.Place || moved && v.readerOf(leader) == c.Process {
 		return ""
 	}
@@ -271,7 +284,7 @@ func (k *Keeper) otherMaster(now clock.Time, l *link, held *Tenure, d Device, v 
 	}
 	name, known := l.masters[unit]
 	for i := 0; !known && name == "" && i < len(unit.parts); i++ {
-		if part := unit.parts[i]; part.reads(d) && part.Holder.Place != l.Place && !k.takesOver(now, l, &part, v, w) {
+		if part := unit.parts[i]; part.reads(part.device) && part.Holder.Place != l.Place && !k.takesOver(now, l, &part.Tenure, v, w) {
 			name = part.Holder.Process
 		}
 	}
@@ -296,7 +309,7 @@ func (v *View) keepersOf(t *Tenure, l *link) (keepers []Stamp, isLed bool) {
 	for _, d := range t.Devices {
 		if unit := v.splits[stationsDevice{t.Station, d}]; unit != nil {
 			c := l.claims[unit.parts[0].Station]
-			isLed = isLed && (c != nil && has(c.Devices, d) || unit.parts[0].Holder.Place == l.Place)
+			isLed = isLed && (c != nil && has(c.Devices, unit.parts[0].device) || unit.parts[0].Holder.Place == l.Place)
 			if !slices.Contains(keepers, unit.keeper) {
 				keepers = append(keepers, unit.keeper)
 			}

@@ -73,7 +73,8 @@ func TestPartOfAUnitIsReadWhereRepliesAreKeptApart(t *testing.T) {
 		w.expect(3*time.Second, 101, "r")
 	})
 	withUnit(t, true, func(w *world, _ *process) {
-		w.change(func() { w.units[101], w.spellings[101] = "b", 1 }) // It has been wired to another serial server.
+		w.addresses = map[int]string{1: "gateway-0:4002"} // It has been wired to another line.
+		w.change(func() { w.units[101], w.spellings[101] = "b", 1 })
 		w.expect(3*time.Second, 101, "q")
 	})
 }
@@ -337,6 +338,9 @@ func TestNewIDsFreeNoPartOfAUnitButANewAddressDoes(t *testing.T) {
 			})
 			w.expectOneMaster(time.Minute, "p")
 			w.change(func() { w.spellings[101]++ })
+			w.expectOneMaster(time.Minute, "p")
+			w.addresses = map[int]string{2: "gateway-0:4002"}
+			w.change(func() { w.spellings[101]++ })
 			w.expect(3*time.Second, 101, "q")
 		})
 	}
@@ -448,10 +452,19 @@ func TestUnitAtManyStationsMovesWhole(t *testing.T) {
 
 // No wait is given to settle, ids change, and a process may be away. The world looks at every tick.
 func TestUnitNeverHasTwoMastersHoweverQuicklyItIsParted(t *testing.T) {
+	partQuickly(t, *seeds/2, false)
+}
+
+func TestUnitNeverHasTwoMastersHoweverItsPartsAreSpelled(t *testing.T) {
+	partQuickly(t, *seeds/4, true)
+}
+
+// partQuickly gives parts new host names if it respells, and otherwise new ids.
+func partQuickly(t *testing.T, count uint64, respells bool) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	stations, names, parts := []string{"a", "b", "c", "d"}, []string{"p", "q", "r"}, []int{1, 101, 201}
-	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, seed)
 			w.change(func() {
@@ -483,7 +496,9 @@ func TestUnitNeverHasTwoMastersHoweverQuicklyItIsParted(t *testing.T) {
 					}
 				default:
 					w.change(func() {
-						if to := stations[w.random.IntN(len(stations))]; to != w.units[part] {
+						if to := stations[w.random.IntN(len(stations))]; respells {
+							w.units[part], w.spellings[part] = to, w.random.IntN(3)
+						} else if to != w.units[part] {
 							w.units[part], w.suffixes[part] = to, []string{w.suffixes[part], fmt.Sprint("-", step)}[w.random.IntN(2)]
 						}
 					})
