@@ -105,7 +105,7 @@ func (m *modbus) tripTo(id uint8) time.Duration {
 // read returns one reply, or several to choose from. Each has one word for each address of the block.
 func (m *modbus) read(ctx context.Context, id uint8, want block, path source.Path, d doubt) ([][]uint16, error) {
 	if m.tenure.beginsAnew(id) || m.units[id] == nil {
-		m.units[id] = &served{unit: newUnit(id, m.gateway.RTU), rests: line.NewParts[block](m.network.Options.Wait)}
+		m.units[id] = &served{unit: newUnit(id, m.gateway.RTU), rests: line.NewParts[block](m.network.Options.Wait), unsealed: map[block]int{}}
 		if !m.followed { // Otherwise it is to count as changed.
 			m.units[id].account = m.load(id)
 		}

@@ -1,6 +1,7 @@
 package modbus
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -131,6 +132,84 @@ func TestWaryStationReadsAMeterThatJumps(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 			}
+		})
+	}
+}
+
+// The process that wakes takes the serial server's only connection, and leaves its requests in the queue.
+func TestWaryStationTakesNoQueuedRepliesAcrossAClosedConnection(t *testing.T) {
+	for wakeAt := 150; wakeAt < 156; wakeAt++ {
+		for _, closesAfter := range []int{0, 1, 2, 3} {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				p, served := new(permit), 0
+				var round atomic.Int32
+				p.wary.Store(true)
+				g.serve = func(q query) []byte {
+					if served++; served == wakeAt {
+						g.wake([2]int{3, 106}, [2]int{3, 106})
+					}
+					if time.Sleep(20 * time.Millisecond); served == wakeAt+closesAfter {
+						time.AfterFunc(time.Millisecond, g.hangUp)
+					}
+					return q.give(4 * int(round.Load()%2))
+				}
+				for s := g.openPermitted(t, p, "100"); round.Load() < 120; round.Add(1) {
+					if r := s.Read()[0]; r.Err == nil && r.Value > 104 || r.Err != nil && round.Load() == 119 {
+						t.Fatalf("after a waking at request %d and a close %d later, round %d gave %+v", wakeAt, closesAfter, round.Load(), r)
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+	}
+}
+
+func TestWaryStationReadsAUnitThatFailsItsMarkersInAnyWay(t *testing.T) {
+	for _, habit := range []string{"closes after each", "closes at 2", "closes at 3", "closes at 4", "closes", "busy", "busy at first", "fails", "working", "wrong length"} {
+		t.Run(habit, func(t *testing.T) {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				p, dials, served, markers := new(permit), 0, 0, 0
+				var round atomic.Int32
+				p.wary.Store(true)
+				g.serve = func(q query) []byte {
+					time.Sleep(20 * time.Millisecond)
+					g.locked(func() {
+						if g.dials > dials {
+							dials, served = g.dials, 0
+						}
+					})
+					if served++; habit == "closes after each" {
+						time.AfterFunc(time.Millisecond, g.hangUp)
+					} else if habit == fmt.Sprint("closes at ", served) {
+						g.hangUp()
+						return nil
+					}
+					if q.pdu[0] == 3 && q.first == 0 && q.count <= 2 { // So only the shortest marker is answered.
+						return q.give(int(round.Load()))
+					}
+					switch markers++; {
+					case habit == "closes":
+						g.hangUp()
+						return nil
+					case habit == "busy", habit == "busy at first" && markers%2 == 1:
+						return q.refuse(deviceBusy)
+					case habit == "fails":
+						return q.refuse(deviceFailure)
+					case habit == "working":
+						return q.refuse(acknowledge)
+					case habit == "wrong length":
+						q.count += 20
+						return q.give(0)
+					}
+					return q.refuse(2)
+				}
+				for s := g.openPermitted(t, p, "0"); round.Load() < 60; round.Add(1) {
+					if r := s.Read()[0]; r.Value != float64(round.Load()) && (r.Err == nil || round.Load() > 25) {
+						t.Fatalf("round %d gave %+v", round.Load(), r)
+					}
+					time.Sleep(time.Second)
+				}
+			})
 		})
 	}
 }

@@ -40,4 +40,6 @@ type served struct {
 	// seals counts those that it has been sent. plainSeals says that it ignored one that was longer than its marker.
 	seals      int
 	plainSeals bool
+	// unsealed has each block's count for mostUnsealed.
+	unsealed map[block]int
 }
