@@ -53,9 +53,9 @@ func (a *Admin) processStopped(ctx context.Context, call *rpc.Call) (_ any, err 
 	return done, err
 }
 
-// seedCustody keeps a process that is away from being forgotten with the disks. A site that has an inventory knows better.
+// seedCustody keeps a process that is away from being forgotten with the disks. The cluster that made the backup knows better.
 func (r *restoring) seedCustody() (err error) {
-	if r.state.InventoryVersion > 0 {
+	if r.state.InventoryVersion > 0 && !r.foreign() {
 		return nil
 	}
 	if r.change.Restore.Custody, err = custody.Load(r.saved.Custody); err != nil {

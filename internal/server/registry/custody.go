@@ -24,7 +24,7 @@ func (s *State) handedOver(data []byte) (State, error) {
 
 func (s *State) custodyAfter(c *Change) custody.Ledger {
 	if c.Restore != nil && len(c.Restore.Custody) > 0 {
-		return c.Restore.Custody
+		return s.Custody.Restored(c.Restore.Custody)
 	}
 	return s.Custody.Stopped(c.Stopped)
 }

@@ -1,0 +1,65 @@
+package custody
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/testkit/testtool"
+)
+
+// backUpForLater returns a function that restores the site's inventory as it now is, on a cluster that has one. Assignments are left alone.
+func (w *world) backUpForLater() (restore func()) {
+	saved, units := w.ledger.Save(), maps.Clone(w.units)
+	return func() {
+		w.change(func() { w.ledger, w.units = w.ledger.Restored(testtool.MustGet(Load(saved))), maps.Clone(units) })
+	}
+}
+
+// The first process is away throughout, so only the newer backup knows of the one that is cut off.
+func TestRestoreAfterARehearsalKnowsTheReadersOfBothBackups(t *testing.T) {
+	for name, move := range map[string]func(*world){"edited": func(w *world) { w.units[1] = "b" }, "assigned": func(w *world) { w.owners["a"] = "q" }} {
+		for _, newerFirst := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				withSite(t, func(w *world, p, q *process) {
+					first, second := w.backUp(), w.backUpForLater()
+					w.change(func() { move(w) })
+					if w.expect(4*time.Second, 1, "q"); newerFirst {
+						first = w.backUp()
+					} else {
+						second = w.backUpForLater()
+					}
+					q.cut(true)
+					p.end(true)
+					first()
+					second()
+					w.stopped("p")
+					w.start("r", 3)
+					w.change(func() { w.owners["a"], w.owners["b"] = "r", "r" })
+					if w.run(time.Minute); w.readerOf(1) != "q" || len(w.latest.Awaited) == 0 {
+						t.Errorf("it is read by %q, with the waits %v", w.readerOf(1), w.latest.Awaited)
+					}
+					q.cut(false)
+					w.expect(5*time.Second, 1, "r")
+				})
+			})
+		}
+	}
+}
+
+func TestSecondRestoreOfABackupHoldsUpNoReader(t *testing.T) {
+	withSite(t, func(w *world, p, _ *process) {
+		first, again := w.backUp(), w.backUpForLater()
+		p.end(false)
+		first()
+		w.stopped("p")
+		again()
+		p = w.start("p", 7)
+		w.expect(4*time.Second, 1, "p")
+		again()
+		w.expect(0, 1, "p")
+		p.end(true)
+		w.start("p", 7)
+		w.expect(4*time.Second, 1, "p")
+	})
+}
