@@ -62,7 +62,9 @@ func (c *committer) overdue(ctx context.Context, kept trail.Trail, days int) (be
 }
 
 // noteOfMember gives a change of the member list its entry. address is the server's new one, or empty if it is to leave.
-func (a *Admin) noteOfMember(call *rpc.Call, address string) cluster.Note {
+func (a *Admin) noteOfMember(ctx context.Context, call *rpc.Call, address string) cluster.Note {
+	head := headOf(call)
+	head.AtMs = a.Peers.TrailClock(ctx)().UnixMilli()
 	return func(server int, old string, listed bool) []byte {
 		if !a.keepsTrail(a.Registry.State()) {
 			return nil
@@ -75,6 +77,6 @@ func (a *Admin) noteOfMember(call *rpc.Call, address string) cluster.Note {
 			return nil
 		}
 		draft.Set(trail.Server, strconv.Itoa(server), "address", old, address)
-		return registry.EncodeNote(draft.Finish(headOf(call)))
+		return registry.EncodeNote(draft.Finish(head))
 	}
 }

@@ -85,7 +85,7 @@ func TestLevelOneStoresNothingNew(t *testing.T) {
 	if saved := testtool.MustGet(registry.ReadBackup(backupOf(a))); !state.Trail.Empty() || saved.Format != 5 || saved.Level != 0 || saved.Audit != nil {
 		t.Errorf("the trail is %+v, and the backup %+v", state.Trail, saved)
 	}
-	if note := a.noteOfMember(&rpc.Call{}, "there:1")(4, "", false); note != nil {
+	if note := a.noteOfMember(t.Context(), &rpc.Call{}, "there:1")(4, "", false); note != nil {
 		t.Error("a change of the servers got a note, which an older server would drop")
 	}
 }
@@ -138,9 +138,10 @@ func TestOneWrongClockErasesNoEntry(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	for othersLag, entries := range map[time.Duration]int{year: 2, 0: 1} {
 		inTrouble(t, noTrouble, func(t *testing.T, a *Admin, _ *stubHost) {
+			began := time.Now()
 			a.CallPeer = func(ctx context.Context, _ int, call *rpc.Call) (*rpc.Outcome, error) {
-				if call.Operation == clockOperation {
-					return rpc.OutcomeOf(time.Now().Add(-othersLag).UnixMilli(), nil), nil
+				if call.Operation == clockOperation { // The clocks agree until this server's jumps.
+					return rpc.OutcomeOf(time.Now().Add(-min(othersLag, time.Since(began))).UnixMilli(), nil), nil
 				}
 				return a.Peers.Perform(ctx, call), nil
 			}

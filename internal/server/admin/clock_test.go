@@ -62,3 +62,36 @@ func TestOnlyFollowersClockNeitherDeletesNorDatesAToken(t *testing.T) {
 		})
 	}
 }
+
+func TestEntriesAreDatedByTheSitesClocks(t *testing.T) {
+	const hung = time.Duration(1)
+	// Each has the true time and the followers' clocks, against the leader's.
+	for _, leads := range [][3]time.Duration{{}, {time.Hour, time.Hour, time.Hour}, {-time.Hour, -time.Hour, -time.Hour}, {0, time.Hour, 0}, {0, hung, 0}} {
+		inTrouble(t, noTrouble, func(t *testing.T, a *Admin, _ *stubHost) {
+			raiseToTwo(a)
+			a.CallPeer = func(ctx context.Context, server int, call *rpc.Call) (*rpc.Outcome, error) {
+				switch {
+				case call.Operation != clockOperation:
+					return a.Peers.Perform(ctx, call), nil
+				case leads[server-1] == hung:
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return rpc.OutcomeOf(time.Now().Add(leads[server-1]).UnixMilli(), nil), nil
+			}
+			want := time.Now().Add(leads[0]).UnixMilli() // No time passes, unless a change waits for the hung server.
+			perform(t, a, &rpc.Call{Operation: AddToken, Body: []byte(`{"name":"ann"}`)})
+			perform(t, a, &rpc.Call{Operation: RevokeToken, Name: "ann"})
+			a.Registry.Apply(a.noteOfMember(t.Context(), &rpc.Call{}, "there:1")(4, "", false))
+			entries := entriesOf(a)
+			if len(entries) != 3 {
+				t.Fatalf("it has %+v", entries)
+			}
+			for _, e := range entries {
+				if e.AtMs != want {
+					t.Errorf("with clocks %v, %q is dated %d ms off", leads, e.Operation, e.AtMs-want)
+				}
+			}
+		})
+	}
+}

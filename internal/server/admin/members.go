@@ -36,7 +36,7 @@ func (a *Admin) addServer(ctx context.Context, call *rpc.Call) (any, error) {
 		}
 	}
 	return a.changeMember(ctx, call, func(ctx context.Context, n int) error {
-		return a.Cluster.AddServer(ctx, n, body.Address, a.noteOfMember(call, body.Address))
+		return a.Cluster.AddServer(ctx, n, body.Address, a.noteOfMember(ctx, call, body.Address))
 	})
 }
 
@@ -54,7 +54,7 @@ func (a *Admin) removeServer(ctx context.Context, call *rpc.Call) (any, error) {
 		if a.BeforeRemoval != nil {
 			a.BeforeRemoval(ctx, n)
 		}
-		return a.Cluster.RemoveServer(ctx, n, a.noteOfMember(call, ""))
+		return a.Cluster.RemoveServer(ctx, n, a.noteOfMember(ctx, call, ""))
 	})
 }
 

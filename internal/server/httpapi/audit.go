@@ -19,7 +19,7 @@ const usualEntries = 1000
 
 // searchTrail must be bulky.
 func (h *Handler) searchTrail(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
-	search, err := readTrailSearch(r.URL.RawQuery, time.Now())
+	search, err := readTrailSearch(r.URL.RawQuery, h.Admin.Peers.TrailClock(r.Context())())
 	if err != nil {
 		return err
 	}

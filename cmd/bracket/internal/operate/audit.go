@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/url"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -48,8 +47,8 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		if *c.Since <= 0 {
 			return fmt.Errorf("--since must be a time back from now, such as 24h, not %v", *c.Since)
 		}
-		fromMs = time.Now().Add(-*c.Since).UnixMilli()
-		r.search.Set("from_ms", strconv.FormatInt(fromMs, 10))
+		r.from = time.Now().Add(-*c.Since)
+		fromMs = r.from.UnixMilli()
 	}
 	out := &trailPrinter{out: bufio.NewWriter(os.Stdout), json: c.JSON, whole: c.Entry != 0}
 	if c.Entry != 0 {

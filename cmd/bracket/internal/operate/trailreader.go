@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"strconv"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/server/trail"
@@ -19,6 +20,8 @@ import (
 type trailReader struct {
 	call   func(ctx context.Context, method, path string, body []byte) ([]byte, error)
 	search url.Values
+	// from, unless zero, is where the search begins.
+	from time.Time
 	// whole asks for all the changes of each entry.
 	whole       bool
 	forgottenMs int64
@@ -38,6 +41,10 @@ func (r *trailReader) page(ctx context.Context, search url.Values) (page trail.R
 // read gives each entry up to the present, and can be called again for those that have come since.
 func (r *trailReader) read(ctx context.Context, take func(*trail.Entry)) error {
 	for more := true; more; {
+		// Only the servers' clocks can say how old an entry is. Whatever follows one that was reached is wanted, whatever its date.
+		if r.search.Del("since"); !r.from.IsZero() && !r.search.Has("after") {
+			r.search.Set("since", time.Since(r.from).String())
+		}
 		page, err := r.page(ctx, r.search)
 		if lost, ok := errors.AsType[*api.Error](err); ok && lost.Code == "not_found" && r.search.Has("after") {
 			fmt.Fprintln(os.Stderr, "The trail no longer has the last entry that was read, so it is being searched for any that are new.")

@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/server/admin"
@@ -72,4 +74,26 @@ func TestFollowerSavesEveryChangeOnce(t *testing.T) {
 	expect("the loss of every entry", 5)
 	site = withEntry(testtool.MustGet(site.Joined(backup)), 6, admin.Restore, 0)
 	expect("a restore", 6, 4)
+}
+
+func TestSearchGoesByTheServersClockAndThenByOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serverMs = 10_000 // Its clock is decades behind the caller's.
+		site := withEntry(withEntry(trail.Trail{}, 1000, admin.SetCells, 1), 9000, admin.SetCells, 1)
+		r := &trailReader{search: url.Values{}, from: time.Now().Add(-5 * time.Second), given: map[trail.ID]bool{}}
+		var got []trail.ID
+		r.call = func(_ context.Context, _, path string, _ []byte) ([]byte, error) {
+			s, since := trail.Search{Limit: 2}, time.Hour
+			testtool.Must(t, rpc.Parameters{"after": &s.After, "since": &since}.Read(testtool.MustGet(url.Parse(path)).RawQuery))
+			s.FromMs = serverMs - since.Milliseconds()
+			return json.Marshal(testtool.MustGet(site.Find(s)))
+		}
+		for range 2 {
+			testtool.Must(t, r.readNew(t.Context(), func(e *trail.Entry) { got = append(got, e.ID) }))
+			site = withEntry(site, 2000, admin.SetCells, 1) // The clock has been set back.
+		}
+		if !slices.Equal(got, []trail.ID{9000, 2000}) {
+			t.Errorf("it gave %d", got)
+		}
+	})
 }
