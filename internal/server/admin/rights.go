@@ -47,6 +47,9 @@ func checkMayChange(c *rpc.Call, state *registry.State, next *inventory.Site, ch
 	if labels := len(next.LabelNames()); operator.Scope != "" && labels > max(maxScopedLabels, len(state.Site.LabelNames())) {
 		return forbid("%s has a scope, so it may not take the site past %d labels and numbers", c.Caller, maxScopedLabels)
 	}
+	if next.HasLabelAssume() && !state.Site.HasLabelAssume() { // An administrator's blank cell would then withdraw no fact.
+		return forbid("%s may not add a label named %s, since that heading would no longer mean the facts about sources", c.Caller, inventory.FieldAssume)
+	}
 	var ids []string
 	for _, cell := range changes.Cells() {
 		ids = append(ids, cell.ID)
