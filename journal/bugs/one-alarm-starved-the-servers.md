@@ -8,6 +8,9 @@ Every silent sensor may pass the test, so each of a round's queries lists them a
 **The fix.** A question with `each` may have 150,000 sensors, which is about the most that has been seen to work on such a site. A larger one is refused at once, with its size and the limit.
 One that is stored already, or has grown, is still asked, since an upgrade must not blind an alarm.
 
+That first refused every edit of such a stored question too, even of its severity, which the release allowed. An edit is now taken unless it has more sensors than the stored question has at that moment.
+`TestStoredAlarmForEachOfTooManySensorsTakesAnEditThatAddsNone` shows it.
+
 **What is left.** Several such alarms still add up. Lists that stop at a bound would cure that, but the alarms' rules need to know that a list is whole, and we did not change them.
 
 **The test** is `TestAlarmForEachOfTooManySensorsIsRefused`.

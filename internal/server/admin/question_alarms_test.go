@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/query"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/testkit/testtool"
@@ -44,20 +45,42 @@ func TestWhatAnOlderServerWouldDropWaitsForLevel2(t *testing.T) {
 	}
 }
 
-func TestAlarmForEachOfTooManySensorsIsRefused(t *testing.T) {
-	sensors := make([]inventory.Sensor, maxEachSensors+1)
+func withSensors(t *testing.T, n int) *Admin {
+	t.Helper()
+	sensors := make([]inventory.Sensor, n)
 	for i := range sensors {
 		sensors[i] = inventory.Defaults
 		sensors[i].ID, sensors[i].Station, sensors[i].Quantity = fmt.Sprint("s", i), fmt.Sprint("st", i/500), "load"
 	}
 	a, host := newAdmin(t)
 	a.host = checkingHost{host, query.NewSiteCatalog(inventory.SiteOf(testtool.MustGet(inventory.New(sensors, nil))).Split(50_000), 1, nil)}
+	return a
+}
+
+func TestAlarmForEachOfTooManySensorsIsRefused(t *testing.T) {
+	a := withSensors(t, maxEachSensors+1)
 	check := func(text string, each bool) error {
 		return a.checkStanding(&api.Standing{Name: "q", Request: api.Request{Query: text, DeadlineMs: 1000}, EveryMs: 1000, Each: each})
 	}
 	wantText(t, fmt.Sprint(check("count(load > 5) > 0", true)), "may have 150000 sensors")
 	testtool.Must(t, check("count(load > 5) > 0", false))
 	testtool.Must(t, check(`count(load{id!="s7"} > 5) > 0`, true))
+}
+
+func TestStoredAlarmForEachOfTooManySensorsTakesAnEditThatAddsNone(t *testing.T) {
+	a := withSensors(t, maxEachSensors+2)
+	question := func(name, text string, each bool) api.Standing {
+		return api.Standing{Name: name, Request: api.Request{Query: text, DeadlineMs: 1000}, EveryMs: 1000, Each: each}
+	}
+	const all, most = "count(load > 5) > 0", `count(load{id!="s7"} > 5) > 0`
+	stored := []api.Standing{question("all", all, true), question("most", most, true), question("whole", all, false)}
+	a.Registry.Apply(testtool.MustGet((&registry.Change{Base: a.Registry.State().Revision, PutQuestions: stored}).Encode()))
+	for _, taken := range []api.Standing{stored[0], question("all", "count(load > 6) > 0", true), question("all", most, true)} {
+		testtool.Must(t, a.checkStanding(&taken))
+	}
+	for _, name := range []string{"most", "whole", "new"} {
+		wantText(t, fmt.Sprint(a.checkStanding(new(question(name, all, true)))), "may have 150000 sensors")
+	}
 }
 
 // numberTwice has a server raise a hold, and its voter put back a lesser number, which the asker then shows.

@@ -73,6 +73,16 @@ func (a *Admin) asJudged(wanted api.Standing) api.Standing {
 // maxEachSensors bounds the work of a round, which lists every sensor up to three times if all are silent. That takes about a core for 250,000.
 const maxEachSensors = 150_000
 
+// storedEachSensors is how many sensors have an alarm under that name now. An edit that adds none is taken, however many they are.
+func (a *Admin) storedEachSensors(name string) int {
+	if had, found := a.Registry.State().Question(name); found && had.Each {
+		if question, err := a.host.Check(had.Request); err == nil {
+			return question.Sets[0].Size()
+		}
+	}
+	return 0
+}
+
 func (a *Admin) checkStanding(wanted *api.Standing) error {
 	question, err := a.host.Check(wanted.Request)
 	bad, _ := errors.AsType[*api.Error](err)
@@ -88,7 +98,7 @@ func (a *Admin) checkStanding(wanted *api.Standing) error {
 		return rpc.Mistake("bad_question", "explain, timed, spent_ms and a reply's id in sampled_after are for a single query")
 	case len(question.Sets) > standing.MaxGroups:
 		return rpc.Mistake("bad_question", "a standing question may have %d groups, and this has %d; divide it into several with a matcher, such as {region=\"north\"}", standing.MaxGroups, len(question.Sets))
-	case wanted.Each && question.Sets[0].Size() > maxEachSensors:
+	case wanted.Each && question.Sets[0].Size() > maxEachSensors && question.Sets[0].Size() > a.storedEachSensors(wanted.Name):
 		return rpc.Mistake("bad_question", "a question with each may have %d sensors, and this has %d; narrow it with a matcher, such as {region=\"north\"}", maxEachSensors, question.Sets[0].Size())
 	case question.Size.Work > a.host.Catalog().StoredWork():
 		return rpc.Mistake("bad_question", "finding this question's sensors takes about %v, which each change of the inventory would wait for; the most is %v, so list the names, or use a label",
