@@ -27,7 +27,10 @@ func Propose(before, after *inventory.Site, inUse *Catalog) *Proposal {
 
 // CheckQuestion returns the mistake that the change would make of a sound query, or says how it would change its meaning.
 // A query may lose all its sensors, since retiring or moving those is an ordinary change.
-func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
+func (p *Proposal) CheckQuestion(text string, skipOutOfService bool, show ...string) error {
+	if err := p.checkNamesKept(text, show); err != nil {
+		return err
+	}
 	st := p.affected(text, skipOutOfService)
 	if st == nil {
 		return nil
@@ -42,12 +45,56 @@ func (p *Proposal) CheckQuestion(text string, skipOutOfService bool) error {
 			return fmt.Errorf("the group %s=%.80s would be spelled anew, and be parted from its alarm", label, value)
 		}
 	}
-	if _, err := p.resolve(p.after, text, skipOutOfService); spoils(err) {
-		if _, earlier := p.resolve(p.before, text, skipOutOfService); !spoils(earlier) {
+	if _, err := p.resolve(p.after, text, skipOutOfService); err != nil {
+		if _, earlier := p.resolve(p.before, text, skipOutOfService); spoils(err) && !spoils(earlier) || earlier == nil && p.losesATerm(st) {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkNamesKept refuses to take a query's quantity or label from the site, while some of the sensors that it asks about stay.
+func (p *Proposal) checkNamesKept(text string, show []string) error {
+	st, _ := parse(text)
+	if st == nil {
+		return nil
+	}
+	for _, o := range st.operands {
+		labels := slices.Concat(st.by, show)
+		for _, m := range o.matchers {
+			labels = append(labels, m.label)
+		}
+		if lost := checkNames(p.after, o.quantity, labels); lost != nil && checkNames(p.before, o.quantity, labels) == nil &&
+			slices.ContainsFunc(o.ids(p.before), func(id string) bool { return p.after.Row(id).In != nil }) {
+			return lost
+		}
+	}
+	return nil
+}
+
+func checkNames(site *inventory.Site, quantity string, labels []string) error {
+	_, err := findQuantity(site, quantity)
+	for i := 0; i < len(labels) && err == nil; i++ {
+		_, err = findLabel(site, labels[i])
+	}
+	return err
+}
+
+// losesATerm reports whether one of a query's sums would have no sensors, which blinds it to those of the others.
+func (p *Proposal) losesATerm(st *statement) bool {
+	var loses, keeps bool
+	for i := 0; i < len(st.operands) && len(st.operands) > 1; i++ {
+		left := len(st.operands[i].ids(p.after)) > 0
+		loses, keeps = loses || !left, keeps || left
+	}
+	return loses && keeps
+}
+
+// ids lists the sensors that it takes, in service or not. A mistaken one takes none.
+func (o *operand) ids(site *inventory.Site) []string {
+	quantity, _ := findQuantity(site, o.quantity)
+	ids, _ := Scope{o.matchers}.IDs(site)
+	return slices.DeleteFunc(ids, func(id string) bool { return site.Row(id).Quantity != quantity })
 }
 
 // Flaws has what is wrong with each part of a question, by the part's name.
@@ -91,7 +138,7 @@ func (p *Proposal) affected(text string, skipOutOfService bool) *statement {
 	return st
 }
 
-// spoils reports whether a mistake silences a query whose sensors are still there.
+// spoils leaves out the mistakes of a query that may only have lost its sensors.
 func spoils(err error) bool {
 	_, isMisspelt := errors.AsType[misspelling](err)
 	mistake, ok := errors.AsType[*api.Error](err)

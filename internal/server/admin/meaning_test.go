@@ -34,6 +34,8 @@ func TestEditKeepsWhatAStandingQuestionMeans(t *testing.T) {
 		{`max(load{state=~"live|spare"}) > 1`, PatchInventory, "id,state\ns,Spare\n", "did you mean"},
 		{`max(load{region="north", state!="spare"}) > 1`, PatchInventory, "id,state\ns,Spare\n", ""},
 		{`max(load{region="south"}) > 1`, PatchInventory, "id,region\ns,north\n", ""},
+		{`sum(load{region="north"}) - sum(load{region="south"}) > 1`, PatchInventory, "id,region\ns,north\n", "no sensor"},
+		{`sum(load{region="north"}) - sum(load{region="south"}) > 1`, PatchInventory, "id,region\ns,west\nn,west\n", ""},
 		{`max(load{kv=~"11.+|6.6"}) > 1`, ApplyInventory, retyped, "would take other sensors"},
 		{"max(load{kv=~`11\\.0|6\\.6`}) > 1", ApplyInventory, retyped, ""},
 		{`max(load{kv=~"11.0|6.6"}) > 1`, ApplyInventory, retyped, ""},
@@ -47,6 +49,30 @@ func TestEditKeepsWhatAStandingQuestionMeans(t *testing.T) {
 		got := a.Peers.Perform(t.Context(), &rpc.Call{Operation: c.operation, Body: []byte(c.body)})
 		if (got.Status == http.StatusOK) != (c.refusal == "") || !strings.Contains(string(got.Body), c.refusal) {
 			t.Errorf("beside %s, %q got %d %s", c.question, c.body, got.Status, got.Body)
+		}
+	}
+}
+
+func TestFileKeepsTheNamesOfAStandingQuestionWhileItsSensorsStay(t *testing.T) {
+	const header, other = "id,quantity,min,max\n", "other,heat,0,900\n"
+	mistyped, onlyNorth := strings.Replace(twoRegions, "region", "regoin", 1), header+"n,load,0,900\n"
+	for _, c := range []struct{ question, show, file, refusal string }{
+		{`sum(load) by (region) > 1`, "", mistyped, "unknown label"},
+		{`sum(load{region="south"}) > 1`, "", mistyped, "unknown label"},
+		{`topk(1, load)`, "region", mistyped, "unknown label"},
+		{`sum(load) by (region) > 1`, "", onlyNorth, "unknown label"},
+		{`sum(load) > 1`, "", strings.ReplaceAll(twoRegions, "load", "laod"), "unknown quantity"},
+		{`sum(load) by (state) > 1`, "", mistyped, ""},
+		{`sum(load) by (never) > 1`, "", mistyped, ""},
+		{`sum(load{region="south"}) > 1`, "", onlyNorth, ""},
+		{`topk(1, load) by (region)`, "state", header + other, ""},
+	} {
+		a, _ := newAdmin(t)
+		mustPerform(t, a, ApplyInventory, "retire=2", twoRegions)
+		store(a, api.Standing{Request: api.Request{Query: c.question, Show: strings.Fields(c.show)}})
+		got := a.Peers.Perform(t.Context(), &rpc.Call{Operation: ApplyInventory, Parameters: fmt.Sprint("retire=", 2-strings.Count(c.file, "\nn,")-strings.Count(c.file, "\ns,")), Body: []byte(c.file)})
+		if (got.Status == http.StatusOK) != (c.refusal == "") || !strings.Contains(string(got.Body), c.refusal) {
+			t.Errorf("beside %s, %q got %d %s", c.question, c.file, got.Status, got.Body)
 		}
 	}
 }

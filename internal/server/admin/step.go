@@ -78,7 +78,7 @@ func (a *Admin) checkMeaningsKept(ctx context.Context, s *step) error {
 	proposal := query.Propose(s.before.Site, s.after.Site, a.host.Catalog())
 	for _, q := range s.before.Questions {
 		const advice = "Nothing was changed. Mend that in the same change, or first change or remove the question"
-		if err := proposal.CheckQuestion(q.Query, q.SkipOutOfService); err != nil {
+		if err := proposal.CheckQuestion(q.Query, q.SkipOutOfService, q.Show...); err != nil {
 			return rpc.Conflict("the standing question %s could no longer be asked: %v. %s", q.Name, err, advice)
 		}
 		if err := checkMarginKept(proposal, &q); err != nil {
