@@ -88,8 +88,14 @@ export function since({ raisedAtMs = 0 }) {
  * Why Bracket cannot tell. A reply does not say which of its groups a blocker is in.
  * @param {Row} row
  */
-export function blindness({ question: { reply }, part: { sensor } }, brief = false) {
-  if (sensor && reply?.sensors) return [doubtAbout(sensor, reply, brief)];
+export function blindness({ question: { reply, clear_margin }, part: { sensor }, result }, brief = false) {
+  const named = sensor && reply?.sensors ? doubtAbout(sensor, reply, brief) : undefined;
+  if (named) return [named];
+  if (clear_margin && result?.verdict === "no") return [`Inside its limit, but not yet by its margin of ${number(clear_margin, 6)}, so its alarm may still be on`];
+  if (sensor && reply?.sensors) {
+    const doubts = [clear_margin && "inside its margin", reply.unreachable > 0 && "silent or reading badly", "not known closely enough"];
+    return [`It is ${doubts.filter(Boolean).join(", or ")}`];
+  }
   if (!reply?.reason) return [];
   const causes = causesOf(reply, brief);
   if (causes.length === 0) return [(REASONS[reply.reason] ?? reply.reason).replace(/\.$/, "")];
@@ -107,7 +113,7 @@ function doubtAbout(sensor, { out_of_range, blocked_stations }, brief) {
   const reason = reasonsOutOfService().get(sensor);
   if (reason) return brief ? "Out of service" : `Out of service: ${reason}`;
   const own = blocked_stations?.filter(({ sensors }) => sensors.includes(sensor)).map((station) => ({ ...station, sensors: [sensor] }));
-  return causesOf({ blockers: [sensor], blocked_stations: own, out_of_range }).at(0) ?? "It is silent, reads badly, or is not known closely enough";
+  return causesOf({ blockers: [sensor], blocked_stations: own, out_of_range }).at(0);
 }
 
 /** @param {Row} row */

@@ -21,7 +21,7 @@ import { showRankings } from "./rankings.js";
 import { dateRepairs, enableRepairs, resetRepairs } from "./repairs.js";
 import { followCaller } from "./rights.js";
 import { enableSandbox, showSandbox } from "./sandbox.js";
-import { enableSignIn } from "./signin.js";
+import { askingForToken, enableSignIn } from "./signin.js";
 import { useUnits } from "./units.js";
 
 const STATUS_EVERY_MS = 1000;
@@ -83,17 +83,26 @@ async function renewStatus() {
   showElsewhere(status);
   showRankings(status);
   followMeters(status, status && await followCaller());
+  if (askingForToken() && !Number.isNaN(offeredFor)) offerCatalog({}, NaN, false);
   if (!status) return;
   showSandbox(status);
   if (status.inventory_version === offeredFor) return;
   /** @type {Catalog | undefined} */
   const catalog = await getJSON("v1/catalog").catch(() => undefined);
-  if (!catalog) return;
+  if (catalog) offerCatalog(catalog, status.inventory_version, status.sandbox && location.hash === "");
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {number} version is the inventory's
+ * @param {boolean} start asks the first example
+ */
+function offerCatalog(catalog, version, start) {
   showCatalog(catalog);
   useCatalog(catalog);
   useUnits(catalog);
-  offerQuestions(catalog, status.sandbox && location.hash === "");
-  offeredFor = status.inventory_version;
+  offerQuestions(catalog, start);
+  offeredFor = version;
 }
 
 receiveToken();

@@ -631,6 +631,22 @@ test("an alarm that leaves sensors out says so in its row, its chart and the lin
   await shows("#history-note", /3 answers.*2 of them left out sensors/);
 });
 
+test("what lies inside its margin is not called silent", async () => {
+  const silent = { blockers: ["m9"], blocked_stations: [{ station: "north", sensors: ["m9"], silent_ms: 9000 }] };
+  /** @type {Reply} */
+  const oneDead = { ...NO, ...silent, status: "refusal", reason: "unreachable", verdict: "unknown", unreachable: 1 };
+  const sensor = { query: "count(oil > 95) > 0", each: true, clear_margin: 2, parts: [{ sensor: "m1", state: "unknown" }] };
+  await serveQuestions([
+    alarm("quiet", sensor), alarm("beside", { ...sensor, reply: { ...NO, verdict: "yes" } }),
+    alarm("blind", { ...sensor, reply: oneDead, parts: [{ sensor: "m9", state: "unknown" }] }),
+    alarm("feeders", { clear_margin: 2, parts: [{ group: "17", state: "unknown" }], reply: { ...oneDead, groups: [{ ...NO, value: "17" }] } }),
+  ]);
+  await page.goto(`${home}/#alarms`);
+  await shows("#alarms tr", /blind.*Silent for 9 s: m9/);
+  for (const row of [/quiet.*Inside its limit/, /feeders.*Inside its limit/, /beside.*inside its margin/]) await shows("#alarms tr", row);
+  assert.equal(await page.locator("#alarms tr", { hasText: /silent/i }).count(), 1);
+});
+
 test("a longer period paints over no earlier outage", async () => {
   await serveQuestions([alarm("a", { every_ms: 60_000 })]);
   (await serveRecord([1, 2, 39, 40], () => ({ every_ms: 1000, deadline_ms: 1000 }))).damaged = true;
@@ -830,6 +846,19 @@ test("nothing old stays behind the dialog for a token", async () => {
   await page.locator("#sign-in[open]").waitFor();
   await shows("#totals", "Streaming would cost–");
   assert.equal(await page.locator("#servers td").count(), 0);
+});
+
+test("the catalog goes with the token, and comes back with the next", async () => {
+  const entries = page.locator("#catalog section, #suggestions option, #examples button");
+  await entries.first().waitFor({ state: "attached" });
+  await page.route("**/v1/**", (route) => route.request().headers().authorization === "Bearer right"
+    ? route.continue()
+    : route.fulfill({ status: 401, json: { error: "no", code: "unauthorized" } }));
+  await entries.first().waitFor({ state: "detached" });
+  await page.fill("#token", "right");
+  await page.click("text=Continue");
+  await page.click("nav >> text=Browse");
+  await shows("#catalog h2", "temperature");
 });
 
 test("a token is asked for, and then sent", async () => {
