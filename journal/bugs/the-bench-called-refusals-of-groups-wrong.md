@@ -12,4 +12,5 @@
 
 **Test.** `TestRefusalOfGroupsIsJudgedAlikeWhetherOrNotItIsSaved` failed before. It also demands that a false reachable part, and a missing blocker, are still called wrong. The case on real processes now holds.
 
-**What is left.** The reachable part of a refusal with no groups is still judged only with `--save`.
+**Refusals with no groups.** Their reachable part was still judged only with `--save`. The sender now keeps it, with its blockers, unless those fill their list of 100.
+Such a list may lack some, so its part could hardly be held to the truth, and a blackout brings hundreds of thousands of them. `TestReachablePartOfARefusalIsJudgedWhetherOrNotItIsSaved` failed before.

@@ -222,9 +222,11 @@ func (l *Load) record(ctx context.Context, request api.Request) check.Record {
 	}
 	// Millions of these would fill the memory.
 	if reply.BlockedStations, reply.ID = nil, ""; !l.Whole {
-		reply.Reachable, reply.Unit = nil, ""
-		// A reachable part is judged by the blockers that it leaves out.
-		if !slices.ContainsFunc(reply.Groups, func(g api.Group) bool { return g.Reachable != nil }) {
+		// A reachable part is judged by the blockers that it leaves out, and a full list may lack some.
+		if reply.Unit = ""; len(reply.Blockers) >= api.MaxBlockers {
+			reply.Reachable = nil
+		}
+		if reply.Reachable == nil && !slices.ContainsFunc(reply.Groups, func(g api.Group) bool { return g.Reachable != nil }) {
 			reply.Blockers = nil
 		}
 	}

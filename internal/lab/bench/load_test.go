@@ -49,3 +49,23 @@ func TestRefusalOfGroupsIsJudgedAlikeWhetherOrNotItIsSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestReachablePartOfARefusalIsJudgedWhetherOrNotItIsSaved(t *testing.T) {
+	run := check.Run{
+		Inventory: testtool.MustGet(sheet.Read(strings.NewReader("id,quantity,min,max\na,load,0,100\nb,load,0,100\n"))),
+		Truth:     []workload.Series{{Values: []float64{10}}, {Values: []float64{20}}},
+		WarmUp:    time.Hour,
+	}
+	for reachable, wrong := range map[float64]int{10: 0, 11: 1} {
+		for _, whole := range []bool{false, true} {
+			load := Load{Zero: time.Now(), Whole: whole, Caller: fixedCaller{
+				Status: api.Refusal, Reason: api.TooSlow, Low: 10, High: 110, Sensors: 2,
+				Blockers: []string{"b"}, Reachable: &api.Reachable{Sensors: 1, Low: reachable, High: reachable},
+			}}
+			run.Records = []check.Record{load.record(t.Context(), api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 60_000})}
+			if result := check.Judge(run); result.Wrong != wrong {
+				t.Errorf("a reachable part of %v, with Whole %t: %v", reachable, whole, result)
+			}
+		}
+	}
+}
