@@ -86,6 +86,16 @@ func TestASummaryKnowsThePeriodThatItsQuestionHad(t *testing.T) {
 	}
 }
 
+func TestASummaryOfATimeThatHasNotEndedIsNotComplete(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	s.do(1, "PUT /v1/questions/slow", `{"query": "sum(load) > 5", "every_ms": 60000, "deadline_ms": 100}`, nil)
+	var sum httpapi.QuestionSummary
+	if s.do(1, fmt.Sprint("GET /v1/questions/slow/summary?since=2h&until_ms=", time.Now().Add(time.Hour).UnixMilli()), "", &sum); !sum.Awaited {
+		t.Errorf("got %+v", sum)
+	}
+}
+
 func TestASummaryThatEndsNowHasTheReplyThatWasJustShown(t *testing.T) {
 	s := newSite(t, 1, false)
 	s.startField()

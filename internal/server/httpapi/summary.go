@@ -59,7 +59,8 @@ func readSummaryTime(rawQuery string, now time.Time) (fromMs, untilMs int64, _ e
 
 func (h *Handler) summarize(history *historian) endpoint {
 	return func(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-		fromMs, untilMs, err := readSummaryTime(r.URL.RawQuery, time.Now())
+		now := time.Now()
+		fromMs, untilMs, err := readSummaryTime(r.URL.RawQuery, now)
 		if err != nil {
 			return err
 		}
@@ -75,6 +76,7 @@ func (h *Handler) summarize(history *historian) endpoint {
 		if err != nil {
 			return err
 		}
+		fold.Awaited = fold.Awaited || untilMs > now.UnixMilli()
 		missing := len(gaps.MissingServers) > 0 || gaps.Damaged || gaps.StoppedAtMs != 0 || gaps.KeptFromMs > fromMs
 		sum, err := fold.Summary(&subject, missing, h.presentOf(question))
 		if err != nil {

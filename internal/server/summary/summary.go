@@ -21,7 +21,7 @@ type Summary struct {
 	Replies int `json:"replies"`
 	// Edited counts the replies that are left out because the question was another then.
 	Edited int `json:"edited,omitempty"`
-	// Awaited says that a reply of that time was still being made or agreed.
+	// Awaited says that a reply of that time was still being made or agreed, or that the time has not ended.
 	Awaited bool `json:"awaited,omitempty"`
 	// Silences has the first maxSilences times in which a reply was overdue.
 	Silences []Stretch `json:"silences,omitempty"`
