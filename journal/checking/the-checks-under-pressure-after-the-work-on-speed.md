@@ -62,4 +62,4 @@ The timer is the next thing to try. It takes a whole batch of the engine's outco
 
 A tester saw the Go client return up to a second late then. We repeated it with 13,000 queries a second from one program on three cores, and 1,892 of 570,000 were late.
 It is the caller's CPU. Thousands of waiting queries are refused together, and each refusal names up to 100 sensors. Decoding took 11.4 of the program's 25.5 s of CPU in those 18 s, and 2.1 of that went on interim refusals at the last moment.
-A decoder that needs no reflection would cure it. We wrote none.
+A decoder that needs no reflection would cure it. [One has since been written](../bugs/large-refusals-were-slow-to-read.md).

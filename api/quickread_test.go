@@ -1,0 +1,99 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+)
+
+// largeRefusal is what a lost partition brings.
+func largeRefusal(stations int) []byte {
+	r := usualAnswer
+	r.Status, r.Reason, r.Unreachable, r.Reachable = Refusal, Unreachable, 5000, &Reachable{Sensors: 7, Low: 1e-7, High: 1e21, Verdict: No}
+	r.BlockedStations = make([]BlockedStation, stations)
+	for i := range r.BlockedStations {
+		r.BlockedStations[i] = BlockedStation{Station: fmt.Sprint("Ålesund-", i), SilentMs: 2500}
+	}
+	for i := range MaxBlockers {
+		r.Blockers = append(r.Blockers, fmt.Sprint("transformer-", 10_000+i))
+		s := &r.BlockedStations[i/25]
+		s.Sensors = append(s.Sensors, r.Blockers[i])
+	}
+	data, _ := r.MarshalJSON()
+	return data
+}
+
+func everyQuickField() []byte {
+	r := usualAnswer
+	r.Query, r.Reason, r.Verdict, r.InstantAgeMs, r.Blockers, r.OutOfRange, r.Skipped = "q", TooSlow, Unknown, 9, []string{"a", "b],"}, []string{"c"}, []string{"d"}
+	r.BlockedStations = []BlockedStation{{"north", []string{"a"}, 10, "p"}, {Sensors: []string{}}, {}}
+	r.Reachable = &Reachable{Sensors: 1, Low: -2.5e-9, High: 3e30, Verdict: Yes}
+	r.Groups = []Group{{Value: "17", Status: Refusal, Verdict: Unknown, Low: 1, High: 2, Sensors: 3, Unreachable: 4, Reachable: r.Reachable}, {}}
+	data, _ := r.MarshalJSON()
+	return data
+}
+
+func readBothWays(t *testing.T, data []byte) (quick bool) {
+	t.Helper()
+	blank := Reply{Low: math.Inf(-1), High: math.Inf(1)}
+	got, want := blank, blank
+	var err error
+	if quick = got.quickRead(data); quick {
+		err = json.Unmarshal(data, (*plainReply)(&want))
+	}
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s\ngives %+v\nand not %+v, %v", data, got, want, err)
+	}
+	return quick
+}
+
+func TestLargeRefusalIsReadWithFewAllocations(t *testing.T) {
+	for _, stations := range []int{4, MaxBlockers} {
+		data := largeRefusal(stations)
+		var r Reply
+		allocations := testing.AllocsPerRun(10, func() {
+			r = Reply{}
+			_ = r.UnmarshalJSON(data)
+		})
+		if allocations > 20 || len(r.Blockers) != MaxBlockers || !readBothWays(t, data) {
+			t.Errorf("with %d stations, %d blockers took %v allocations", stations, len(r.Blockers), allocations)
+		}
+	}
+}
+
+func TestQuickReadingAgreesWithEncodingJSON(t *testing.T) {
+	sound := everyQuickField()
+	if !readBothWays(t, sound) || !readBothWays(t, append(sound, '\n')) {
+		t.Fatal("a server's reply is left to encoding/json")
+	}
+	const marks = "{}[]\",:\\ \n-+.eE0019nul\xc3\xa5\xff"
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		from, mark := random.IntN(len(sound)), random.IntN(len(marks))
+		until := min(len(sound), max(0, from+[]int{0, 1, 1, random.IntN(200) - 100}[random.IntN(4)]))
+		readBothWays(t, fmt.Append(nil, string(sound[:from]), marks[mark:mark+random.IntN(2)], string(sound[until:])))
+	}
+}
+
+func FuzzQuickReading(f *testing.F) {
+	f.Add(everyQuickField())
+	f.Add([]byte(`{"groups":[{"low":1}],"groups":[{"high":2}],"low":null,"blockers":["\u0041"],"version":18446744073709551615}`))
+	f.Fuzz(func(t *testing.T, data []byte) { readBothWays(t, data) })
+}
+
+func BenchmarkReadingARefusal(b *testing.B) {
+	data := largeRefusal(20)
+	b.Run("ordinary", func(b *testing.B) {
+		for b.Loop() {
+			_ = json.Unmarshal(data, new(plainReply))
+		}
+	})
+	b.Run("quick", func(b *testing.B) {
+		for b.Loop() {
+			new(Reply).quickRead(data)
+		}
+	})
+}
