@@ -1,6 +1,6 @@
 # Expected failures for the known issues that had none
 
-About sixty rows of the known issues named no test, or only a measurement or a passing test. We tried each that a simulation or a unit test could show in seconds, and 23 now have an expected failure.
+About sixty rows of the known issues named no test, or only a measurement or a passing test. We tried each that a simulation or a unit test could show in seconds, and 24 now have an expected failure.
 No row was deleted. The scenes of the simulation were also run on six other seeds, and the two overloads on three, so that a change of timing is unlikely to end one.
 
 ## What differed from its row
@@ -23,4 +23,4 @@ That is the [wait for loans](../bugs/only-the-lender-knew-of-a-loan.md), which i
 | A min whose sensors are slow | It shows in one run of twenty. |
 | Two sign-ins to the console, Java's certificates, an assignment that restarts stations, the bytes of a strict station, and the two rows on alerts after a rebuild or an edit of labels | Each needs a browser, Java, Prometheus or real processes. |
 | A heartbeat with `poll_ms` after a restart | The simulated field cannot read a source on demand. |
-| Floods of sums with weights, a first DNP3 read on a slow line, and an old reading after a move and back | Not tried. |
+| Floods of sums with weights, and an old reading after a move and back | Not tried. |
