@@ -82,6 +82,12 @@ func (v *View) date(t *timing) {
 	v.Settled = v.Began.Add(t.lateness.Settles(start).Sub(start))
 }
 
+// BeforeFirstRead reports whether a sensor's station may have first read it only after a view's instant. No probe can then tell of that instant.
+func (s *Store) BeforeFirstRead(v *View, sensor int32) bool {
+	_, known := s.timingOf(sensor).lateness.Oldest(v.earliest)
+	return !known
+}
+
 // unread reports whether a timing shows that the sample of the view's period had not been asked for.
 func (v *View) unread(t *timing) bool {
 	return t.unreadUntil != 0 && v.latest < t.unreadUntil && t.unreadUntil.Sample(v.sampleGroup.SampleLength) == v.latest.Sample(v.sampleGroup.SampleLength)

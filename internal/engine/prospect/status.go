@@ -141,6 +141,8 @@ func (s *Setting) judge(sensor int32, have interval.Interval, basis evidence.Bas
 		return s.readStatus(sensor, have)
 	case basis == evidence.Missing && s.Instant.At < s.Station.JumpedAt():
 		return s.restarted()
+	case s.Store.BeforeFirstRead(&s.View, sensor):
+		return blocked(Spent, api.WhyTooSlow)
 	case basis == evidence.Read:
 		return s.toldAll()
 	}

@@ -3,7 +3,6 @@ package chaos
 import (
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -115,17 +114,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a count of a range whose sides overlap":           109125000203,
 		"a divided site between centres refuses":           130024000023,
 		"the exam timed a moved sensor by its old station": 10000100777000216,
+		"a round waits at an instant before a first read":  1000103500310019,
 		"a glance rounds in another order":                 98,
 	} {
 		if _, err := survive(seed, nil); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
-	}
-}
-
-func TestKnownBugHealedStationSeemsSilentToTwoQueries(t *testing.T) {
-	if _, err := survive(1000103500310019, nil); err == nil || !strings.Contains(err.Error(), "the healed site did not answer") {
-		t.Errorf("update docs/known-issues.md if the bug has gone: %v", err)
 	}
 }
 
