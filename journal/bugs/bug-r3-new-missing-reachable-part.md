@@ -21,5 +21,11 @@ Our first fix had every refused rank tally such sensors as probed. A tester of t
 **One rule now decides for all such sensors,** whether they were probed or vouched for. A round that is about to refuse first counts them as reachable. They block only if the reachable part then misses some query's accuracy or verdict. That takes at most two more reads of a refused question that has fed sensors.
 `TestDeadbandsThatWouldDoAreReachableBesideADeadMeter` fails without it, and `rank-blames-every-sensor-with-a-deadband` holds.
 
-**Left.** A partition knows only its own share, so it cannot apply that rule, and a divided site does as it did before either fix. Its coordinator would have to tell each partition which way to count them, in a new field of the target. We did not try that.
-`TestKnownBugDividedSiteBlamesDeadbandsBesideADeadMeter` and `TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart` show the two forms.
+**A divided site** could not apply that rule, since a partition knows only its own share. It went on naming sound sensors beside a dead meter, so an alarm could give no warning that the others said yes.
+The coordinator now applies the same function to the joined total, once nothing more is on its way, and tells each partition in a new field of its target. That replaced the partition's guess from its own width.
+It costs a refused question with fed sensors up to two more round trips between servers. It needs no level: an older replica does not say that it has such sensors, and so is not asked.
+
+`TestDeadbandsThatWouldDoAreReachableOnADividedSite` and the divided forms of `TestRepeatedRefusalForADeadbandHasAReachablePart` failed first.
+We also put 240 random questions to whole and divided sites. Their blockers or reachable parts differed in 44 before the fix, and in 6 after it.
+
+**Left.** Those 6 are ranks and extremes with no dead meter, which only deadbands keep from an answer. A divided site can then name one more sensor with a deadband than a whole one does, and a max can lack its reachable part.

@@ -688,8 +688,8 @@ func (z *Explanation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Total")
@@ -754,6 +754,7 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UnheardSensors")
 		return
 	}
+	o = msgp.AppendBool(o, z.Fed)
 	return
 }
 
@@ -977,6 +978,14 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -991,7 +1000,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + z.Total.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + z.Total.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
@@ -1019,7 +1028,7 @@ func (z *Group) Msgsize() (s int) {
 	for za0007 := range z.Reachable {
 		s += msgp.StringPrefixSize + len(z.Reachable[za0007])
 	}
-	s += z.UnheardSensors.Msgsize()
+	s += z.UnheardSensors.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2435,8 +2444,8 @@ func (z Round) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendFloat64(o, z.Width)
 	o = msgp.AppendFloat64(o, z.Ceiling)
 	o = msgp.AppendBool(o, z.Blocked)
@@ -2453,6 +2462,7 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.Deadbands))
 	return
 }
 
@@ -2540,6 +2550,18 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadbands")
+				return
+			}
+			z.Deadbands = tally.Deadbands(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2560,5 +2582,6 @@ func (z *Target) Msgsize() (s int) {
 	} else {
 		s += z.Ranking.Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }

@@ -21,6 +21,7 @@ import (
 //msgp:vartuple Message Round Caller Open Aged Dating Report Group Offer Explanation Aim Target Ranking Close Ask Reply Roll
 //msgp:replace clock.Time with:int64
 //msgp:replace api.Why with:string
+//msgp:replace tally.Deadbands with:uint8
 //msgp:shim api.Request as:string using:packRequest/unpackRequest mode:convert
 //msgp:shim api.Reply as:string using:packReply/unpackReply mode:convert
 
@@ -187,6 +188,8 @@ type Group struct {
 	// Reachable is Decimals without the sensors that held the group up, if any block.
 	Reachable      []string
 	UnheardSensors tally.Unheard
+	// Fed says that some sensors may have deadbands, and that the replica follows its Target's word on those.
+	Fed bool
 }
 
 // AnyBatch is later than every batch of probes.
@@ -238,6 +241,8 @@ type Target struct {
 	Proven float64
 	// Ranking takes the place of Width and Ceiling for a question that ranks. It is nil until something is asked.
 	Ranking *Ranking
+	// Deadbands is the same for all the partitions.
+	Deadbands tally.Deadbands
 }
 
 // Ranking is what is asked of one group of a topk, a bottomk or a quantile.

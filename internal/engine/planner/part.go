@@ -106,7 +106,7 @@ func (rd *reader) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			g.skimmed = true
 		} else if term.Lo != term.Hi {
 			out.unsettled |= unread & -unread
-			if g.deadbands == deadbandsBlock {
+			if g.deadbands == tally.DeadbandsBlock {
 				basis = asIfProbed(&s, a, sensor, term, basis)
 			}
 			if !s.SurelyIdle(sensor, basis) {

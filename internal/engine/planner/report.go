@@ -58,7 +58,7 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 
 func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	r, d, target := p.round, w.dealt, w.dealt.target(g)
-	report.Total, report.Batch = g.total, prospect.BatchTime(g.slowest)
+	report.Total, report.Batch, report.Fed = g.total, prospect.BatchTime(g.slowest), g.fed
 	report.UnheardSensors, report.Unheard = r.unheardIn(g), r.unheardIn(g).Sensors > 0
 	if report.Total.Expected = g.ownExpected; g.total.SampledAt != clock.Never {
 		report.Total.SampledAt = d.open.Instant.At.Add(g.total.SampledAt.Sub(d.instant.Latest))

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/prospect"
+	"halden.example/bracket/internal/engine/tally"
 	"halden.example/bracket/internal/model/clock"
 	"halden.example/bracket/internal/model/interval"
 )
@@ -126,7 +127,7 @@ func (rd *reader) visitMembers(now clock.Time, r *round, g *group, parts []partM
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
 			have, basis, _ := s.At(sensor)
 			if term := r.lane.Term(sensor, have); all || term.Lo != term.Hi {
-				if g.deadbands == deadbandsBlock {
+				if g.deadbands == tally.DeadbandsBlock {
 					basis = asIfProbed(&s, r.lane.Arithmetic, sensor, term, basis)
 				}
 				if o = s.Status(sensor, have, basis); !visit(&s, sensor, term, &o) {

@@ -286,7 +286,8 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 		next, moves = r.nextInstant(now, r.gathered())
 	}
 	if !moves {
-		if r.askForBlockers(now); r.overdrawn || r.exhausted() && r.narrowest == nil {
+		r.askForBlockers(now)
+		if r.weighDeadbands(); r.overdrawn || r.exhausted() && r.narrowest == nil {
 			c.settle(now, r, true)
 		}
 		return nil

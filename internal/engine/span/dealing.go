@@ -184,6 +184,26 @@ func (r *round) askForBlockers(now clock.Time) {
 	}
 }
 
+// weighDeadbands is the last step before a refusal. Only the joined total shows whether deadbands are in the way.
+func (r *round) weighDeadbands() {
+	if r.unsampled || r.overdrawn || !r.gathered() {
+		return
+	}
+	for i := range r.groups {
+		g, fed := &r.groups[i], false
+		r.eachLive(i, func(report *deal.Group, _ *deal.Target) { fed = fed || report.Fed })
+		if !fed || !slices.ContainsFunc(r.waiters, func(q *Query) bool { return !r.meetsGroup(q, i) }) {
+			continue
+		}
+		g.deadbands = g.deadbands.Next(r.Arithmetic, &g.total, r.goals(i))
+		r.eachLive(i, func(report *deal.Group, own *deal.Target) {
+			if report.Fed {
+				own.Deadbands = g.deadbands
+			}
+		})
+	}
+}
+
 func (r *round) wantBlockers(t *tally.Total, own *deal.Target) {
 	if r.Extreme && (!own.Blockers || own.Proven < t.Ceiling(r.Arithmetic)) {
 		own.Proven = t.Ceiling(r.Arithmetic)

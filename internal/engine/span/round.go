@@ -83,6 +83,8 @@ type group struct {
 	// dearest is the most that a unit of width has cost.
 	dearest float64
 	ranking ranking
+	// deadbands is what the partitions were last told.
+	deadbands tally.Deadbands
 }
 
 func (r *round) begin(now clock.Time, ro *roster, server Server) {

@@ -38,12 +38,12 @@ func TestSensorThatCannotBeNarrowLeavesAReachablePart(t *testing.T) {
 	}
 }
 
-// lackReachable counts the refusals with no reachable part, of five on each of some kinds of site.
-func lackReachable(t *testing.T, text string, sites ...string) (lacking int) {
+// lackReachable counts the refusals with no reachable part, of five on each kind of site.
+func lackReachable(t *testing.T, text string) (lacking int) {
 	meters := fedMeters(0, 90, 10, 20, 30)
 	meters[0] = fedMeters(2, 90)[0]
-	for name, s := range besideADeadMeter(t, meters) {
-		for i := 0; i < 5 && slices.Contains(sites, name); i++ {
+	for _, s := range besideADeadMeter(t, meters) {
+		for range 5 {
 			s.ask(`sum(load{id=~"m[12]"})`, 0)
 			if part := s.request(api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 1000}).Reachable; part == nil || part.Sensors != 2 {
 				lacking++
@@ -55,16 +55,10 @@ func lackReachable(t *testing.T, text string, sites ...string) (lacking int) {
 }
 
 func TestRepeatedRefusalForADeadbandHasAReachablePart(t *testing.T) {
-	for text, sites := range map[string][]string{`sum(load{id!="m3"})`: {"whole", "split"}, `avg(load{id!="m3"})`: {"whole", "split"}, `topk(1, load{id!="m3"})`: {"whole"}} {
-		if n := lackReachable(t, text, sites...); n > 0 {
+	for _, text := range []string{`sum(load{id!="m3"})`, `avg(load{id!="m3"})`, `topk(1, load{id!="m3"})`} {
+		if n := lackReachable(t, text); n > 0 {
 			t.Errorf("%d refusals of %s have no reachable part", n, text)
 		}
-	}
-}
-
-func TestKnownBugRepeatedRefusalForADeadbandLacksAReachablePart(t *testing.T) {
-	if lackReachable(t, `topk(1, load{id!="m3"})`, "split") == 0 {
-		t.Error("every refusal has a reachable part, so update docs/known-issues.md")
 	}
 }
 
@@ -97,8 +91,8 @@ func TestDeadbandsThatWouldDoAreReachableBesideADeadMeter(t *testing.T) {
 	}
 }
 
-func TestKnownBugDividedSiteBlamesDeadbandsBesideADeadMeter(t *testing.T) {
-	if blamedDeadbands(t, "split") == nil {
-		t.Error("it names only the dead meter, so update docs/known-issues.md")
+func TestDeadbandsThatWouldDoAreReachableOnADividedSite(t *testing.T) {
+	if blamed := blamedDeadbands(t, "split"); blamed != nil {
+		t.Error(blamed)
 	}
 }
