@@ -48,7 +48,7 @@
 //
 // If all the replicas of a partition are slow but still at work, a query stays with the one that has it. Asking the others too would only
 // treble their load. The coordinator waits for a slow partition for a quarter of the deadline, or at least 64 ms. It then has the other
-// partitions make up for it.
+// partitions make up for it. One that was asked in vain is then called each second, so that two brief silences do not count as one long one.
 //
 // # Why the reply is true
 //

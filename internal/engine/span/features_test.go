@@ -147,6 +147,18 @@ func TestVerdictByLimitsWaitsForAPartitionUntilItIsLost(t *testing.T) {
 	}
 }
 
+func TestTwoBriefSilencesWithNoQueryBetweenAreNoLoss(t *testing.T) {
+	s, far := newSite(1, 3), api.Request{Query: "max(load) > 100", DeadlineMs: 300}
+	for i := range 3 {
+		s.partitions[2].setDeaf(true)
+		if c := s.ask(1, far, 0); s.await(t, c).Verdict != api.Unknown || c.reply.Unreachable > 0 {
+			t.Errorf("in silence %d, %v", i, c)
+		}
+		s.partitions[2].setDeaf(false)
+		s.pass(6 * time.Second)
+	}
+}
+
 func TestSampledAfterWaitsForNewSamplesOrUsesNone(t *testing.T) {
 	s := newSite(1, 3)
 	for _, text := range []string{"avg(load)", `avg(load{station="s1"})`} {

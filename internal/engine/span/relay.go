@@ -23,6 +23,8 @@ type Relay struct {
 	// held is those that have a message for which the site's barrier has yet to pass.
 	held  []*relayed
 	sweep waiting.Sweep
+	// recallAt is when next to call the partitions that owe an answer.
+	recallAt clock.Time
 }
 
 type relayed struct {
@@ -57,7 +59,7 @@ type line struct {
 
 // NewRelay is for server self. No coordinator or relay, nor an earlier start of this one, may have had its id.
 func NewRelay(id uint64, self int, server Server) *Relay {
-	return &Relay{server: server, roster: newRoster(self), last: deal.Round{Coordinator: id}, inHand: map[uint64]*relayed{}}
+	return &Relay{server: server, roster: newRoster(self), last: deal.Round{Coordinator: id}, inHand: map[uint64]*relayed{}, recallAt: -clock.Never}
 }
 
 // Pending is the number of queries in hand.
@@ -218,6 +220,19 @@ func (r *Relay) Tick(now clock.Time, site *deal.Vantage) {
 			r.giveUp(now, l)
 		case now >= l.calledAt.Add(silentAfter) || now >= max(l.calledAt, l.heardAt).Add(repeatAfter):
 			r.callRoll(now, l)
+		}
+	}
+	if now >= r.recallAt {
+		r.recallAt = now.Add(recallEvery)
+		r.recall()
+	}
+}
+
+// recall finds the end of a silence, which no query may come to show. The next would otherwise seem to have lasted since then.
+func (r *Relay) recall() {
+	for _, partition := range r.Voices.owing() {
+		for _, server := range r.server.Servers(partition) {
+			r.server.Send(server, &deal.Message{Partition: partition, Round: deal.Round{Coordinator: r.last.Coordinator}, Roll: new(deal.Roll)})
 		}
 	}
 }
