@@ -25,7 +25,7 @@ Our first fix had every refused rank tally such sensors as probed. A tester of t
 The coordinator now applies the same function to the joined total, once nothing more is on its way, and tells each partition in a new field of its target. That replaced the partition's guess from its own width.
 It costs a refused question with fed sensors up to two more round trips between servers. It needs no level: an older replica does not say that it has such sensors, and so is not asked.
 
-`TestDeadbandsThatWouldDoAreReachableOnADividedSite` and the divided forms of `TestRepeatedRefusalForADeadbandHasAReachablePart` failed first.
+`TestDeadbandsThatWouldDoAreReachableOnADividedSite`, the divided forms of `TestRepeatedRefusalForADeadbandHasAReachablePart`, and the case `divided-site-blames-deadbands` failed first. The case also held beside a server of the last release.
 We also put 240 random questions to whole and divided sites. Their blockers or reachable parts differed in 44 before the fix, and in 6 after it.
 
 **Left.** Those 6 are ranks and extremes with no dead meter, which only deadbands keep from an answer. A divided site can then name one more sensor with a deadband than a whole one does, and a max can lack its reachable part.
