@@ -31,7 +31,7 @@ A comparison must end after some requests. Take an outstation with true floats, 
 A reader who wrote none of this **agrees for the misread scale, and not for the lost fraction.**
 
 **The lost fraction has a safe reply.** The two runs above are sound, but to misread or to refuse are not the only choices. The integer 0, widened by a count, holds both 0.97 and 0. Only points whose integer is taken in place of a float that differs would be widened. That is affordable, since a scaled outstation has itself rounded to that count.
-It was not built. A reading has one value, and only a deadband widens it, which the servers take from the source's text. A width for each reading needs a new message, and a change to the evidence. It would also spare [the wait for points with no float](a-dnp3-point-was-judged-by-its-neighbours.md). So this half is now listed as a fix still to be made.
+It was not built. A reading has one value, and only a deadband widens it, which the servers take from the source's text. A width for each reading needs a new message, and a change to the evidence. It would also spare [the wait for points with no float](a-dnp3-point-was-judged-by-its-neighbours.md). So this half is now listed as a fix still to be made. [A later fix](a-verdict-on-a-dnp3-float-was-final.md) kept the loss from lasting.
 
 **The misread scale has none that is affordable.** The argument did not cover it, so here are its two runs. A source has `scale=0.125`. One outstation holds a steady 16 in both forms, which means 2. Another has integers in eighths, flickers between 16 and 2 during the comparisons, and then rests at 16. They give the same bytes for as long as only floats are read, and the truths are 2 and 16.
 

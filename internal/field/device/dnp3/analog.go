@@ -27,17 +27,26 @@ const (
 	enoughDoubts = 3
 	// enoughAgreements leaves out those at 0, where any scale agrees.
 	enoughAgreements = 2
+	// A value with fractions can be whole by chance, but hardly after each of so many moves.
+	enoughMoves = 8
 )
 
 // analog is what one connection has shown of a point with no type.
 type analog struct {
 	// onlyInteger says that it has no float, or one of another scale. While it is sought, its float is left out of shared reads.
 	onlyInteger, sought bool
+	// hasFloat says that it has given a sound one, and hasFraction one that is not whole. moves counts their changes.
+	hasFloat, hasFraction bool
+	moves                 int
+	// These are the last that it gave.
+	float, integer number
 	// If agreed, the floats from low to high need no comparison.
 	agreed    bool
 	low, high float64
 	// doubts counts the signs of a scaling since a float was last taken, and agreements those of none since an integer was far off.
 	doubts, agreements int
+	// dropped counts the reviews that found its integer to be its float less a fraction, since one found it to be another number.
+	dropped int
 }
 
 // number is a point as one reply gave it. Its value is NaN if it has none, or if its flags spoil it.
@@ -83,10 +92,26 @@ func (n number) standsApart(before, after number) bool {
 // scalesOnlyIntegers reports whether nothing of this size shows what a scale is of. With scale=100, 0.9 beside the integer 0 may mean 90, or 0.9.
 // A float is then used only if it is the integer itself.
 func scalesOnlyIntegers(p source.Static, size float64) bool {
-	return (p.Step() != 1 || !p.KeepsZero()) && size < largeFrom
+	return hasScaling(p) && size < largeFrom
 }
 
-func (a *analog) hasGivenAFloat() bool { return a.agreed || a.agreements > 0 }
+func hasScaling(p source.Static) bool { return p.Step() != 1 || !p.KeepsZero() }
+
+func (a *analog) note(form source.Form, n number) {
+	if form == source.Int32 {
+		a.integer = n
+	} else if !math.IsNaN(n.value) {
+		if n != a.float {
+			a.moves++
+		}
+		a.hasFloat, a.hasFraction, a.float = true, a.hasFraction || !n.isWhole(), n
+	}
+}
+
+// losesNothing reports whether its integer has every digit, even at a moment when no float was asked for.
+func (a *analog) losesNothing() bool {
+	return a.moves >= enoughMoves && !a.hasFraction || math.Abs(a.float.value) >= wholeFrom
+}
 
 func (a *analog) covers(p source.Static, float number) bool {
 	return a.agreed && a.low <= float.value && float.value <= a.high && (float.isWhole() || !scalesOnlyIntegers(p, max(-a.low, a.high)))
@@ -127,4 +152,14 @@ func (a *analog) showsScaling(float, integer number) bool {
 	a.doubts++
 	a.onlyInteger = a.doubts >= enoughDoubts || farOff && a.doubts > 1
 	return a.onlyInteger || farOff
+}
+
+// keepsDroppingAFraction counts a review of a point that seemed scaled. Any scale gives the integer 0, and noise can give any by chance.
+func (a *analog) keepsDroppingAFraction(p source.Static, float number) bool {
+	if !a.integer.isMadeOf(float) {
+		a.dropped = 0
+	} else if a.integer.value != 0 && !float.isWhole() && !scalesOnlyIntegers(p, math.Abs(float.value)) {
+		a.dropped++
+	}
+	return a.dropped >= enoughDoubts
 }

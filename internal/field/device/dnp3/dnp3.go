@@ -107,7 +107,7 @@ func (c *channel) Prepare(prepared *source.Request) line.Asker {
 		}
 		defer c.guard.Used()
 		if q.learntOn != c.connection {
-			q.analogs, q.learntOn = make([]analog, len(q.points)), c.connection
+			q.analogs, q.reviews, q.learntOn = make([]analog, len(q.points)), reviews{}, c.connection
 		}
 		wait := c.parts.WaitFor(part)
 		t := turn{request: q, readings: readings, seekFor: max(c.network.Options.Wait, prepared.Period/2), exchange: func(points []source.Static) (reply, error) {

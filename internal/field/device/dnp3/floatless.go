@@ -42,7 +42,7 @@ func (t *turn) seekFloatless(places []int, floats reply) error {
 			size *= 2
 		case size > 1:
 			size /= 2
-		case t.analogs[places[0]].hasGivenAFloat():
+		case t.analogs[places[0]].hasFloat:
 			t.readings[places[0]], places = line.Unknown(errSeeking), places[1:]
 		default:
 			t.analogs[places[0]], places = analog{onlyInteger: true}, places[1:]

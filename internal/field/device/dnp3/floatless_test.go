@@ -216,12 +216,3 @@ func TestPointWithNoFloatIsSoughtWhileItIsOffline(t *testing.T) {
 		t.Error("it still spoils each read of floats")
 	}
 }
-
-func TestKnownBugEmptyRepliesBeforeTheFirstFloatCostItsFraction(t *testing.T) {
-	q := plantRequest(t)
-	testtool.Must(t, turnOf(q, func(int) bool { return true }, false).readAll())
-	sound := turnOf(q, func(int) bool { return false }, false)
-	if testtool.Must(t, sound.readAll()); sound.readings[0].Err != nil || sound.readings[0].Value != 0 {
-		t.Errorf("it reads %+v, so update docs/known-issues.md", sound.readings[0])
-	}
-}

@@ -85,14 +85,16 @@ func (t *turn) settle(open []int, before, integers reply) error {
 	judge := func(i int, isLast bool) (settled bool) {
 		p, a := t.points[i], &t.analogs[i]
 		first, integer, float := before.number(p, source.Float32), integers.number(p, source.Int32), after.number(p, source.Float32)
-		switch apart := integer.standsApart(first, float); {
+		switch apart, whole := integer.standsApart(first, float), first.isWhole() && float.isWhole(); {
 		case t.takeIfSettled(after, i) || a.agrees(p, float, integer) && t.takeFloat(after, i):
 		case apart && !isLast:
 			return false
 		case first == float && integer.isMadeOf(float): // Even a whole float may be the truth, as 57 is of 56.99999999.
 			t.readings[i] = line.Unknown(errAmbiguous)
-		case apart && a.showsScaling(float, integer) || first.isWhole() && float.isWhole():
+		case apart && (a.showsScaling(float, integer) || whole) || whole && a.losesNothing():
 			t.take(integers, i, source.Int32)
+		case whole && !hasScaling(p) && !integer.isFarFrom(first) && !integer.isFarFrom(float) && !math.IsNaN(integer.value):
+			t.takeFloat(after, i) // It moved between the requests, and may have had a fraction when its integer was made.
 		case !float.given:
 			t.readings[i] = line.Unknown(errRefused)
 		case integer.isMadeOf(float):

@@ -123,19 +123,23 @@ func TestAnalogWithNoTypeIsReadRightlyFromEveryKindOfOutstation(t *testing.T) {
 	}
 }
 
-func TestAnalogWithNoTypeSoonTakesOneRequest(t *testing.T) {
+func TestAnalogWithNoTypeSoonTakesOneRequestAndAtMostAReview(t *testing.T) {
 	for name, m := range makers {
-		value := 0.0
-		o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) { return point{Flags: devicetest.Online, Value: value}, i < 25 })
+		value, given := 0.0, 0
+		o := devicetest.StartOutstation(t, func(_ byte, i int) (point, bool) {
+			given++
+			return point{Flags: devicetest.Online, Value: value}, i < 25
+		})
+		reviews := map[bool]int{true: 1}[m.options != "" || name == "no floats" || name == "always integers"]
 		o.Do(func() { m.setUp(o) })
 		points, _ := analogs(25, 1)
 		site := open(t, o, devicetest.Patience, points...)
 		for i, v := range []float64{100, 400, 100, 400, 200, 300} {
-			o.Do(func() { value, o.Reads = v, 0 })
+			o.Do(func() { value, o.Reads, given = v, 0, 0 })
 			site.Read()
 			o.Do(func() {
-				if i >= 2 && o.Reads != 1 {
-					t.Errorf("with %s, turn %d took %d requests", name, i, o.Reads)
+				if i >= 2 && (o.Reads < 1 || o.Reads > 1+reviews || given > 25+reviews) {
+					t.Errorf("with %s, turn %d took %d requests for %d values", name, i, o.Reads, given)
 				}
 			})
 		}
@@ -195,7 +199,7 @@ func TestDriftingAnalogsWithNoTypeAreSeldomReadTwice(t *testing.T) {
 				}
 				devicetest.Expect(t, site.Read(), want...)
 			}
-			if given > points*turns*11/10 {
+			if reviews := map[bool]int{true: turns}[makers[c.maker].options != ""]; given > points*turns*11/10+reviews {
 				t.Errorf("%d readings took %d values", points*turns, given)
 			}
 		})
@@ -371,6 +375,44 @@ func TestKnownBugFlickerInStepWithTheRequestsMisleadsAComparison(t *testing.T) {
 		}
 		if r := site.Read()[0]; r.Err != nil || r.Value != c.wrong {
 			t.Errorf("with %q it read %v, %v: remove that from the known issues", options, r.Value, r.Err)
+		}
+	}
+}
+
+// Two floats in a row can be whole by chance, with a fraction between them.
+func TestRisingValueIsNeverReadAsOneThatItDidNotHave(t *testing.T) {
+	for options, scale := range map[string]float64{"": 1, "&scale=1000": 1000} {
+		for seed := range uint64(2000) {
+			q, random := pointRequest(options), rand.New(rand.NewPCG(seed, 0))
+			tenths := random.IntN([]int{30, 3000}[seed%2])
+			for range 10 {
+				var held []float64
+				r := readPoint(t, q, 1, func() float64 {
+					tenths += 5 + random.IntN(25)
+					held = append(held, float64(tenths)/10)
+					return float64(tenths) / 10
+				})
+				if r.Err == nil && !slices.ContainsFunc(held, func(v float64) bool { return math.Abs(v-r.Value/scale) < 1e-3 }) {
+					t.Fatalf("with %q and seed %d, %v was read as %v", options, seed, held, r.Value)
+				}
+			}
+		}
+	}
+}
+
+func TestWholeNumberThatNeverRestsIsSoonRead(t *testing.T) {
+	for _, c := range []struct {
+		options            string
+		from, factor, unit float64
+		unknown            int
+	}{{"", 900, 1, 1, 0}, {"", 1, 1, 1, 3}, {"&scale=0.5", 900, 1, 0.5, 3}, {"&scale=0.5", 90, 2, 1, 3}, {"&scale=0.5", wholeFrom, 1, 0.5, 0}} {
+		q, value := pointRequest(c.options), c.from
+		for turn := range 100 {
+			from := value
+			r := readPoint(t, q, c.factor, func() float64 { value += 3; return value })
+			if isTrue := r.Value > from*c.unit && r.Value <= value*c.unit; !isTrue && (r.Err == nil || turn >= c.unknown) {
+				t.Fatalf("%+v reads %v, %v in turn %d", c, r.Value, r.Err, turn)
+			}
 		}
 	}
 }

@@ -31,8 +31,9 @@ type request struct {
 	// leftOut has their places in points, with the next to be tried alone first.
 	leftOut   []int
 	retriedAt time.Time
-	// analogs has a place for each point, and holds only for the connection learntOn. The next may lead to other settings.
+	// analogs has a place for each point. It and reviews hold only for the connection learntOn. The next may lead to other settings.
 	analogs  []analog
+	reviews  reviews
 	learntOn *connection
 }
 
@@ -57,11 +58,16 @@ func (t *turn) readAll() error {
 			usual = append(usual, i)
 		}
 	}
-	due := len(t.leftOut) > 0 && (len(usual) == 0 || time.Since(t.retriedAt) >= retryEvery)
-	if err := t.seek(usual, true); err != nil || !due {
-		return err
+	retries := len(t.leftOut) > 0 && (len(usual) == 0 || time.Since(t.retriedAt) >= retryEvery)
+	reviewed, reviews := t.dueForReview()
+	err := t.seek(usual, true)
+	if err == nil && retries {
+		err = t.retry()
 	}
-	return t.retry()
+	if err == nil && reviews {
+		err = t.review(reviewed)
+	}
+	return err
 }
 
 // seek reads some points, and then those again whose refusal may be for another's sake, by halves if none was given.
@@ -120,7 +126,7 @@ func (t *turn) read(places []int) (refused []int, err error) {
 	return slices.DeleteFunc(slices.Clone(places), func(i int) bool { return !t.take(r, i, t.points[i].Form) }), nil
 }
 
-// ask makes one request, in which the analogs with no type have this form.
+// ask makes one request, in which the analogs with no type have this form. It notes what they give.
 func (t *turn) ask(places []int, untyped source.Form) (reply, error) {
 	points := make([]source.Static, len(places))
 	for k, i := range places {
@@ -128,7 +134,13 @@ func (t *turn) ask(places []int, untyped source.Form) (reply, error) {
 			points[k].Form = untyped
 		}
 	}
-	return t.exchange(points)
+	r, err := t.exchange(points)
+	for _, i := range places {
+		if p := t.points[i]; p.Untyped {
+			t.analogs[i].note(untyped, r.number(p, untyped))
+		}
+	}
+	return r, err
 }
 
 // take gives a point its reading from a reply, in which it was asked for in this form.
