@@ -41,4 +41,4 @@ The argument is also stronger than it says. In a third run the cut is at 0.1, an
 
 **The sliver is twice as wide.** The meter may fall to 90.1 before the cut at 9.9, and then read 169. That is a jump of 79 in 60 s. So the excess is 20 s of the rate, and the manual now says so.
 
-**It does not cover a machine with no battery clock,** which [can miss any jump](a-reboot-with-no-battery-clock-broke-sound-rates.md) and was listed in the same row. The servers know the time, and so does the machine once it is set, so those runs differ. A station could keep its first reading beside the saved one, and judge them when it learns the time. For any NTP client, the field link would have to carry a server's wall clock, and the file would have to say whether its own dates were sound. That was not built, and is now listed as a fix still to be made.
+**It does not cover a machine with no battery clock,** which [can miss any jump](a-reboot-with-no-battery-clock-broke-sound-rates.md) and was listed in the same row. The servers know the time, and so does the machine once it is set, so those runs differ. A station could keep its first reading beside the saved one, and judge them when it learns the time. For any NTP client, the field link would have to carry a server's wall clock, and the file would have to say whether its own dates were sound. [A later fix](a-machine-with-no-battery-clock-missed-a-jump.md) has the servers tell the time.

@@ -33,6 +33,8 @@ const (
 	slotBytes = 32
 	// bootSlot stands for no sensor. Its low has the bits of the clock.Machine that wrote the file.
 	bootSlot = 0
+	// Nor does serversSlot. Its low is how many seconds the servers' clocks were ahead of the one that dated the others.
+	serversSlot = math.MaxUint64
 )
 
 // wallOutlastsBoots is replaced by a test.
@@ -43,8 +45,9 @@ type storedRead struct {
 	sensor uint64
 	truth  interval.Interval
 	since  time.Time
-	// rebooted says that the machine has been off since. It is not stored.
-	rebooted bool
+	// rebooted says that the machine has been off since, and byServers is since by their clocks, or zero. Both come from other slots.
+	rebooted  bool
+	byServers time.Time
 }
 
 func (r storedRead) writeTo(slot []byte) {
@@ -59,17 +62,23 @@ func checksumOfSlot(slot []byte) uint16 { return uint16(crc32.ChecksumIEEE(slot[
 // readsIn leaves out the slots that are damaged or too old.
 func readsIn(path string) (all []storedRead) {
 	content, err := os.ReadFile(filepath.Clean(path))
-	rebooted := false
+	rebooted, ahead := false, math.NaN()
 	for slot := range slices.Chunk(content, slotBytes) {
 		if len(slot) < slotBytes || binary.LittleEndian.Uint16(slot[slotBytes-2:]) != checksumOfSlot(slot) {
 			err = errors.New("a checksum is wrong")
 			continue
 		}
 		word := func(i int) uint64 { return binary.LittleEndian.Uint64(slot[8*i:]) }
-		r := storedRead{word(0), interval.Interval{Lo: math.Float64frombits(word(1)), Hi: math.Float64frombits(word(2))}, time.UnixMilli(int64(word(3) << 16 >> 16)), false}
-		if r.sensor == bootSlot {
+		r := storedRead{
+			sensor: word(0), truth: interval.Interval{Lo: math.Float64frombits(word(1)), Hi: math.Float64frombits(word(2))},
+			since: time.UnixMilli(int64(word(3) << 16 >> 16)),
+		}
+		switch {
+		case r.sensor == bootSlot:
 			rebooted = word(1) != clock.Machine()
-		} else if time.Since(r.since) < readsKeptFor {
+		case r.sensor == serversSlot:
+			ahead = r.truth.Lo
+		case time.Since(r.since) < readsKeptFor:
 			all = append(all, r)
 		}
 	}
@@ -77,7 +86,9 @@ func readsIn(path string) (all []storedRead) {
 		slog.Warn(readsAreLost, "file", path, "cause", err)
 	}
 	for i := range all {
-		all[i].rebooted = rebooted
+		if all[i].rebooted = rebooted; !math.IsNaN(ahead) {
+			all[i].byServers = all[i].since.Add(time.Duration(ahead * float64(time.Second)))
+		}
 	}
 	return all
 }
@@ -98,7 +109,7 @@ func jsonReadsIn(path string) (all []storedRead) {
 	}
 	for _, r := range stored {
 		if time.Since(r.Since) < readsKeptFor {
-			all = append(all, storedRead{station.Fingerprint(r.Key, r.Rate), interval.Interval{Lo: r.Low, Hi: r.High}, r.Since, false})
+			all = append(all, storedRead{sensor: station.Fingerprint(r.Key, r.Rate), truth: interval.Interval{Lo: r.Low, Hi: r.High}, since: r.Since})
 		}
 	}
 	return all
@@ -126,15 +137,19 @@ func loadLastReads(dir string) earlierReads {
 	return all
 }
 
-// take dates a read only when a server has listed its sensor. By then a machine that has just started is more likely to know the time.
-// One that cannot tell how long it was off would take a sound sensor's movement for a jump.
-func (all earlierReads) take(sensor uint64) (station.LastRead, bool) {
+// take dates a read only when a server has listed its sensor, and so has told the time if it knows it.
+// A clock that has not counted the time off would have a sound sensor's movement taken for a jump.
+func (all earlierReads) take(sensor uint64, servers ...clock.Told) (station.LastRead, bool) {
 	r, found := all[sensor]
 	delete(all, sensor)
-	if age := time.Since(r.since); found && age >= 0 && (!r.rebooted || wallOutlastsBoots()) {
-		return station.LastRead{Sensor: sensor, Truth: r.truth, Since: clock.Now().Add(-age)}, true
+	age := time.Since(r.since)
+	since, dated := clock.Now().Add(-age), found && age >= 0
+	if r.rebooted && !wallOutlastsBoots() {
+		if dated = !r.byServers.IsZero(); dated {
+			since, dated = serverClocks(servers).when(r.byServers)
+		}
 	}
-	return station.LastRead{}, false
+	return station.LastRead{Sensor: sensor, Truth: r.truth, Since: since}, dated
 }
 
 // readsFile is one process's. It keeps the slots of sensors that have yet to be read again.
@@ -143,6 +158,7 @@ type readsFile struct {
 	boot    uint64
 	content []byte
 	slots   map[uint64]slot
+	servers serverClocks
 	// exists says that the file has its slots in these places.
 	exists, unwritten, unsynced bool
 	syncedAt                    clock.Time
@@ -177,7 +193,7 @@ func (f *readsFile) put(r storedRead, since clock.Time) {
 func (f *readsFile) save(now clock.Time, wall time.Time, reads []station.LastRead, isLast bool) error {
 	for _, r := range reads {
 		if s, found := f.slots[r.Sensor]; !found || s.since != r.Since {
-			f.put(storedRead{r.Sensor, r.Truth, wall.Add(r.Since.Sub(now)), false}, r.Since)
+			f.put(storedRead{sensor: r.Sensor, truth: r.Truth, since: wall.Add(r.Since.Sub(now))}, r.Since)
 			f.unwritten, f.unsynced = true, true
 		}
 	}
@@ -186,6 +202,9 @@ func (f *readsFile) save(now clock.Time, wall time.Time, reads []station.LastRea
 		return nil
 	}
 	f.put(storedRead{sensor: bootSlot, truth: interval.Point(math.Float64frombits(f.boot))}, now)
+	if ahead, known := f.servers.ahead(now, wall); known {
+		f.put(storedRead{sensor: serversSlot, truth: interval.Point(ahead.Seconds())}, now)
+	}
 	err := f.write(syncs)
 	if f.exists, f.unwritten = err == nil || f.exists && !errors.Is(err, fs.ErrNotExist), err != nil; err == nil && syncs {
 		f.unsynced, f.syncedAt = false, now
@@ -209,25 +228,32 @@ func (f *readsFile) write(syncs bool) error {
 
 // readsKeeper belongs to the driver's goroutine, which never waits for the disk.
 type readsKeeper struct {
-	host  *station.Host
-	ticks <-chan time.Time
+	driver *driver
+	ticks  <-chan time.Time
 	// latest is nil if there is no folder.
-	latest chan []station.LastRead
+	latest chan readsToSave
+}
+
+type readsToSave struct {
+	reads   []station.LastRead
+	servers serverClocks
 }
 
 func (d *driver) keepLastReads() *readsKeeper {
 	if d.Dir == "" {
 		return new(readsKeeper)
 	}
-	k := &readsKeeper{d.host, time.Tick(writeReadsEvery), make(chan []station.LastRead, 1)}
+	k := &readsKeeper{d, time.Tick(writeReadsEvery), make(chan readsToSave, 1)}
 	name := sha256.Sum256([]byte(d.Stations[0]))
 	d.running.Go(func() {
 		f := openReadsFile(filepath.Join(d.Dir, fmt.Sprintf("last-reads-%x.bin", name[:8])))
 		var failed error
 		for more := true; more; {
-			var reads []station.LastRead
-			reads, more = <-k.latest
-			err := f.save(clock.Now(), time.Now(), reads, !more)
+			var next readsToSave
+			if next, more = <-k.latest; more {
+				f.servers = next.servers
+			}
+			err := f.save(clock.Now(), time.Now(), next.reads, !more)
 			if err != nil && failed == nil {
 				slog.Warn("the last readings cannot be saved, so a jump during a restart may go unseen", "file", f.path, "cause", err)
 			}
@@ -242,7 +268,7 @@ func (k *readsKeeper) save() {
 	case <-k.latest:
 	default:
 	}
-	k.latest <- k.host.LastReads(clock.Now())
+	k.latest <- readsToSave{k.driver.host.LastReads(clock.Now()), slices.Clone(k.driver.clocks)}
 }
 
 func (k *readsKeeper) end() {

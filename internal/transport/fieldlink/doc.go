@@ -6,7 +6,7 @@
 // # Encoding
 //
 // Each side first sends BRKF, a byte for the version, and a preamble. The preamble has its range of levels, and a partition, which is
-// always 0. If the ranges do not overlap or the partitions differ, both sides log that and close the link.
+// always 0. A server's may have the time. If the ranges do not overlap or the partitions differ, both sides log that and close the link.
 //
 // Every message is then a varint length, followed by at most 64 MiB. An empty message says that the next one is a notice, such as a
 // witness. A message that cannot be read closes the link, but a reader skips what a later release has added.

@@ -59,16 +59,17 @@ type Hub struct {
 	// Level turns away the processes that cannot work at it, and closes their links within a second.
 	Level wire.InForce
 
-	handler  Handler
-	guard    *Guard
-	judge    func(*Witness) bool
-	keeper   Keeper
-	links    sync.Map // link number to *link
-	lobby    lobby
-	writers  writers
-	turns    chan struct{}
-	complain rate.Sometimes
-	bytes    atomic.Uint64
+	handler   Handler
+	guard     *Guard
+	judge     func(*Witness) bool
+	keeper    Keeper
+	links     sync.Map // link number to *link
+	lobby     lobby
+	writers   writers
+	turns     chan struct{}
+	complain  rate.Sometimes
+	knowsTime atomic.Bool
+	bytes     atomic.Uint64
 }
 
 type link struct {
@@ -169,7 +170,7 @@ func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 		conn = tls.Server(patient, h.guard.TLS)
 	}
 	var err error
-	if l.theirs, err = greet(ctx, conn, preambleAt(h.Level.Levels())); err != nil {
+	if l.theirs, err = greet(ctx, conn, h.greeting()); err != nil {
 		return nil, err
 	}
 	if secured, ok := conn.(*tls.Conn); ok {

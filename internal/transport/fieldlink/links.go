@@ -31,6 +31,8 @@ type Incoming struct {
 	Down   *wire.Down
 	// Handshake is how long that took, with a connection's first message.
 	Handshake time.Duration
+	// Clock is the server's wall clock, as it gave it then.
+	Clock clock.Told
 }
 
 // Links is a field process's end: one connection to each server.
@@ -138,6 +140,7 @@ func (l *Links) keep(ctx context.Context, server int, addr string) {
 
 // connect returns when the connection has failed.
 func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, addr string) error {
+	dialled := clock.Now()
 	tcp, err := socket.Dial(ctx, dialer, addr)
 	if err != nil {
 		return err
@@ -151,7 +154,7 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 	if err != nil {
 		return err
 	}
-	handshake := time.Since(began)
+	handshake, told := time.Since(began), theirs.told(dialled)
 	if err := giveUpWhenUnheard(tcp); err != nil {
 		return err
 	}
@@ -168,8 +171,8 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 	l.open(server, s)
 	deliver := func(down *wire.Down) error {
 		select {
-		case l.inbox <- Incoming{server, down, handshake}:
-			handshake = 0
+		case l.inbox <- Incoming{server, down, handshake, told}:
+			handshake, told = 0, clock.Told{}
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()

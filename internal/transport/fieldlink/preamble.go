@@ -30,6 +30,8 @@ const (
 type preamble struct {
 	Levels    wire.Levels
 	Partition uint64
+	// WallMs is a server's Unix time, or zero unless it is sure of that. A process that does not know the time dates its saved readings by it.
+	WallMs int64
 }
 
 func preambleAt(levels wire.Levels) preamble {

@@ -9,14 +9,15 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *preamble) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Levels.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Levels")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Partition)
+	o = msgp.AppendInt64(o, z.WallMs)
 	return
 }
 
@@ -45,6 +46,14 @@ func (z *preamble) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WallMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -59,6 +68,6 @@ func (z *preamble) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *preamble) Msgsize() (s int) {
-	s = 1 + z.Levels.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Levels.Msgsize() + msgp.Uint64Size + msgp.Int64Size
 	return
 }
