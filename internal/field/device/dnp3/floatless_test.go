@@ -195,24 +195,31 @@ func TestEmptyRepliesOfABusySpellCostNoFraction(t *testing.T) {
 	}
 }
 
-func TestPointWithNoFloatIsSoughtWhileItIsOffline(t *testing.T) {
-	const tap = 1
+// An outstation may have no float to give until a point is online.
+func TestPointThatIsOfflineSpoilsNoFloatAndIsJudgedOnceItIsOnline(t *testing.T) {
+	const tap, meter = 1, 100
 	q := plantRequest(t)
-	for range 2 * plantSize {
-		turn := turnOf(q, func(i int) bool { return i == tap }, false)
-		exchange := turn.exchange
+	for turns := range 2 * plantSize {
+		turn := turnOf(q, func(i int) bool { return i == tap || i == meter }, false)
+		exchange, spoiled := turn.exchange, false
 		turn.exchange = func(points []source.Static) (reply, error) {
 			r, err := exchange(points)
-			if raw := r.points[place{source.Int32, tap}]; raw != nil {
-				raw[0] = 0
+			for _, i := range []uint16{tap, meter} {
+				if raw := r.points[place{source.Int32, i}]; raw != nil {
+					raw[0] = 0
+				}
 			}
+			spoiled = spoiled || r.errors != 0 && len(points) > 1
 			return r, err
 		}
 		if testtool.Must(t, turn.readAll()); turn.readings[tap].Err == nil {
 			t.Fatal("the point that is offline was read")
+		} else if spoiled && turns > plantSize {
+			t.Fatal("it still spoils each read of floats")
 		}
 	}
-	if !q.analogs[tap].onlyInteger {
-		t.Error("it still spoils each read of floats")
-	}
+	truth := slices.Repeat([]float64{0.75}, plantSize)
+	truth[tap] = 0
+	readings, _ := readTurn(t, q, func(i int) bool { return i == tap }, 0)
+	expectAll(t, readings, truth)
 }

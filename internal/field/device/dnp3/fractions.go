@@ -57,10 +57,13 @@ func (t *turn) readUntyped(places []int) (refused []int, err error) {
 	}
 	open = without(open, func(i int) bool {
 		p, a := t.points[i], &t.analogs[i]
-		// One that is marked as bad is sought too, or it would go on spoiling the others' floats.
 		float, integer := before.number(p, source.Float32), integers.number(p, source.Int32)
-		if p.Untyped && !a.onlyInteger && (!math.IsNaN(integer.value) || integer.given && !float.given) {
-			return a.agrees(p, float, integer) && t.takeFloat(before, i)
+		if p.Untyped && !a.onlyInteger && integer.given {
+			if !math.IsNaN(integer.value) || !float.given && a.hasFloat {
+				return a.agrees(p, float, integer) && t.takeFloat(before, i)
+			}
+			// One that is marked as bad may have no float to give yet. So its search waits, and meanwhile it spoils no other's.
+			a.sought = !float.given
 		}
 		if t.take(integers, i, p.Form) {
 			refused = append(refused, i)
