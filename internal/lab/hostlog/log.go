@@ -1,4 +1,9 @@
 // Package hostlog is what each machine of a run notes about itself, and the rule by which a judge turns that into faults.
+//
+//   - A kill lasts from the server's last sign of life to its next start. A server syncs a sign to disk ten times a second.
+//   - A blackout lasts while all the servers are down together.
+//   - A cut lasts while the field host's pings reach no server, for a second or more, and some server is up.
+//   - A field host that is lost for good is cut off from the last ping that a server heard. A lost server excuses nothing.
 package hostlog
 
 import (
