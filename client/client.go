@@ -1,5 +1,16 @@
 // Package client asks a Bracket cluster questions. It spreads them over the servers,
-// moves them off a server that fails or falls silent, and always returns by the deadline.
+// moves them off a server that fails or falls silent, and returns by the deadline.
+//
+// # When machines stall
+//
+//   - If servers keep freezing, as when their hosts take their time, the client prefers the steadiest. It also asks a second
+//     once a third of a deadline under 400 ms has gone, unless that server is fully loaded.
+//   - If your own program was frozen and has no reply in hand, the client first reads what came meanwhile. That usually takes
+//     under 20 ms, and can pass the deadline.
+//   - A virtual machine's host may take one of your program's cores. So with four cores or more on Linux, the client keeps
+//     a second thread awake while it has queries, which uses about a twelfth of a core.
+//   - If most of the servers are down and none is ready, it ends its queries up to 300 ms early until the rush of their
+//     return is over, so that no reply is late.
 package client
 
 import (
