@@ -1,5 +1,3 @@
-// Package sim is a simulated field. It runs the production sensor and station logic on a workload's
-// true values, with delays and faults, and meters what their traffic costs. It has no clock and does no I/O.
 package sim
 
 import (
