@@ -20,7 +20,16 @@
 
 **A second cause.** Seed 4023 then lapsed across an edit. An asker numbered a hold, another server agreed, and the edit made the asker forget that round before it had heard so. Now a vote for a number outlasts any edit that keeps the hold.
 
-**Left.** Such a hold can still show two numbers within a moment, and its `raised_at_ms` moves by as much. With five servers, a leader could hear the lesser number at second hand and never the greater. The search has not met that.
+**Left.** Such a hold can still show two numbers within a moment, and its `raised_at_ms` moves by as much.
+
+**Five servers.** A leader that is cut off from the asker can make a majority with it and one voter, while the other two agree on the asker's own number. The leader has then seen only the lesser, until their next posts.
+A search with five servers in every seed ran for half an hour of a busy core without meeting that, so `TestAServerThatHearsOnlyAVoterKnowsTheAskersNumber` sets it up. A voter that puts a number back now sends the one that it displaced, in `Hold.Rival`. That is one more byte for most holds, and needs no level.
+
+**During an upgrade.** A tester once saw an aged alarm's hold change its number. The release numbers a hold by its reply's instant, and an upgraded asker did so by when the reply left, which is up to seconds later with a still.
+On real processes, a script at an old leader lost 3 of 24 acknowledgements so. Our first case showed nothing, since its fresh control kept the station out of the stills.
+An asker that hears an older server now numbers by the instant too, and the case, `aged-hold-keeps-its-number-during-an-upgrade`, lost none. `TestAnAgedHoldHasTheNumberThatAnOlderReleaseGivesIt` is its test.
+Until the upgrade ends, `raised_at_ms` can be early by the age, as it was in the release. If a second group begins to hold in a later round from the same still, the asker still passes over the used number, so an old leader's acknowledgement from that first half second can lapse.
+We kept that, since sharing the number would let one acknowledgement take an alarm that nobody saw.
 
 **Tests.** `TestAnAcknowledgementOutlastsTheSecondNumberOfTwoAskers` has the four seeds that failed, and `TestAVoteForANumberOutlastsAnEditThatKeepsTheHold` the second cause. The judge of `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` has lost its allowance for this, and no acknowledgement lapsed in its first 10,000 seeds.
 

@@ -90,13 +90,14 @@ func (z *Finding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Hold) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendUint64(o, z.Rival)
 	return
 }
 
@@ -133,6 +134,14 @@ func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rival, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rival")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -146,8 +155,8 @@ func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Hold) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size
+func (z *Hold) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -288,19 +297,19 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.On)))
 	for za0009 := range z.On {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.On[za0009].Name)
-		o = msgp.AppendUint64(o, z.On[za0009].Number)
-		o = msgp.AppendUint64(o, z.On[za0009].After)
+		o, err = z.On[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "On", za0009)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Raised)))
 	for za0010 := range z.Raised {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Raised[za0010].Name)
-		o = msgp.AppendUint64(o, z.Raised[za0010].Number)
-		o = msgp.AppendUint64(o, z.Raised[za0010].After)
+		o, err = z.Raised[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Raised", za0010)
+			return
+		}
 	}
 	return
 }
@@ -628,99 +637,31 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.On = make([]Hold, zb0012)
 		}
 		for za0009 := range z.On {
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.On[za0009].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "On", za0009)
 				return
-			}
-			for zb0013 > 0 {
-				z.On[za0009].Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "On", za0009, "Name")
-					return
-				}
-				if zb0013--; zb0013 == 0 {
-					break
-				}
-				z.On[za0009].Number, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "On", za0009, "Number")
-					return
-				}
-				if zb0013--; zb0013 == 0 {
-					break
-				}
-				z.On[za0009].After, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "On", za0009, "After")
-					return
-				}
-				if zb0013--; zb0013 == 0 {
-					break
-				}
-				for ; zb0013 > 0; zb0013-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0014 uint32
-		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Raised")
 			return
 		}
-		if cap(z.Raised) >= int(zb0014) {
-			z.Raised = (z.Raised)[:zb0014]
+		if cap(z.Raised) >= int(zb0013) {
+			z.Raised = (z.Raised)[:zb0013]
 		} else {
-			z.Raised = make([]Hold, zb0014)
+			z.Raised = make([]Hold, zb0013)
 		}
 		for za0010 := range z.Raised {
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Raised[za0010].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Raised", za0010)
 				return
-			}
-			for zb0015 > 0 {
-				z.Raised[za0010].Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Raised", za0010, "Name")
-					return
-				}
-				if zb0015--; zb0015 == 0 {
-					break
-				}
-				z.Raised[za0010].Number, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Raised", za0010, "Number")
-					return
-				}
-				if zb0015--; zb0015 == 0 {
-					break
-				}
-				z.Raised[za0010].After, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Raised", za0010, "After")
-					return
-				}
-				if zb0015--; zb0015 == 0 {
-					break
-				}
-				for ; zb0015 > 0; zb0015-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -777,11 +718,11 @@ func (z *Outcome) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0009 := range z.On {
-		s += 1 + msgp.StringPrefixSize + len(z.On[za0009].Name) + msgp.Uint64Size + msgp.Uint64Size
+		s += z.On[za0009].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0010 := range z.Raised {
-		s += 1 + msgp.StringPrefixSize + len(z.Raised[za0010].Name) + msgp.Uint64Size + msgp.Uint64Size
+		s += z.Raised[za0010].Msgsize()
 	}
 	return
 }

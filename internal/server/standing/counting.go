@@ -56,6 +56,7 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 			b.book.Hold(round, group, b.numberOf(e, r, group))
 		}
 	}
+	e.hearOfRivals(r.Raised)
 	b.forgetRivals(e)
 }
 

@@ -28,26 +28,39 @@ func (h Hold) or(other Hold) Hold {
 	if h.After, h.Number = max(h.After, other.After), first; first <= h.After {
 		h.Number = max(second, h.After+1)
 	}
+	h.Rival = max(h.Rival, other.Rival)
 	return h
 }
 
 // counted is the word of this server's book.
 func (b *Scheduler) counted(e *entry, name string) Hold {
 	count := b.book.Find(e.question.Name, name).Transitions
-	return Hold{name, count, count - count%2}
+	return Hold{Name: name, Number: count, After: count - count%2}
 }
 
 // answeredAtMs is on the wall clock. With an age, rounds that are seconds apart can speak of one instant.
 func answeredAtMs(reply *api.Reply) int64 { return reply.InstantMs + reply.InstantAgeMs }
 
-func (r *Round) wallMs(reply *api.Reply) int64 {
+// wallMs dates the holds of a round. An older release numbers each by its instant, and may take an acknowledgement of that number before it hears of another.
+func (b *Scheduler) wallMs(r *Round, reply *api.Reply) int64 {
 	switch {
+	case reply != nil && reply.InstantMs != 0 && b.hearsOlderRelease():
+		return reply.InstantMs
 	case reply != nil && reply.InstantMs != 0:
 		return answeredAtMs(reply)
 	case r.weighing != nil:
 		return r.sideWallMs
 	}
 	return 0
+}
+
+func (b *Scheduler) hearsOlderRelease() bool {
+	for _, p := range b.peers {
+		if p.last.Revision == 0 && !p.isSilent(b.tickedAt) {
+			return true
+		}
+	}
+	return false
 }
 
 // numberHolds comes once a new result has its runs. No hold shares its number with one of an earlier round, so a number names what a caller saw.
@@ -94,7 +107,9 @@ func (b *Scheduler) putNumbersBack(e *entry, r *result) {
 		}
 		counted := b.counted(e, hold.Name)
 		if r.Raised[i] = hold.or(counted); r.Raised[i].Number != counted.Number {
-			e.noteRivals(told[i:i+1], r.Raised)
+			if e.noteRivals(told[i:i+1], r.Raised); told[i].Number > r.Raised[i].Number {
+				r.Raised[i].Rival = max(r.Raised[i].Rival, told[i].Number)
+			}
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/clock"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func groupsSaying(instantMs, ageMs int64, a, b api.Verdict) *api.Reply {
@@ -110,5 +112,48 @@ func TestAVoteForANumberOutlastsAnEditThatKeepsTheHold(t *testing.T) {
 	r.list(1)
 	if raise(3, 103); b.entries[0].latest.Raised[0].Number != 101 {
 		t.Errorf("it votes for %+v", b.entries[0].latest.Raised)
+	}
+}
+
+// Server 2 has voted for another asker's round, so it puts that number back. Servers 4 and 5 may yet agree on the asker's own.
+func TestAServerThatHearsOnlyAVoterKnowsTheAskersNumber(t *testing.T) {
+	question := api.Standing{Name: "q", Request: api.Request{Query: "max(oil) > 95", DeadlineMs: 200}, EveryMs: 1000}
+	join := func(server int) *Scheduler {
+		b := NewScheduler(server, uint64(server))
+		b.Use(listing(0, []api.Standing{question}))
+		b.servers, b.briefed = []int{1, 2, 3, 4, 5}, true
+		return b
+	}
+	raise := func(server int, at clock.Time, number uint64) *result {
+		return &result{Outcome{Server: server, Reply: yes, Runs: map[string]time.Duration{"": 0}, Holders: []int{server}, Raised: []Hold{{Number: number}}}, at, at}
+	}
+	leader, voter := join(1), join(2)
+	voter.take(voter.entries[0], raise(5, 1, 101), 5)
+	voter.take(voter.entries[0], raise(3, 2, 103), 3)
+	var posted Outcome
+	testtool.MustGet(posted.UnmarshalMsg(testtool.MustGet(voter.entries[0].latest.MarshalMsg(nil))))
+	leader.take(leader.entries[0], &result{posted, 2, 2}, 2)
+	shown := leader.book.Find("q", "").Transitions
+	if _, final := leader.RivalsOf("q", "", shown); shown != 101 || final.Transitions != 103 {
+		t.Errorf("it shows the hold %d, which an acknowledgement would make %d", shown, final.Transitions)
+	}
+}
+
+func TestAnAgedHoldHasTheNumberThatAnOlderReleaseGivesIt(t *testing.T) {
+	for revision, wantMs := range []int64{100_000, 103_000} {
+		r := newRoom(t, 1)
+		r.questions[0].ForMs, r.reply = 0, no
+		r.cut = func(from, to int) bool {
+			for _, post := range r.delayed[[2]int{from, to}] {
+				post.Revision = uint64(revision) // An older release gives none.
+			}
+			return false
+		}
+		r.run(3 * time.Second)
+		r.reply = &api.Reply{Status: api.Answer, Verdict: api.Yes, InstantMs: 100_000, InstantAgeMs: 3000}
+		r.run(3 * time.Second)
+		if part := r.schedulers[1].Statuses(r.clock(1))[0].Parts[0]; part.RaisedAtMs != wantMs {
+			t.Errorf("beside servers with the revision %d, it has %+v", revision, part)
+		}
 	}
 }

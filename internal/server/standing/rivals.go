@@ -31,6 +31,15 @@ func (e *entry) noteRivals(one, other []Hold) {
 	}
 }
 
+// hearOfRivals is for a server that has a round only from a voter, and so never saw the asker's own numbers.
+func (e *entry) hearOfRivals(raised []Hold) {
+	for i, hold := range raised {
+		if hold.Rival > hold.Number {
+			e.noteRivals(raised[i:i+1], []Hold{{Name: hold.Name, Number: hold.Rival}})
+		}
+	}
+}
+
 // forgetRivals drops those whose holds are over.
 func (b *Scheduler) forgetRivals(e *entry) {
 	maps.DeleteFunc(e.rivals, func(name string, r Rivals) bool {

@@ -243,7 +243,7 @@ func (b *Scheduler) finish(ended clock.Time, r Round, reply *api.Reply, record f
 	made.Clear = made.Window // Each holder cuts that, as it does the runs.
 	made.countOn(e, e.isFollowedAt(r.asked) && e.newestAt >= r.resumedAt, took)
 	made.claimOff(e)
-	b.numberHolds(e, made, r.wallMs(reply))
+	b.numberHolds(e, made, b.wallMs(&r, reply))
 	b.take(e, made, b.self)
 }
 

@@ -109,6 +109,8 @@ type Hold struct {
 	Number uint64
 	// After is the count of the alarm's last end that is known, if the hold is in Outcome.Raised.
 	After uint64
+	// Rival, if it is greater than Number, is what an asker gave the hold before a voter put Number back. Another majority may agree on it.
+	Rival uint64
 }
 
 // Names is a set of groups or sensors: those that are listed, in order, or else all but those.
