@@ -23,7 +23,7 @@
 **Left.** Such a hold can still show two numbers within a moment, and its `raised_at_ms` moves by as much.
 
 **Five servers.** A leader that is cut off from the asker can make a majority with it and one voter, while the other two agree on the asker's own number. The leader has then seen only the lesser, until their next posts.
-A search with five servers in every seed ran for half an hour of a busy core without meeting that, so `TestAServerThatHearsOnlyAVoterKnowsTheAskersNumber` sets it up. A voter that puts a number back now sends the one that it displaced, in `Hold.Rival`. That is one more byte for most holds, and needs no level.
+A search with five servers in every seed ran for a quarter of an hour on two busy cores without meeting that, so `TestAServerThatHearsOnlyAVoterKnowsTheAskersNumber` sets it up. A voter that puts a number back now sends the one that it displaced, in `Hold.Rival`. That is one more byte for most holds, and needs no level.
 
 **During an upgrade.** A tester once saw an aged alarm's hold change its number. The release numbers a hold by its reply's instant, and an upgraded asker did so by when the reply left, which is up to seconds later with a still.
 On real processes, a script at an old leader lost 3 of 24 acknowledgements so. Our first case showed nothing, since its fresh control kept the station out of the stills.

@@ -12,6 +12,8 @@
 
 **After.** In the same runs the plain alarm was unknown in one look of seven, which was the first after the questions were added, and in none of 21.
 
-**Not done.** The limits still count groups and not their bytes. Questions with more bytes than the servers can trade now blind only each other.
+**One result that is too long.** We thought that long questions could then blind only each other. But the window always lets one result through. A later check had three decisions of 1,000 groups by four labels of 1,000 bytes, on four busy cores, and a plain alarm was unknown in 36 to 100% of its looks.
+Such a result has 4 MB of names up to four times over. Cutting it into parts would be a new protocol, so a question's groups may now have 1 MiB of names, which is what the runs above had. `TestQuestionWithVeryLongNamesOfGroupsIsRefusedUnlessItIsStored` shows that.
+One that is stored, or that grows with the inventory, is still asked, and can still do this. It was not tried on quiet cores.
 
 **Tests.** `TestResultsThatAPeerCannotKeepUpWithBlindNoOtherAlarm` failed without the window. `TestServersThatKeepUpShowAllTheGroupsThatASiteMayHave` guards the other side.

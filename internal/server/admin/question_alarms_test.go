@@ -129,3 +129,20 @@ func TestAcknowledgementOfEitherNumberGivesAHoldTheGreater(t *testing.T) {
 		}
 	}
 }
+
+func TestQuestionWithVeryLongNamesOfGroupsIsRefusedUnlessItIsStored(t *testing.T) {
+	a, host := newAdmin(t)
+	file := "id,quantity,min,max,one,two\n"
+	for i := range standing.MaxGroups {
+		file += fmt.Sprintf("s%d,load,0,9,x%0999d,y%0999d\n", i, i, i)
+	}
+	mustPerform(t, a, ApplyInventory, "retire=2", file)
+	a.host = checkingHost{host, query.NewSiteCatalog(a.Registry.State().Site, 1, nil)}
+	check := func(text string) error {
+		return a.checkStanding(&api.Standing{Name: "alarm", Request: api.Request{Query: text, DeadlineMs: 1000}, EveryMs: 1000})
+	}
+	testtool.Must(t, check("max(load) by (one) > 5"))
+	wantText(t, fmt.Sprint(check("max(load) by (one, two) > 5")), "may take 1 MiB")
+	store(a, api.Standing{Request: api.Request{Query: "max(load) by (one, two) > 5"}})
+	testtool.Must(t, check("max(load) by (one, two) > 6"))
+}

@@ -73,14 +73,31 @@ func (a *Admin) asJudged(wanted api.Standing) api.Standing {
 // maxEachSensors bounds the work of a round, which lists every sensor up to three times if all are silent. That takes about a core for 250,000.
 const maxEachSensors = 150_000
 
-// storedEachSensors is how many sensors have an alarm under that name now. An edit that adds none is taken, however many they are.
-func (a *Admin) storedEachSensors(name string) int {
-	if had, found := a.Registry.State().Question(name); found && had.Each {
-		if question, err := a.host.Check(had.Request); err == nil {
-			return question.Sets[0].Size()
+// maxGroupNameBytes keeps one result, which has each name up to four times, from holding up the posts of the other alarms.
+const maxGroupNameBytes = mebibyte
+
+func eachSensors(question *query.Question, q *api.Standing) int {
+	if !q.Each {
+		return 0
+	}
+	return question.Sets[0].Size()
+}
+
+func groupNameBytes(question *query.Question, _ *api.Standing) (bytes int) {
+	for _, set := range question.Sets {
+		bytes += len(set.Value)
+	}
+	return bytes
+}
+
+// outgrows passes an edit that is no larger than the stored question, which may have grown or be older than the limit.
+func (a *Admin) outgrows(most int, size func(*query.Question, *api.Standing) int, question *query.Question, wanted *api.Standing) bool {
+	if had, found := a.Registry.State().Question(wanted.Name); found && size(question, wanted) > most {
+		if stored, err := a.host.Check(had.Request); err == nil {
+			most = max(most, size(stored, had))
 		}
 	}
-	return 0
+	return size(question, wanted) > most
 }
 
 func (a *Admin) checkStanding(wanted *api.Standing) error {
@@ -98,8 +115,11 @@ func (a *Admin) checkStanding(wanted *api.Standing) error {
 		return rpc.Mistake("bad_question", "explain, timed, spent_ms and a reply's id in sampled_after are for a single query")
 	case len(question.Sets) > standing.MaxGroups:
 		return rpc.Mistake("bad_question", "a standing question may have %d groups, and this has %d; divide it into several with a matcher, such as {region=\"north\"}", standing.MaxGroups, len(question.Sets))
-	case wanted.Each && question.Sets[0].Size() > maxEachSensors && question.Sets[0].Size() > a.storedEachSensors(wanted.Name):
+	case a.outgrows(maxEachSensors, eachSensors, question, wanted):
 		return rpc.Mistake("bad_question", "a question with each may have %d sensors, and this has %d; narrow it with a matcher, such as {region=\"north\"}", maxEachSensors, question.Sets[0].Size())
+	case a.outgrows(maxGroupNameBytes, groupNameBytes, question, wanted):
+		return rpc.Mistake("bad_question", "the names of a standing question's groups may take %d MiB, and these take %.2f; group by shorter labels, or divide it into several with a matcher",
+			maxGroupNameBytes/mebibyte, float64(groupNameBytes(question, wanted))/mebibyte)
 	case question.Size.Work > a.host.Catalog().StoredWork():
 		return rpc.Mistake("bad_question", "finding this question's sensors takes about %v, which each change of the inventory would wait for; the most is %v, so list the names, or use a label",
 			question.Size.Work.Round(time.Millisecond), a.host.Catalog().StoredWork())
