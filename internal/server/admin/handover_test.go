@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/internal/model/custody"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
 )
 
 func TestOnlyAProcessThatIsAwayIsNamedAfterAMove(t *testing.T) {
@@ -23,5 +26,24 @@ func TestOnlyAProcessThatIsAwayIsNamedAfterAMove(t *testing.T) {
 				t.Errorf("%+v left %d after %v", c, len(left), time.Since(began))
 			}
 		})
+	}
+}
+
+func TestOnlyAnotherClustersBackupBringsItsReadersToASiteWithAnInventory(t *testing.T) {
+	lost, _ := newAdmin(t)
+	perform(t, lost, &rpc.Call{Operation: ApplyInventory, Body: []byte("id,quantity,min,max\na,load,0,10\nb,load,0,30\n")})
+	older := backupOf(lost)
+	reader := custody.Tenure{Station: "mill", Version: 1, Holder: custody.Claimant{Process: "old", Start: 1}, Devices: []custody.Device{1}, Reading: true}
+	lost.Registry.Apply(registry.EncodeCustody(&custody.Amendment{Revision: lost.Registry.State().Revision, Tenures: []custody.Tenure{reader}}))
+	for _, isForeign := range []bool{false, true} {
+		a, _ := newAdmin(t)
+		if isForeign {
+			a.Cluster = namedCluster{a.Cluster, "spare"}
+		}
+		perform(t, a, &rpc.Call{Operation: Restore, Parameters: "rehearsal=true&if_version=1", Body: older})
+		perform(t, a, &rpc.Call{Operation: Restore, Parameters: fmt.Sprint("if_version=", a.Registry.State().InventoryVersion), Body: backupOf(lost)})
+		if got := a.Registry.State().Custody.ReadBy("old"); len(got) > 0 != isForeign {
+			t.Errorf("foreign: %t, and it reads %v", isForeign, got)
+		}
 	}
 }
