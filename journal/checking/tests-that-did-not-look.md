@@ -24,7 +24,7 @@ A reading of the project's own records listed tests that could hide a bug. This 
 The search of overloads reaches that with every seed that it had, and is still raced in full, with the cold start. The other scenes run without the detector.
 
 **The one seed that failed** has edits, ages and when-asked sensors together, which no search in CI has. A copy of a field process had lost its station, and read a meter for a server that had yet to hear of that.
-The replies used the other copy's reading, which still stood. The promise speaks of the latest reading, so the seed is kept as `TestKnownBugReadOfAReplacedProcessIsNotUsed`. No fix was tried.
+The replies used the other copy's reading, which still stood. The promise speaks of the latest reading, so the seed was kept as an expected failure. It has since been [traced and fixed](../bugs/a-replaced-process-made-the-read-that-it-had-put-off.md), and no server had lagged.
 
 **Two planted bugs escaped their searches** when the timing of the field changed. A lone server's partitions that ignore a stop show in about one seed of four, and that family had four seeds. It now has thirty.
 A promise that ignores its later samples shows in about one seed of 250, so four such seeds are named. `TestPastProbe` catches that bug too.

@@ -57,6 +57,8 @@ type Listener interface {
 	// Frame is called only for stations that the inventory names.
 	Frame(now clock.Time, from *Process, station int32, f *wire.Frame, outcome Outcome)
 	Moved(p *Process)
+	// Replaced says that another process has taken one of those stations.
+	Replaced(former *Process, station int32)
 	Alarm(name, text string)
 }
 
@@ -209,6 +211,9 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 			s.passOnSilence(now, c.station)
 		}
 		s.unsync(now, c) // A station that has restarted may number its samples anew.
+		if c.station >= 0 && c.Process != nil && c.Process != r.from {
+			to.Replaced(c.Process, c.station)
+		}
 	}
 	c.moveTo(r.Incarnation, r.Seq, r.from)
 	if r.Snapshot {

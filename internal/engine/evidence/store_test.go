@@ -76,6 +76,7 @@ func (b *bench) take(k int64, frames ...wire.Frame) {
 }
 
 func (b *bench) Frame(clock.Time, *Process, int32, *wire.Frame, Outcome) {}
+func (b *bench) Replaced(*Process, int32)                                {}
 func (b *bench) Moved(*Process)                                          {}
 func (b *bench) Alarm(_, _ string)                                       { b.alarms++ }
 

@@ -17,6 +17,16 @@ func (s *Store) WhenAsked(sensor int32) bool {
 	return request != nil && request.WhenAsked
 }
 
+// HasWhenAsked reports whether any of a station's sensors is.
+func (s *Store) HasWhenAsked(station int32) bool {
+	for at, sensor := s.Inventory.Stations[station], s.Inventory.Stations[station].First; sensor < at.End; sensor++ {
+		if s.WhenAsked(sensor) {
+			return true
+		}
+	}
+	return false
+}
+
 // standsThrough is the last sample that lies wholly within a period of the request.
 func (read *liveRead) standsThrough(period time.Duration) int64 {
 	return read.asked.Add(period-read.stood).Sample(wire.LiveSample) - 1

@@ -121,6 +121,13 @@ func (g *Gateway) SetOriginal(original bool) { g.original = original }
 // isNewSite reports whether a station's frames here are all that was ever said of its sensors.
 func (g *Gateway) isNewSite() bool { return g.original && g.store.InventoryVersion == 1 }
 
+// Replaced tells a process at once, if it may have put off a when-asked read. It would otherwise hear only when it reports that.
+func (g *Gateway) Replaced(former *evidence.Process, station int32) {
+	if l := g.linkOf(former); l != nil && g.store.HasWhenAsked(station) {
+		g.outbox.add(l, wire.Order{Station: g.store.Station(station).Name, Displaced: true})
+	}
+}
+
 // reportContest tells the log, and the process that has the station, that a displaced one is still running.
 func (g *Gateway) reportContest(now clock.Time, displaced *link, s *evidence.Station) {
 	displaced.contestedAt = now

@@ -52,6 +52,10 @@ func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f 
 	n.gateway.Frame(now, from, station, f, outcome)
 }
 
+func (n outputs) Replaced(former *evidence.Process, station int32) {
+	n.gateway.Replaced(former, station)
+}
+
 // allowForLostTime applies what the witnesses have found.
 func (n *Node) allowForLostTime() {
 	if loss, found := n.settleClock(); found && n.store != nil {

@@ -131,6 +131,7 @@ func (b *bench) Reply(_ uint64, r *api.Reply, _ clock.Time)    { b.replies = app
 func (b *bench) Fallback(_ uint64, r *api.Reply, _ clock.Time) { b.fallbacks = append(b.fallbacks, r) }
 func (b *bench) Resolve(text string, _ bool)                   { b.wanted = append(b.wanted, text) }
 func (b *bench) Confirm()                                      {}
+func (b *bench) Replaced(*evidence.Process, int32)             {}
 func (b *bench) Moved(*evidence.Process)                       {}
 func (b *bench) Alarm(_, _ string)                             {}
 

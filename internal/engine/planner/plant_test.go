@@ -122,6 +122,7 @@ func (p *plant) Reply(_ uint64, r *api.Reply, _ clock.Time) { p.replies = append
 func (p *plant) Fallback(uint64, *api.Reply, clock.Time)    {}
 func (p *plant) Resolve(string, bool)                       {}
 func (p *plant) Confirm()                                   {}
+func (p *plant) Replaced(*evidence.Process, int32)          {}
 func (p *plant) Moved(*evidence.Process)                    {}
 func (p *plant) Alarm(_, _ string)                          {}
 

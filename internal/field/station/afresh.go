@@ -79,12 +79,15 @@ func (h *Host) dropOverdueSamples(now clock.Time) {
 	}
 }
 
+// readsDevices counts a simulated sensor that is read when asked, since each process makes its own requests.
 func (s *station) readsDevices() bool {
-	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" })
+	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" || spec.WhenAsked() })
 }
 
 func (s *station) pollsDevices() bool {
-	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" && source.FedOf(spec.Source) == nil })
+	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool {
+		return spec.Source != "" && source.FedOf(spec.Source) == nil || spec.WhenAsked()
+	})
 }
 
 // beginReading is for a station that has had an order. So its snapshot has been applied, and no rival's frame will be.

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/model/inventory"
+	"halden.example/bracket/internal/model/wire"
 )
 
 func TestPromisesHoldWithSensorsReadWhenAsked(t *testing.T) {
@@ -29,12 +30,41 @@ func TestWhenAskedTrialsThatOnceRefusedAreAnswered(t *testing.T) {
 	}
 }
 
-// A copy of a field process has lost its station, and reads a meter for a server that has yet to hear of that.
-// The replies rest on the other copy's read, which still stands.
-func TestKnownBugReadOfAReplacedProcessIsNotUsed(t *testing.T) {
-	result, _ := Trial(WhenAskedSeeds+AgedSeeds+LateReadSeeds+EditSeeds+31000135, Seams{}, nil)
-	if result == nil || result.Wrong != 2 || result.Broken() != 2 {
-		t.Errorf("update docs/known-issues.md if the bug has gone: %v", result)
+// readsOnceReplaced counts those of a process that has put one off until its period is over, and loses its station meanwhile.
+func readsOnceReplaced(t *testing.T, isCutOff bool) int {
+	s := newScene(t, askedMeters(1, jumping(90))...)
+	old, row := s.processes[0], &s.Inventory.List()[0]
+	s.ask("sum(load)", 0)
+	probe := wire.Command{Probe: true, From: math.MaxInt32, Through: math.MaxInt32} // As from a server that has missed that read.
+	for _, c := range old.connections {
+		if c != nil {
+			c.sendDown(&wire.Down{Generation: c.life.Node.Report(c.life.now()).Generation, Server: c.life.number, Serving: true, Orders: []wire.Order{{Station: row.Station, Commands: []wire.Command{probe}}}})
+		}
+	}
+	s.wait(0.1)
+	for i, c := range old.connections {
+		if isCutOff && c != nil {
+			old.connections[i] = &connection{process: old, life: c.life, closed: true}
+		}
+	}
+	s.strike(5, workload.Fault{Kind: SecondCopy})
+	s.wait(2)
+	return len(old.reads[wiring{row.Station, row.Spec()}]) - 1
+}
+
+// The servers have the same bytes as if that process had died.
+func TestKnownBugReplacedProcessThatIsCutOffMakesTheReadThatItPutOff(t *testing.T) {
+	if readsOnceReplaced(t, true) != 1 {
+		t.Error("update docs/known-issues.md if the bug has gone")
+	}
+}
+
+func TestReplacedProcessDropsTheReadThatItPutOff(t *testing.T) {
+	if reads := readsOnceReplaced(t, false); reads > 0 {
+		t.Errorf("it made %d reads", reads)
+	}
+	if _, err := Trial(WhenAskedSeeds+AgedSeeds+LateReadSeeds+EditSeeds+31000135, Seams{}, nil); err != nil {
+		t.Error(err)
 	}
 }
 
