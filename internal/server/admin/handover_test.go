@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/model/custody"
+	"halden.example/bracket/internal/model/wire"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
+	"halden.example/bracket/internal/testkit/testtool"
 )
 
 func TestOnlyAProcessThatIsAwayIsNamedAfterAMove(t *testing.T) {
@@ -31,13 +33,16 @@ func TestOnlyAProcessThatIsAwayIsNamedAfterAMove(t *testing.T) {
 
 func TestOnlyAnotherClustersBackupBringsItsReadersToASiteWithAnInventory(t *testing.T) {
 	lost, _ := newAdmin(t)
-	perform(t, lost, &rpc.Call{Operation: ApplyInventory, Body: []byte("id,quantity,min,max\na,load,0,10\nb,load,0,30\n")})
+	raise := func(a *Admin) {
+		a.Registry.Apply(testtool.MustGet((&registry.Change{Base: a.Registry.State().Revision, Level: wire.Level3}).Encode()))
+	}
+	raise(lost)
 	older := backupOf(lost)
 	reader := custody.Tenure{Station: "mill", Version: 1, Holder: custody.Claimant{Process: "old", Start: 1}, Devices: []custody.Device{1}, Reading: true}
 	lost.Registry.Apply(registry.EncodeCustody(&custody.Amendment{Revision: lost.Registry.State().Revision, Tenures: []custody.Tenure{reader}}))
 	for _, isForeign := range []bool{false, true} {
 		a, _ := newAdmin(t)
-		if isForeign {
+		if raise(a); isForeign {
 			a.Cluster = namedCluster{a.Cluster, "spare"}
 		}
 		perform(t, a, &rpc.Call{Operation: Restore, Parameters: "rehearsal=true&if_version=1", Body: older})
