@@ -42,7 +42,7 @@ func (h hold) await(ctx context.Context) bool {
 	return true
 }
 
-// permit is a station's line.Permit. The driver's goroutine cannot stop the pollers in time when the whole process wakes from a pause.
+// permit has a station's lease. The driver's goroutine cannot stop the pollers in time when the whole process wakes from a pause.
 type permit struct {
 	station string
 	holder  *custody.Holder
@@ -50,7 +50,24 @@ type permit struct {
 }
 
 func (p *permit) MayAsk() bool { return clock.Now() < clock.Time(p.ends.Load()) }
-func (p *permit) IsWary() bool { return p.holder.IsWary(p.station) }
+
+// devicePermit is a reader's line.Permit.
+type devicePermit struct {
+	*permit
+	device custody.Device
+}
+
+func (p devicePermit) IsWary() bool {
+	return p.holder.IsWary(p.station) || p.holder.HasNeighbours(p.station, p.device)
+}
+
+func (d *driver) permitFor(station int, request *source.Request) devicePermit {
+	p := devicePermit{permit: d.permitOf(station)}
+	if request.Err == nil {
+		p.device, _ = custody.DeviceOf(request.Sources[0])
+	}
+	return p
+}
 
 // permitOf brings it up to date.
 func (d *driver) permitOf(station int) *permit {

@@ -119,6 +119,8 @@ type Grant struct {
 	Shared bool
 	// Wary says that the tenure has a sleeper.
 	Wary bool
+	// Neighboured has the units whose gateway another process polls too.
+	Neighboured []Device
 }
 
 // Grants is a server's message.

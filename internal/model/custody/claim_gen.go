@@ -435,8 +435,8 @@ func (z Device) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Withheld)))
@@ -447,6 +447,10 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Unrecorded)
 	o = msgp.AppendBool(o, z.Shared)
 	o = msgp.AppendBool(o, z.Wary)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Neighboured)))
+	for za0002 := range z.Neighboured {
+		o = msgp.AppendUint64(o, uint64(z.Neighboured[za0002]))
+	}
 	return
 }
 
@@ -532,6 +536,31 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Neighboured")
+			return
+		}
+		if cap(z.Neighboured) >= int(zb0004) {
+			z.Neighboured = (z.Neighboured)[:zb0004]
+		} else {
+			z.Neighboured = make([]Device, zb0004)
+		}
+		for za0002 := range z.Neighboured {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Neighboured", za0002)
+					return
+				}
+				z.Neighboured[za0002] = Device(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -546,7 +575,7 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Grant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Withheld) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.WaitsFor) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Withheld) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.WaitsFor) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Neighboured) * (msgp.Uint64Size))
 	return
 }
 

@@ -31,18 +31,19 @@ type Index struct {
 }
 
 type indexed struct {
-	sources uint64
-	devices []Device
+	sources  uint64
+	devices  []Device
+	gateways map[Device]string
 }
 
-func (x *Index) devicesOf(site *inventory.Site, station string) []Device {
+func (x *Index) of(site *inventory.Site, station string) indexed {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if site != x.site {
 		x.site, x.known, x.earlier = site, map[string]indexed{}, x.known
 	}
 	if entry, found := x.known[station]; found {
-		return entry.devices
+		return entry
 	}
 	sources, sum := sourcesOf(site, station), xxhash.New()
 	for _, text := range sources {
@@ -50,10 +51,10 @@ func (x *Index) devicesOf(site *inventory.Site, station string) []Device {
 	}
 	entry := x.earlier[station]
 	if entry.sources != sum.Sum64() {
-		entry = indexed{sum.Sum64(), devicesIn(sources)}
+		entry = indexed{sum.Sum64(), devicesIn(sources), gatewaysIn(sources)}
 	}
 	x.known[station] = entry
-	return entry.devices
+	return entry
 }
 
 // View is a registry with its stale tenures worked out. It is never changed.
@@ -71,6 +72,8 @@ type View struct {
 	// bequests has the stations that wait for stale tenures. heirs is by the process that is to be told of them.
 	bequests []bequest
 	heirs    func() map[string][]Heir
+	// neighbours is by station.
+	neighbours func() map[string][]Device
 	// Awaited is in the order of the stations that wait.
 	Awaited []Wait
 }
@@ -86,7 +89,7 @@ type Wait struct {
 // View takes a pass over the sources of the ledger's stations, and over all if some tenure is stale.
 func (x *Index) View(r Registry) *View {
 	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, followed: map[string]int{}, inherited: map[stationsDevice]*Tenure{}, splits: map[stationsDevice]*split{}}
-	v.heirs = sync.OnceValue(v.findHeirs)
+	v.heirs, v.neighbours = sync.OnceValue(v.findHeirs), sync.OnceValue(v.findNeighbours)
 	waits, losses, unitOf := map[Wait]bool{}, map[*Tenure][]Device{}, sync.OnceValue(r.Ledger.unitsByID)
 	for i := range r.Ledger {
 		t := &r.Ledger[i]
@@ -125,7 +128,7 @@ func (x *Index) View(r Registry) *View {
 	return v
 }
 
-func (v *View) devicesOf(station string) []Device { return v.index.devicesOf(v.Site, station) }
+func (v *View) devicesOf(station string) []Device { return v.index.of(v.Site, station).devices }
 
 // hasMoved reports whether the station has been taken from its holder.
 func (v *View) hasMoved(t *Tenure) bool {

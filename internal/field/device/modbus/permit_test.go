@@ -236,3 +236,28 @@ func TestKnownBugWaryStationTakesRepliesThatDoNotStandOut(t *testing.T) {
 		}
 	})
 }
+
+// Another process polls a second unit, whose late reply the gateway hands on. It is no further off than the value often moves.
+func TestWaryStationTakesNoLateReplyOfANeighbouringUnit(t *testing.T) {
+	for strayAt := 100; strayAt < 106; strayAt++ {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			p, served := new(permit), 0
+			p.wary.Store(true)
+			g.serve = func(q query) []byte {
+				time.Sleep(20 * time.Millisecond)
+				if served++; served == strayAt {
+					return q.give(12)
+				}
+				return q.give(2 * (served % 5))
+			}
+			s := devicetest.OpenLike(t, g.network, wire.Spec{Period: time.Second, Assume: "sole_master"}, "modbus://gateway/holding/0?type=uint16")
+			s.Readers[0].Permit = p
+			for round := range 120 {
+				if r := s.Read()[0]; r.Err != nil || r.Value > 8 {
+					t.Fatalf("with a stray at request %d, round %d gave %+v", strayAt, round, r)
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
