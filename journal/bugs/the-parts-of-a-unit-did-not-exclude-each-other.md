@@ -38,3 +38,11 @@ For sound equipment there are `TestSubstationsWithOnePrivateAddressAreNotTakenFo
 | One of two processes that started together with one folder waited for itself after a loss of power. | Each rewrote the list of starts. | They take turns. |
 
 The tests are `TestNewIDsFreeNoPartOfAUnitButANewAddressDoes`, `TestSiteThatGoesBackToTheMiddleOfAMoveHasOneMaster`, `TestStandbyIsLentAllTheStationsOfAUnit` and `TestStartsThatComeTogetherAreAllNoted`. A slip that is undone still joins two substations that have no register in common, until one gets a host name and new ids.
+
+## Two leads
+
+The tests of like substations passed without the check for a repeated register in `followRenamed`, since `unitsAmong` parts such stations anyway. The check matters where the repeated register is on another unit, and that case is now in `TestSubstationsWithOnePrivateAddressAreNotTakenForOneUnit`.
+
+Two processes were once seen to poll one device for a second or two, during successive moves on a site that was half upgraded. That run's logs are gone.
+With no ledger but every program upgraded, `TestSuccessiveMovesWithNoLedgerGiveNoUnitTwoReaders` finds no overlap in 100 seeds. A process of the last release makes no claims, and a link to a server of that release grants each at once.
+Either gives such an overlap, and the manual named only the first. It now names both, and still says to stop the old process first.

@@ -68,6 +68,9 @@ func (l Ledger) edited(before, after *inventory.Site) Ledger {
 
 func (t *Tenure) noteDepartures(before, after *inventory.Site, wasRead func() map[string]bool) {
 	given, gone := devicesIn(sourcesOf(after, t.Station)), t.stillDeparted(after)
+	if t.Restored && t.Reading { // Its holder may have been granted them in the time that has been lost.
+		t.Devices = sorted(slices.Concat(t.Devices, those(devicesIn(sourcesOf(before, t.Station)), func(d Device) bool { return !has(given, d) })))
+	}
 	units, isSplit := map[Device][]string{}, map[Device]bool{}
 	for id, text := range sensorsOf(before, t.Station) {
 		at, isModbus := modbusUnitAt(text)

@@ -149,6 +149,25 @@ func (t *Tenure) heirOf(d Device) string {
 	return ""
 }
 
+// followHeir holds its devices back wherever later edits take them, as if it were a holder that has lost them.
+// That tenure is of no station, since the one that got them back must wait under a new address too.
+func (v *View) followHeir(t *Tenure, h Heir, unitOf func() map[string][]string) *Tenure {
+	stale := &Tenure{Holder: Claimant{Process: h.Process}, Departed: t.Departed}
+	for id, text := range sensorsOf(v.Site, t.Station) { // The rest of its unit may have been spelled anew.
+		if len(unitOf()[id]) > 0 {
+			d, _ := deviceAt(text)
+			stale.Departed = append(slices.Clip(stale.Departed), Departure{Device: d, Sensors: []string{id}})
+		}
+	}
+	for _, d := range h.Devices {
+		if !has(v.devicesOf(t.Station), d) {
+			v.left[d] = append(v.left[d], stale)
+		}
+	}
+	v.followDeparted(stale, h.Devices, unitOf)
+	return stale
+}
+
 // heirsWithout leaves some heirs no devices, and reports whether any had.
 func (t *Tenure) heirsWithout(hasLetGo func(Heir) bool) (heirs []Heir, ended bool) {
 	heirs = slices.Clone(t.Heirs)

@@ -79,6 +79,39 @@ func TestRestoreWaitsForAProcessThatWasGivenDevicesSinceTheBackup(t *testing.T) 
 	}
 }
 
+func TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem(t *testing.T) {
+	for name, edit := range map[string]func(*world){
+		"moved":           func(w *world) { w.units[1], w.units[101] = "c", "c" },
+		"spelled":         func(w *world) { w.spellings[1] = 1 },
+		"moved, spelled":  func(w *world) { w.units[1], w.units[101], w.spellings[1] = "c", "c", 1 },
+		"moved, renamed":  func(w *world) { w.units[1], w.units[101], w.suffixes[1] = "c", "c", "new" },
+		"a part is moved": func(w *world) { w.units[101] = "c" },
+	} {
+		for _, release := range []func(*world, *process){func(_ *world, q *process) { q.cut(false) }, func(w *world, q *process) { q.end(false); w.stopped("q") }} {
+			t.Run(name, func(t *testing.T) {
+				withSite(t, func(w *world, _, q *process) {
+					w.change(func() { w.owners["c"], w.units[101] = "r", "a" })
+					w.start("r", 3)
+					restore := w.backUp()
+					w.change(func() { w.units[1], w.units[101] = "b", "b" })
+					w.expect(3*time.Second, 1, "q")
+					q.cut(true)
+					restore()
+					w.run(5 * time.Second)
+					w.change(func() { edit(w) })
+					if w.run(30 * time.Second); w.latest.WaitsFor(w.units[1]) == "" {
+						t.Error("no wait is named")
+					}
+					release(w, q)
+					if w.run(5 * time.Second); w.readerOf(1) != w.owners[w.units[1]] {
+						t.Errorf("it is read by %q, with the waits %v", w.readerOf(1), w.latest.Awaited)
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestRestoreWaitsForNoHeirThatHasGivenItsDevicesBack(t *testing.T) {
 	withSite(t, func(w *world, _, q *process) {
 		for _, owner := range []string{"q", "p"} {
@@ -231,7 +264,11 @@ func TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	names, stations := []string{"p", "q", "r"}, []string{"a", "b", "c", "d"}
-	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+	all := []uint64{23, 113} // These once failed.
+	for seed := range *seeds / 2 {
+		all = append(all, *firstSeed+seed)
+	}
+	for _, seed := range all {
 		synctest.Test(t, func(t *testing.T) {
 			w, random := newWorld(t, seed), rand.New(rand.NewPCG(seed, 4))
 			oneOf := func(of []string) string { return of[random.IntN(len(of))] }
@@ -270,6 +307,13 @@ func TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo(t *testing.T) {
 			w.processes[oneOf(names)].cut(true)
 			saved[random.IntN(len(saved))]()
 			w.run(10 * time.Second)
+			for range 2 { // The operator goes on editing.
+				w.change(func() {
+					unit := 1 + random.IntN(4)
+					w.units[unit], w.spellings[unit] = oneOf(stations), w.spellings[unit]+random.IntN(2)
+				})
+				w.run(3 * time.Second)
+			}
 			gather()
 			for unit, station := range w.units {
 				if w.readerOf(unit) != w.owners[station] || t.Failed() {

@@ -135,7 +135,8 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View, otherMaster func(Devic
 			waitsFor = blocker.Holder.Process
 		}
 		isUnderWay := has(c.Granted, d) // No grant is taken back, so the ledger had better have it.
-		if reads && has(held.Devices, d) && (isUnderWay || heir == "" && !held.Restored) || rightful && has(given, d) && (isUnderWay || waitsFor == "") {
+		isKept := has(held.Devices, d) && (isUnderWay || heir == "" && !held.Restored) || isUnderWay && held.Restored
+		if reads && isKept || rightful && has(given, d) && (isUnderWay || waitsFor == "") {
 			return true
 		}
 		grant.Withheld, grant.WaitsFor = append(grant.Withheld, d), cmp.Or(waitsFor, grant.WaitsFor)

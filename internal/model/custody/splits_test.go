@@ -308,6 +308,7 @@ func siteOf(registers map[string][]int) *inventory.Site {
 func TestSubstationsWithOnePrivateAddressAreNotTakenForOneUnit(t *testing.T) {
 	for name, sites := range map[string][]map[string][]int{
 		"one repeats the other": {{"a": {1, 101}}, {"a": {1}, "b": {1, 101}}},
+		"its unit is new":       {{"a": {1, 101, 2}}, {"a": {1, 2}, "b": {101, 2}}},
 		"two could succeed":     {{"a": {1, 101}}, {"a": {1}, "b": {101}, "c": {101}}},
 		"a third has closed":    {{"a": {1, 101}, "b": {201}, "c": {301}}, {"b": {201}, "c": {301}}, {"b": {1, 201}, "c": {101, 301}}},
 		"one was there already": {{"a": {1, 101}, "b": {201}}, {"a": {1}, "b": {201}}, {"a": {1}, "b": {101, 201}}},

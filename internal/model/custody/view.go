@@ -91,11 +91,15 @@ func (x *Index) View(r Registry) *View {
 	v := &View{Registry: r, index: x, left: map[Device][]*Tenure{}, followed: map[string]int{}, inherited: map[stationsDevice]*Tenure{}, splits: map[stationsDevice]*split{}}
 	v.heirs, v.neighbours = sync.OnceValue(v.findHeirs), sync.OnceValue(v.findNeighbours)
 	waits, losses, unitOf := map[Wait]bool{}, map[*Tenure][]Device{}, sync.OnceValue(r.Ledger.unitsByID)
+	readAt := map[*Tenure]string{} // It has those that stand for heirs.
 	for i := range r.Ledger {
 		t := &r.Ledger[i]
 		for _, h := range t.Heirs {
 			if slices.ContainsFunc(h.Devices, func(d Device) bool { return has(v.devicesOf(t.Station), d) }) {
 				waits[Wait{t.Station, h.Process, h.Station}] = true
+			}
+			if len(h.Devices) > 0 {
+				readAt[v.followHeir(t, h, unitOf)] = h.Station
 			}
 		}
 		if v.noteSplits(t, waits); !t.Reading {
@@ -114,10 +118,12 @@ func (x *Index) View(r Registry) *View {
 			waits[Wait{t.Station, t.Holder.Process, t.Station}] = true
 		}
 	}
-	for i := 0; i < len(r.Site.Slices()) && len(v.stale) > 0; i++ {
+	for i := 0; i < len(r.Site.Slices()) && len(v.left) > 0; i++ {
 		for _, station := range r.Site.Slices()[i].Stations {
 			for _, d := range v.devicesOf(station.Name) {
-				if t := v.blocker(station.Name, d); t != nil {
+				if t := v.blocker(station.Name, d); t != nil && readAt[t] != "" {
+					waits[Wait{station.Name, t.Holder.Process, readAt[t]}] = true
+				} else if t != nil {
 					waits[Wait{station.Name, t.Holder.Process, t.Station}] = true
 					v.bequests = append(v.bequests, bequest{t, station.Name, losses[t]})
 				}

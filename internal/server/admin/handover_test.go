@@ -42,9 +42,8 @@ func TestOnlyAnotherClustersBackupBringsItsReadersToASiteWithAnInventory(t *test
 	lost.Registry.Apply(registry.EncodeCustody(&custody.Amendment{Revision: lost.Registry.State().Revision, Tenures: []custody.Tenure{reader}}))
 	for _, isForeign := range []bool{false, true} {
 		a, _ := newAdmin(t)
-		if raise(a); isForeign {
-			a.Cluster = namedCluster{a.Cluster, "spare"}
-		}
+		a.Cluster = namedCluster{a.Cluster, map[bool]string{false: "lost", true: "spare"}[isForeign]}
+		raise(a)
 		perform(t, a, &rpc.Call{Operation: Restore, Parameters: "rehearsal=true&if_version=1", Body: older})
 		perform(t, a, &rpc.Call{Operation: Restore, Parameters: fmt.Sprint("if_version=", a.Registry.State().InventoryVersion), Body: backupOf(lost)})
 		if got := a.Registry.State().Custody.ReadBy("old"); len(got) > 0 != isForeign {

@@ -1,0 +1,20 @@
+# An edit ended the wait for an heir
+
+**Who found it.** The check of the devices, on real processes.
+
+**How it showed.** Meters moved after a backup, their new process was cut off, and the site was restored. They went back, and rightly waited for that process. An edit then moved them to a third, which read them at once, and registers got each other's values.
+
+**The cause.** An heir was kept in the tenure of the station that got the devices back, and only that station's claims looked at it, under the old address.
+
+**The fix.** An heir now holds its devices back as a holder that has lost them does: by address, and by the ids of their sensors, wherever they go and however they are spelled.
+
+**What the wider search found.** The search of restores ended before the operator did anything more. It now makes two further edits, and showed two more ways to get two masters.
+
+| how it showed | the cause | the fix |
+| --- | --- | --- |
+| A backup was made just after a station gained a device. Its holder was cut off, and an edit after the restore moved that device on. | The restored tenure did not list the device, although its holder had been granted it since. | An edit that takes a device from a restored holder counts it as read. |
+| A holder came back after a restore, still reading a later spelling of a device that had moved on. | Its claim was refused, which ended its tenure a second before it let go. | A restored holder's tenure takes whatever it says that it is reading. |
+
+**What it costs.** Nothing new waits, except for a process that is away after a restore.
+
+**The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23 and 113 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.
