@@ -8,13 +8,17 @@
 
 **The fix.** An heir now holds its devices back as a holder that has lost them does: by address, and by the ids of their sensors, wherever they go and however they are spelled.
 
-**What the wider search found.** The search of restores ended before the operator did anything more. It now makes two further edits, and showed two more ways to get two masters.
+**What the wider search found.** The search of restores ended before the operator did anything more. It now makes two further edits, and showed three more ways to get two masters.
 
 | how it showed | the cause | the fix |
 | --- | --- | --- |
 | A backup was made just after a station gained a device. Its holder was cut off, and an edit after the restore moved that device on. | The restored tenure did not list the device, although its holder had been granted it since. | An edit that takes a device from a restored holder counts it as read. |
 | A holder came back after a restore, still reading a later spelling of a device that had moved on. | Its claim was refused, which ended its tenure a second before it let go. | A restored holder's tenure takes whatever it says that it is reading. |
+| A backup was made just after a station was assigned. The new owner read it, was cut off, and an edit after the restore moved a device on. | The tenure still named the process before. | Such a change makes the owner an heir. |
 
-**What it costs.** Nothing new waits, except for a process that is away after a restore.
+**What is left.** A meter that the backup lacks may have been added since, to a process that is now cut off. If it is added again elsewhere, the site has the same bytes as for a meter that is new.
+Only holding up every new meter while any process is away would be safe. That is `TestKnownBugRestoreForgetsTheReaderOfAMeterThatWasAddedSince`, and the search leaves it out.
 
-**The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23 and 113 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.
+**What it costs.** Nothing new waits, except for a process that is away after a restore. An owner that the restored ledger never had as a reader must be stated to be stopped after the move, and not before it.
+
+**The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23, 113 and 217 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.

@@ -34,6 +34,9 @@ func (l Ledger) covering(before, after *inventory.Site, was, is func(station str
 			if found && was(name) != is(name) {
 				next[i].Forerunners = l[i].forerunnersOf(l[i].Holder.Process, was(name))
 			}
+			if found && l[i].Restored && (was(name) != is(name) || !hasSameSensors(before, after, name)) {
+				next[i].presumeHeir(was(name), devicesIn(sourcesOf(before, name)))
+			}
 			if found || before.Shares(after, uint64(partition)) && was(name) == is(name) {
 				continue
 			}

@@ -139,6 +139,13 @@ func (h *heirs) keepIfChanged() {
 	}
 }
 
+// presumeHeir is for a restored tenure whose station had been assigned to another process. That may have been granted it since.
+func (t *Tenure) presumeHeir(owner string, devices []Device) {
+	if owner != "" && owner != t.Holder.Process && len(devices) > 0 {
+		t.Heirs = union(t.Heirs, []Heir{{From: t.Station, Station: t.Station, Process: owner, Devices: devices}}, Heir.isLike)
+	}
+}
+
 // heirOf names a process that may still read a device, or is empty.
 func (t *Tenure) heirOf(d Device) string {
 	for _, h := range t.Heirs {

@@ -33,9 +33,9 @@ func TestRestoreAfterARehearsalKnowsTheReadersOfBothBackups(t *testing.T) {
 					p.end(true)
 					first()
 					second()
-					w.stopped("p")
 					w.start("r", 3)
 					w.change(func() { w.owners["a"], w.owners["b"] = "r", "r" })
+					w.stopped("p")
 					if w.run(time.Minute); w.readerOf(1) != "q" || len(w.latest.Awaited) == 0 {
 						t.Errorf("it is read by %q, with the waits %v", w.readerOf(1), w.latest.Awaited)
 					}
