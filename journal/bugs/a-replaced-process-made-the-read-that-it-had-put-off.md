@@ -10,6 +10,7 @@
 
 **The fix.** The server that has the old process's link tells it as soon as it applies the new one's first frame, if the station has when-asked sensors. The process then drops what it had put off.
 A simulated when-asked sensor now counts as a device for that, since each process makes its own requests. It had been treated like one that takes the same samples for every process.
+I first made it one in every respect. A blackout then no longer left it refused for a period, so that known issue may concern only simulated sensors. I left that as it was.
 
 **What it costs.** One order for each such station, at a takeover.
 

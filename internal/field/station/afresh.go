@@ -47,7 +47,7 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 	s := &h.stations[index]
 	s.opening = false
 	// The driver numbers the reports of an idle station from the start, so its members must begin anew too.
-	if !s.local && !s.idle && !s.readsDevices() {
+	if !s.local && !s.idle && !s.readsDevices() && (!s.displaced || !s.pollsDevices()) {
 		return
 	}
 	s.noteSilences(sampling)
@@ -79,11 +79,11 @@ func (h *Host) dropOverdueSamples(now clock.Time) {
 	}
 }
 
-// readsDevices counts a simulated sensor that is read when asked, since each process makes its own requests.
 func (s *station) readsDevices() bool {
-	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" || spec.WhenAsked() })
+	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" })
 }
 
+// pollsDevices counts a simulated sensor that is read when asked, since each process makes its own requests.
 func (s *station) pollsDevices() bool {
 	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool {
 		return spec.Source != "" && source.FedOf(spec.Source) == nil || spec.WhenAsked()
