@@ -13,7 +13,7 @@
 | how it showed | the cause | the fix |
 | --- | --- | --- |
 | A backup was made just after a station gained a device. Its holder was cut off, and an edit after the restore moved that device on. | The restored tenure did not list the device, although its holder had been granted it since. | An edit that takes a device from a restored holder counts it as read. |
-| A holder came back after a restore, still reading a later spelling of a device that had moved on. | Its claim was refused, which ended its tenure a second before it let go. | A restored holder's tenure takes whatever it says that it is reading. |
+| A holder came back after a restore, still reading a later spelling of a device that had moved on. | Its claim was refused, which ended its tenure a second before it let go. | A restored holder's tenure takes whatever it says that it is reading, and keeps its lost devices until it has let go of that. |
 | A backup was made just after a station was assigned. The new owner read it, was cut off, and an edit after the restore moved a device on. | The tenure still named the process before. | Such a change makes the owner an heir. |
 
 **What is left.** A meter that the backup lacks may have been added since, to a process that is now cut off. If it is added again elsewhere, the site has the same bytes as for a meter that is new.
@@ -21,4 +21,4 @@ Only holding up every new meter while any process is away would be safe. That is
 
 **What it costs.** Nothing new waits, except for a process that is away after a restore. An owner that the restored ledger never had as a reader must be stated to be stopped after the move, and not before it.
 
-**The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23, 113 and 217 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.
+**The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23, 113, 217 and 1374 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.

@@ -280,7 +280,7 @@ func TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	names, stations := []string{"p", "q", "r"}, []string{"a", "b", "c", "d"}
-	all := []uint64{23, 113, 217} // These once failed.
+	all := []uint64{23, 113, 217, 1374} // These once failed.
 	for seed := range *seeds / 2 {
 		all = append(all, *firstSeed+seed)
 	}

@@ -146,6 +146,10 @@ func (l *link) tenureFor(c *heard, held *Tenure, v *View, otherMaster func(Devic
 	if next.Holder, next.Serial, next.Reading = l.Claimant, c.Serial, len(granted) > 0; next.Reading {
 		next.Devices = granted
 	}
+	// After a restore it may read a lost device under a later spelling, so none is let go before all are.
+	if isLost := func(d Device) bool { return !has(given, d) }; reads && slices.ContainsFunc(granted, isLost) {
+		next.Devices = sorted(slices.Concat(granted, those(held.Devices, isLost)))
+	}
 	if rightful {
 		next.Assigned = v.Owner(c.Station) != ""
 	}
