@@ -28,3 +28,10 @@ Nor can the end of a spell be seen sooner without asking for every such float in
 The only reply that is safe in both runs is the integer, widened by a count. That needs a width for each reading, and so a new message. It would also end exact answers from every outstation with no floats or scaled integers, which the release read rightly, until its sources got a `type`. We did not build it.
 
 **Tests.** `TestEmptyRepliesBeforeTheFirstFloatCostNoLaterFraction`, `TestEveryFloatComesBackAfterRandomRefusalsWhicheverPointsLackThem` and `TestFractionComesBackAfterAFlickerThatPassedForAScaling` fail with no reviews, and known/mended/dnp3-floats-refused-at-first-come-back.case failed before. `TestReviewsSpareASlowLine` and `TestReviewsLeaveAScaledIntegerAloneAtRestAndInNoise` guard sound outstations. `TestKnownBugRefusalOfAFloatCostsItsFractionWhileItLasts` shows what is left.
+
+## The second reader's verdict
+
+A reader who wrote none of this **agrees that the runs have the same bytes, but not that no fix is possible.** No request can tell an outstation with no floats from one that refuses them, or a scaled integer from a flicker in step, for as long as that lasts.
+
+But the widened integer is not the only safe reply. The station could leave a point that it would read as an integer unknown until its source has a `type`, as a site with credentials does for every other source that lacks its fact. That needs no new message, and the operator's cure is one option.
+Its price is that sound outstations with no floats, or with scaled integers, go blind at the upgrade until they are edited, to prevent an error that the release makes for every fraction. So this is a trade that was decided, and its row rightly stays among the bugs with a fix still to be made.
