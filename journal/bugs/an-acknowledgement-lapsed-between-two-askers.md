@@ -24,6 +24,9 @@
 
 **Five servers.** A leader that is cut off from the asker can make a majority with it and one voter, while the other two agree on the asker's own number. The leader has then seen only the lesser, until their next posts.
 A search with five servers in every seed ran for a quarter of an hour on two busy cores without meeting that, so `TestAServerThatHearsOnlyAVoterKnowsTheAskersNumber` sets it up. A voter that puts a number back now sends the one that it displaced, in `Hold.Rival`. That is one more byte for most holds, and needs no level.
+Our first version did that on every site, and also for numbers that an asker took back before it posted them. No acknowledgement lapsed in 2,000 seeds, but 127 of them raised a hold's number, which the search demands to be rare. So only another server's number travels now, and only among five or more.
+
+That check is weak, though. Before this change it already counted 12 in 450 seeds, where it allows about 3, so the search passes its own 50 seeds and fails on most larger samples. About half come from an asker's own unposted numbers. They lose nothing, but `raised_at_ms` moves a little at the acknowledgement.
 
 **During an upgrade.** A tester once saw an aged alarm's hold change its number. The release numbers a hold by its reply's instant, and an upgraded asker did so by when the reply left, which is up to seconds later with a still.
 On real processes, a script at an old leader lost 3 of 24 acknowledgements so. Our first case showed nothing, since its fresh control kept the station out of the stills.

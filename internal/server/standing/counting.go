@@ -47,6 +47,7 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 		return
 	}
 	round := alarms.Round{Question: e.question.Name, Query: e.subject(), Asked: r.asked}
+	b.hearOfRivals(e, r.Raised)
 	b.book.Review(round, e.verdictsIn(r))
 	for _, on := range r.On {
 		b.book.Copy(max(b.tickedAt, r.askedBy), alarms.Alarm{Question: round.Question, Group: on.Name, Transitions: on.Number, Query: round.Query})
@@ -56,7 +57,6 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 			b.book.Hold(round, group, b.numberOf(e, r, group))
 		}
 	}
-	e.hearOfRivals(r.Raised)
 	b.forgetRivals(e)
 }
 

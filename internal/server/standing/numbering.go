@@ -106,10 +106,12 @@ func (b *Scheduler) putNumbersBack(e *entry, r *result) {
 			hold = hold.or(earlier)
 		}
 		counted := b.counted(e, hold.Name)
-		if r.Raised[i] = hold.or(counted); r.Raised[i].Number != counted.Number {
-			if e.noteRivals(told[i:i+1], r.Raised); told[i].Number > r.Raised[i].Number {
-				r.Raised[i].Rival = max(r.Raised[i].Rival, told[i].Number)
-			}
+		if r.Raised[i] = hold.or(counted); r.Raised[i].Number == counted.Number {
+			continue
+		}
+		// No other server has seen a number that its own asker takes back.
+		if e.noteRivals(told[i:i+1], r.Raised); len(b.servers) >= serversForAnUnseenRival && r.Server != b.self && told[i].Number > r.Raised[i].Number {
+			r.Raised[i].Rival = max(r.Raised[i].Rival, told[i].Number)
 		}
 	}
 }

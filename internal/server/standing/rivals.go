@@ -31,10 +31,13 @@ func (e *entry) noteRivals(one, other []Hold) {
 	}
 }
 
-// hearOfRivals is for a server that has a round only from a voter, and so never saw the asker's own numbers.
-func (e *entry) hearOfRivals(raised []Hold) {
+// With fewer servers, a majority that agrees on the asker's number must include the voter or whoever hears it.
+const serversForAnUnseenRival = 5
+
+// hearOfRivals is for a server that learns of a hold from a voter, and may never have seen the asker's own number.
+func (b *Scheduler) hearOfRivals(e *entry, raised []Hold) {
 	for i, hold := range raised {
-		if hold.Rival > hold.Number {
+		if hold.Rival > hold.Number && b.counted(e, hold.Name).Number < hold.Number {
 			e.noteRivals(raised[i:i+1], []Hold{{Name: hold.Name, Number: hold.Rival}})
 		}
 	}
