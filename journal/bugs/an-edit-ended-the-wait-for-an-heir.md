@@ -18,6 +18,7 @@
 
 **What is left.** A meter that the backup lacks may have been added since, to a process that is now cut off. If it is added again elsewhere, the site has the same bytes as for a meter that is new.
 Only holding up every new meter while any process is away would be safe. That is `TestKnownBugRestoreForgetsTheReaderOfAMeterThatWasAddedSince`, and the search leaves it out.
+A meter that nobody had yet read at the backup is alike, unless its station had a holder. The search does meet that, in seed 2011 and no other from 2000 to 2500.
 
 **What it costs.** Nothing new waits, except for a process that is away after a restore. An owner that the restored ledger never had as a reader must be stated to be stopped after the move, and not before it.
 
