@@ -31,7 +31,7 @@ const (
 	enoughMoves = 8
 )
 
-// analog is what one connection has shown of a point with no type.
+// analog is what a point with no type has shown.
 type analog struct {
 	// onlyInteger says that it has no float, or one of another scale. While it is sought, its float is left out of shared reads.
 	onlyInteger, sought bool

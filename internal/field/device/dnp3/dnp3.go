@@ -98,6 +98,7 @@ func (c *channel) forget() {
 
 func (c *channel) Prepare(prepared *source.Request) line.Asker {
 	q := &request{points: line.SourcesOf[source.Static](prepared)}
+	q.analogs = make([]analog, len(q.points))
 	to := q.points[0].Association
 	c.inUse.add(to, 1)
 	return func(ctx context.Context, readings []line.Reading) error {
@@ -107,7 +108,8 @@ func (c *channel) Prepare(prepared *source.Request) line.Asker {
 		}
 		defer c.guard.Used()
 		if q.learntOn != c.connection {
-			q.analogs, q.reviews, q.learntOn = make([]analog, len(q.points)), reviews{}, c.connection
+			q.reconnected()
+			q.learntOn = c.connection
 		}
 		wait := c.parts.WaitFor(part)
 		t := turn{request: q, readings: readings, seekFor: max(c.network.Options.Wait, prepared.Period/2), exchange: func(points []source.Static) (reply, error) {

@@ -96,8 +96,6 @@ func (t *turn) settle(open []int, before, integers reply) error {
 			t.readings[i] = line.Unknown(errAmbiguous)
 		case apart && (a.showsScaling(float, integer) || whole) || whole && a.losesNothing():
 			t.take(integers, i, source.Int32)
-		case whole && !hasScaling(p) && !integer.isFarFrom(first) && !integer.isFarFrom(float) && !math.IsNaN(integer.value):
-			t.takeFloat(after, i) // It moved between the requests, and may have had a fraction when its integer was made.
 		case !float.given:
 			t.readings[i] = line.Unknown(errRefused)
 		case integer.isMadeOf(float):

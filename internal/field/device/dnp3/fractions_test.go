@@ -405,7 +405,7 @@ func TestWholeNumberThatNeverRestsIsSoonRead(t *testing.T) {
 		options            string
 		from, factor, unit float64
 		unknown            int
-	}{{"", 900, 1, 1, 0}, {"", 1, 1, 1, 3}, {"&scale=0.5", 900, 1, 0.5, 3}, {"&scale=0.5", 90, 2, 1, 3}, {"&scale=0.5", wholeFrom, 1, 0.5, 0}} {
+	}{{"", 900, 1, 1, 3}, {"", 1, 1, 1, 3}, {"&scale=0.5", 900, 1, 0.5, 3}, {"&scale=0.5", 90, 2, 1, 3}, {"&scale=0.5", wholeFrom, 1, 0.5, 0}} {
 		q, value := pointRequest(c.options), c.from
 		for turn := range 100 {
 			from := value
@@ -413,6 +413,28 @@ func TestWholeNumberThatNeverRestsIsSoonRead(t *testing.T) {
 			if isTrue := r.Value > from*c.unit && r.Value <= value*c.unit; !isTrue && (r.Err == nil || turn >= c.unknown) {
 				t.Fatalf("%+v reads %v, %v in turn %d", c, r.Value, r.Err, turn)
 			}
+		}
+	}
+}
+
+func TestFloatIsNotTakenForAnIntegerThatIsScaledALittle(t *testing.T) {
+	for seed := range uint64(500) {
+		q, random := pointRequest(""), rand.New(rand.NewPCG(seed, 0))
+		for range 10 {
+			r := readPoint(t, q, 1.2, func() float64 { return 500 + float64(random.IntN(12))/float64(1+seed%2) })
+			if r.Err == nil && r.Value < 600 {
+				t.Fatalf("with seed %d, about 600 was read as %v", seed, r.Value)
+			}
+		}
+	}
+}
+
+func TestWholeNumberThatNeverRestsIsReadAcrossShortConnections(t *testing.T) {
+	q, value := pointRequest("&scale=0.5"), 900.0
+	for turn := range 20 {
+		q.reconnected()
+		if r := readPoint(t, q, 1, func() float64 { value += 3; return value }); r.Err != nil && turn >= 3 {
+			t.Fatalf("it is unknown on connection %d: %v", turn, r.Err)
 		}
 	}
 }

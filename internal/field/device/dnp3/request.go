@@ -37,6 +37,14 @@ type request struct {
 	learntOn *connection
 }
 
+// reconnected forgets every verdict. How the floats have moved is kept, since a connection may be too short to show it.
+func (q *request) reconnected() {
+	q.reviews = reviews{}
+	for i, a := range q.analogs {
+		q.analogs[i] = analog{hasFraction: a.hasFraction, moves: a.moves, float: a.float}
+	}
+}
+
 // turn is one reading of a request.
 type turn struct {
 	*request
