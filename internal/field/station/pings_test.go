@@ -38,3 +38,12 @@ func TestHostLooksElsewhereOnlyIfNoneServesAndThereMayBeOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugLinkThatIsOnlyQueuedIsDialledAgain(t *testing.T) {
+	y := newYard()
+	y.pass(redialAfter)
+	y.Receive(y.now, y.inUse, status(y.inUse)) // The line is working through its queue, and the spares' pings are further back.
+	if y.pass(redialAfter / 2); len(y.redialed) == 0 {
+		t.Error("no link was dialled again, so update docs/known-issues.md")
+	}
+}
