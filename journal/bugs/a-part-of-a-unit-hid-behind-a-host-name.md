@@ -17,6 +17,10 @@ A part that is spelled anew while it stays at its station is noted too, since it
 **What it costs.** Meters that really move to another device and another process wait, if either device goes by a host name and both have the same port and unit number. The command and the refusals say to list both by IP address, which is safe whether or not they are one.
 Two substations that were falsely joined now need new ids as well as a host name. A host name alone was the same edit as this bug.
 
+**What the check of this fix found.** One row was pointed from one meter to a free input of another, which a second process had long been reading. That joined the two meters, and the next restart blinded a whole one.
+I had seen this and thought it rare, but nearly every meter has port 502 and unit 1. A station that was already polling the address beside the old unit shows it to be another, so such a sensor now leaves its old unit.
+The tests are `TestSensorThatIsRewiredToAMeterInUseHoldsUpNeither` and the case `rewired-load-blinds-another-meter`.
+
 **What is left.** A gateway may have two IP addresses, or be reached through a forwarded port. Take two sites with the same edit, from 10.0.0.1 to 192.168.0.1. In one the meters were wired to another gateway, and in the other that is the first gateway's second card.
 The servers have the same bytes in both, and so does each station until a reply crosses. Only refusing every real rewiring would be safe. That is the known issue of one meter under two IP addresses, and `TestKnownBugPartOfAUnitWithTwoIPAddressesHasTwoMasters` shows it.
 

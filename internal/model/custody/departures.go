@@ -63,6 +63,7 @@ func (l Ledger) edited(before, after *inventory.Site) Ledger {
 			t.noteDepartures(before, after, wasRead)
 		}
 	}
+	next.forget(l.rewired(before, after))
 	next.followRenamed(before, after, sync.OnceValue(l.unitsByID))
 	next = next.withUnits(nil, after)
 	next.forgetClosed(after)

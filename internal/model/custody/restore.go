@@ -23,7 +23,9 @@ func (l Ledger) Restored(saved Ledger) Ledger {
 func (t Tenure) restored(saved Tenure) Tenure {
 	next, other := t, saved
 	if isHeard := len(t.Devices) > 0 && !t.Restored && !t.isPresumed(); !isHeard && len(saved.Devices) > 0 && saved.Holder != t.Holder {
-		if next, other = saved, t; t.Reading && t.Holder.Process != saved.Holder.Process {
+		// A station that has gone both ways does not show which backup is the newer.
+		hasLetGo := slices.Contains(saved.Forerunners, t.Holder.Process) && !slices.Contains(t.Forerunners, saved.Holder.Process)
+		if next, other = saved, t; t.Reading && t.Holder.Process != saved.Holder.Process && !hasLetGo {
 			other.Heirs = append(slices.Clip(t.Heirs), Heir{From: t.Station, Station: t.Station, Process: t.Holder.Process, Devices: t.Devices})
 		}
 	} else if t.Reading && !isHeard {

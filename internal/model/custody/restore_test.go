@@ -63,3 +63,19 @@ func TestSecondRestoreOfABackupHoldsUpNoReader(t *testing.T) {
 		w.expect(4*time.Second, 1, "p")
 	})
 }
+
+func TestRestoreAfterARehearsalWaitsForNoProcessThatHasSinceLetGo(t *testing.T) {
+	withSite(t, func(w *world, p, q *process) {
+		rehearse := w.backUp()
+		w.change(func() { w.owners["a"] = "q" })
+		w.expect(4*time.Second, 1, "q")
+		restore := w.backUpForLater()
+		p.end(true)
+		q.end(true)
+		rehearse()
+		restore()
+		if heirs := w.ledger.of("a").Heirs; len(heirs) > 0 {
+			t.Errorf("it waits for %v", heirs)
+		}
+	})
+}

@@ -101,3 +101,29 @@ func TestKnownBugPartOfAUnitWithTwoIPAddressesHasTwoMasters(t *testing.T) {
 		}
 	})
 }
+
+// Its new station was reading that address beside the old one, so it is another meter.
+func TestSensorThatIsRewiredToAMeterInUseHoldsUpNeither(t *testing.T) {
+	for name, edits := range map[string][]func(*world){
+		"at once":           {func(w *world) { w.units[101], w.spellings[101] = "b", 1 }},
+		"after a split":     {func(w *world) { w.units[101] = "c" }, func(w *world) { w.units[101], w.spellings[101] = "b", 1 }},
+		"and the rest move": {func(w *world) { w.units[101], w.spellings[101] = "b", 1 }, func(w *world) { w.units[1] = "c" }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAddresses(t, []string{"north", "south"}, func(w *world) {
+				w.change(func() { w.units[201], w.spellings[201] = "b", 1 })
+				w.expect(3*time.Second, 201, "q")
+				for _, edit := range edits {
+					w.change(func() { edit(w) })
+					w.run(3 * time.Second)
+				}
+				for i, name := range []string{"p", "q"} {
+					w.processes[name].end(true)
+					w.start(name, uint64(1+i))
+					w.expect(4*time.Second, 1, "p")
+					w.expect(0, 101, "q")
+				}
+			})
+		})
+	}
+}
