@@ -6,10 +6,20 @@
 
 **Cause.** Each refusal names up to 100 sensors twice, and up to 100 stations. `encoding/json` reads the text twice, finds each field by reflection, and allocates each name.
 
-**Fix.** `api/quickread.go` reads the form that servers write, in one pass. The names share one copy of the text. Anything else, such as an escape, a space, a ranking or a field of a later release, is left to `encoding/json`, so the result is always what that would give.
-An id or a group's value is copied, since servers and callers keep those without their replies. The public API is unchanged.
+**Options.** Each read a refusal of 100 blockers and 20 stations 4,000 times, twice, on a busy machine.
 
-**What it gained.** We ran `day` (seed 7311) at 13,000 queries a second, on five servers and four partitions, and killed two servers at 33 s. The sender had three of a separate machine's 32 cores. The two builds ran in turn, and no reply was wrong.
+| reader | CPU for one | allocations | verdict |
+| --- | --- | --- | --- |
+| `encoding/json` | 130 µs | 271 | |
+| Our own for the form that servers write, with `encoding/json` for the rest (073fbc4a) | 32 µs | 13 | It is 290 lines of a second reader, which every new field would have to join. Taken out again. |
+| `go-json-experiment/json`, with the old rules | 76 µs | 260 | It has only half of the gain. With its own rules, it reads a null bound as zero. |
+| `goccy/go-json` | 34 µs | 252 | Chosen. |
+
+**Fix.** `Reply.UnmarshalJSON` is one call of that library. The public API is unchanged.
+
+**Cost.** The Go client has one more dependency, which uses `unsafe`. It leaves as much garbage as before.
+
+**What it gained.** These runs had our own reader, and were not repeated with the library. We ran `day` (seed 7311) at 13,000 queries a second, on five servers and four partitions, and killed two servers at 33 s. The sender had three of a separate machine's 32 cores. The two builds ran in turn, and no reply was wrong.
 
 | three runs of 623,875 queries | before | after |
 | --- | --- | --- |
@@ -20,4 +30,4 @@ An id or a group's value is copied, since servers and callers keep those without
 
 The host took more from the old build's runs, so compare its first with the new one's second. A few tens are still late, in the second in which the waiting queries are all refused. We did not trace those.
 
-**Tests.** `TestLargeRefusalIsReadWithFewAllocations` counted 251 and 352 allocations, and now allows 20. `TestQuickReadingAgreesWithEncodingJSON` and a fuzz test compare the two readers on damaged replies.
+**Tests.** `TestReadingAgreesWithEncodingJSON` and a fuzz test compare the library with `encoding/json`. They agreed on 300,000 damaged replies. The library saves time and not allocations, so no count can guard the gain, and only `BenchmarkReadingARefusal` shows it.

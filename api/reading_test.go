@@ -26,48 +26,30 @@ func largeRefusal(stations int) []byte {
 	return data
 }
 
-func everyQuickField() []byte {
+func everyKindOfField() []byte {
 	r := usualAnswer
 	r.Query, r.Reason, r.Verdict, r.InstantAgeMs, r.Blockers, r.OutOfRange, r.Skipped = "q", TooSlow, Unknown, 9, []string{"a", "b],"}, []string{"c"}, []string{"d"}
 	r.BlockedStations = []BlockedStation{{"north", []string{"a"}, 10, "p"}, {Sensors: []string{}}, {}}
 	r.Reachable = &Reachable{Sensors: 1, Low: -2.5e-9, High: 3e30, Verdict: Yes}
 	r.Groups = []Group{{Value: "17", Status: Refusal, Verdict: Unknown, Low: 1, High: 2, Sensors: 3, Unreachable: 4, Reachable: r.Reachable}, {}}
+	r.Listed, r.Explain = []Listed{{ID: "<\"å\u2028", Low: 5e-324, High: math.MaxFloat64, Labels: map[string]string{"a": "b"}}}, []Explanation{{Incarnation: math.MaxUint64, Seq: 7, Probed: true}}
 	data, _ := r.MarshalJSON()
 	return data
 }
 
-func readBothWays(t *testing.T, data []byte) (quick bool) {
+func readBothWays(t *testing.T, data []byte) {
 	t.Helper()
-	blank := Reply{Low: math.Inf(-1), High: math.Inf(1)}
-	got, want := blank, blank
-	var err error
-	if quick = got.quickRead(data); quick {
-		err = json.Unmarshal(data, (*plainReply)(&want))
-	}
-	if err != nil || !reflect.DeepEqual(got, want) {
-		t.Fatalf("%s\ngives %+v\nand not %+v, %v", data, got, want, err)
-	}
-	return quick
-}
-
-func TestLargeRefusalIsReadWithFewAllocations(t *testing.T) {
-	for _, stations := range []int{4, MaxBlockers} {
-		data := largeRefusal(stations)
-		var r Reply
-		allocations := testing.AllocsPerRun(10, func() {
-			r = Reply{}
-			_ = r.UnmarshalJSON(data)
-		})
-		if allocations > 20 || len(r.Blockers) != MaxBlockers || !readBothWays(t, data) {
-			t.Errorf("with %d stations, %d blockers took %v allocations", stations, len(r.Blockers), allocations)
-		}
+	got, want := Reply{}, Reply{Low: math.Inf(-1), High: math.Inf(1)}
+	err, wantErr := got.UnmarshalJSON(data), json.Unmarshal(data, (*plainReply)(&want))
+	if (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
+		t.Fatalf("%q\ngives %+v, %v\nand not %+v, %v", data, got, err, want, wantErr)
 	}
 }
 
-func TestQuickReadingAgreesWithEncodingJSON(t *testing.T) {
-	sound := everyQuickField()
-	if !readBothWays(t, sound) || !readBothWays(t, append(sound, '\n')) {
-		t.Fatal("a server's reply is left to encoding/json")
+func TestReadingAgreesWithEncodingJSON(t *testing.T) {
+	sound := everyKindOfField()
+	for _, data := range [][]byte{sound, largeRefusal(MaxBlockers), []byte(`{"low":null,"high":null}`)} {
+		readBothWays(t, data)
 	}
 	const marks = "{}[]\",:\\ \n-+.eE0019nul\xc3\xa5\xff"
 	random := rand.New(rand.NewPCG(1, 2))
@@ -78,8 +60,8 @@ func TestQuickReadingAgreesWithEncodingJSON(t *testing.T) {
 	}
 }
 
-func FuzzQuickReading(f *testing.F) {
-	f.Add(everyQuickField())
+func FuzzReading(f *testing.F) {
+	f.Add(everyKindOfField())
 	f.Add([]byte(`{"groups":[{"low":1}],"groups":[{"high":2}],"low":null,"blockers":["\u0041"],"version":18446744073709551615}`))
 	f.Fuzz(func(t *testing.T, data []byte) { readBothWays(t, data) })
 }
@@ -91,9 +73,9 @@ func BenchmarkReadingARefusal(b *testing.B) {
 			_ = json.Unmarshal(data, new(plainReply))
 		}
 	})
-	b.Run("quick", func(b *testing.B) {
+	b.Run("used", func(b *testing.B) {
 		for b.Loop() {
-			new(Reply).quickRead(data)
+			_ = new(Reply).UnmarshalJSON(data)
 		}
 	})
 }
