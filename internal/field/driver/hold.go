@@ -57,9 +57,8 @@ type devicePermit struct {
 	device custody.Device
 }
 
-func (p devicePermit) IsWary() bool {
-	return p.holder.IsWary(p.station) || p.holder.HasNeighbours(p.station, p.device)
-}
+func (p devicePermit) IsWary() bool        { return p.holder.IsWary(p.station) || p.HasNeighbours() }
+func (p devicePermit) HasNeighbours() bool { return p.holder.HasNeighbours(p.station, p.device) }
 
 func (d *driver) permitFor(station int, request *source.Request) devicePermit {
 	p := devicePermit{permit: d.permitOf(station)}

@@ -15,6 +15,8 @@ type Permit interface {
 	MayAsk() bool
 	// IsWary says that another of the site's processes may ask too, whatever the sources state.
 	IsWary() bool
+	// HasNeighbours says that one does ask the other units of the device's gateway.
+	HasNeighbours() bool
 }
 
 // turnHolder has the reader whose turn it is. A line's context carries it to its protocol and its connections.
@@ -45,4 +47,10 @@ func (t *turnHolder) mayAsk() bool {
 func IsWary(ctx context.Context) bool {
 	p := turnIn(ctx).permit()
 	return p != nil && p.IsWary()
+}
+
+// HasNeighbours is like IsWary.
+func HasNeighbours(ctx context.Context) bool {
+	p := turnIn(ctx).permit()
+	return p != nil && p.HasNeighbours()
 }

@@ -118,7 +118,7 @@ func (b *ballot) straysFor(readings []line.Reading, restless bool) int {
 	if foreign || !b.moves[0].isKnown() {
 		share = shareForStrays
 	}
-	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary() || b.q.wary && !b.q.gateway.RTU
+	b.sawForeign, b.strict = b.sawForeign || foreign, b.strict || lately || b.isWary() || b.q.neighboured
 	b.severalOwed = b.severalOwed || owed > 1
 	u, allowedFor := b.q.units[first.Unit], owed <= 1 && !oneMaster
 	u.mustSeal = u.mustSeal || b.q.wary

@@ -38,7 +38,7 @@
 // With none, a jump of most of a block waits for the votes of later periods.
 //
 // While the reader's line.Permit is wary, no statement of one master counts, and on a serial line a change is followed by a marker.
-// Through a gateway, even a block that always moves is then read up to three times.
+// While it has neighbours, even a block that always moves is read up to three times.
 //
 // A unit that the process takes up, or takes up again, gets one marker. After a lost or slow reply, it gets one if it answers markers,
 // or one for each copy that may be owed if it refuses them. A reply is slow if it takes 200 ms, and 40 ms longer than the unit's quickest.

@@ -12,10 +12,12 @@ import (
 	"halden.example/bracket/internal/testkit/devicetest"
 )
 
-type permit struct{ ended, wary atomic.Bool }
+type permit struct{ ended, wary, neighboured atomic.Bool }
 
 func (p *permit) MayAsk() bool { return !p.ended.Load() }
 func (p *permit) IsWary() bool { return p.wary.Load() }
+
+func (p *permit) HasNeighbours() bool { return p.neighboured.Load() }
 
 // openPermitted opens registers behind a serial server, which state sole_master.
 func (g *gateway) openPermitted(t *testing.T, p *permit, registers ...string) *devicetest.Site {
@@ -243,6 +245,7 @@ func TestWaryStationTakesNoLateReplyOfANeighbouringUnit(t *testing.T) {
 		withGateway(t, func(t *testing.T, g *gateway) {
 			p, served := new(permit), 0
 			p.wary.Store(true)
+			p.neighboured.Store(true)
 			g.serve = func(q query) []byte {
 				time.Sleep(20 * time.Millisecond)
 				if served++; served == strayAt {
@@ -260,4 +263,25 @@ func TestWaryStationTakesNoLateReplyOfANeighbouringUnit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTakeoverAloneCostsAGatewaysRestlessBlockFewRequests(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		p, served := new(permit), 0
+		p.wary.Store(true)
+		g.serve = func(q query) []byte {
+			time.Sleep(20 * time.Millisecond)
+			served++
+			return q.give(served)
+		}
+		s := devicetest.OpenLike(t, g.network, wire.Spec{Period: time.Second, Assume: "sole_master"}, "modbus://gateway/holding/0?type=uint16")
+		s.Readers[0].Permit = p
+		for range 100 {
+			s.Read()
+			time.Sleep(time.Second)
+		}
+		if requests := g.network.Traffic().Requests; requests > 130 {
+			t.Errorf("100 reads took %d requests", requests)
+		}
+	})
 }

@@ -22,7 +22,7 @@ type modbusRequest struct {
 	onDemand  bool
 	period    time.Duration
 	// statesSole says that all its sources state sole_master. The rest is what the present turn goes by.
-	statesSole, wary, soleMaster, oneMaster bool
+	statesSole, wary, neighboured, soleMaster, oneMaster bool
 	// rates and moves are in the order of registers.
 	rates      []float64
 	moves      []moves
@@ -75,7 +75,7 @@ func (m *modbus) Release(request *source.Request) {
 
 func (q *modbusRequest) ask(ctx context.Context, readings []line.Reading) error {
 	var err error
-	q.wary = line.IsWary(ctx)
+	q.wary, q.neighboured = line.IsWary(ctx), line.HasNeighbours(ctx)
 	q.soleMaster, q.oneMaster = !q.wary && q.statesSole, !q.wary && (q.statesSole || q.registers[0].Path.OneMaster)
 	if q.takes = 0; q.cache == nil {
 		err = q.readOrHalve(ctx, 0, readings)
