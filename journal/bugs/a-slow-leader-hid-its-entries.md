@@ -15,6 +15,9 @@
 **Fix.** `Peers.TrailClock` dates entries and searches. It is the server's own clock, unless the median differs by over a second. The command sends how far back to look, and no longer a time of day. Once it has reached an entry, it takes all that follow.
 The clocks are asked only until most of the site's agree with the asker's, so a hung server does not hold up a revocation. That also shortens a sign-in beside one.
 
+**A slip in the fix.** The check of edits paused a server for 2 s, and the command lost the oldest 2 s of its time, since the server counted back from the request's arrival.
+The command now adds an allowance of 100 ms, and asks again with a greater one if the call took longer. So it can show an entry that is a little too old, and never misses one. `TestSearchThatIsHeldUpLosesNoEntry` failed before.
+
 **Cost.** Each change and each page of a search takes one more round trip between servers. No message changes.
 
 **Left.** With one clock against one, the leader's stands. So it does while an older release leads.

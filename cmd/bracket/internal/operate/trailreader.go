@@ -38,14 +38,29 @@ func (r *trailReader) page(ctx context.Context, search url.Values) (page trail.R
 	return page, err
 }
 
+// nextPage has a server find where the search begins, since only the servers' clocks can say how old an entry is.
+// Whatever follows an entry that was reached is wanted, whatever its date.
+func (r *trailReader) nextPage(ctx context.Context) (trail.Result, error) {
+	if r.search.Del("since"); r.from.IsZero() || r.search.Has("after") {
+		return r.page(ctx, r.search)
+	}
+	// The server counts back from when the request reaches it, so it must look further by as long as that can have taken.
+	for allowed := 100 * time.Millisecond; ; {
+		sent := time.Now()
+		r.search.Set("since", sent.Add(allowed).Sub(r.from).String())
+		page, err := r.page(ctx, r.search)
+		took := time.Since(sent)
+		if err != nil || took <= allowed {
+			return page, err
+		}
+		allowed = took * 3 / 2
+	}
+}
+
 // read gives each entry up to the present, and can be called again for those that have come since.
 func (r *trailReader) read(ctx context.Context, take func(*trail.Entry)) error {
 	for more := true; more; {
-		// Only the servers' clocks can say how old an entry is. Whatever follows one that was reached is wanted, whatever its date.
-		if r.search.Del("since"); !r.from.IsZero() && !r.search.Has("after") {
-			r.search.Set("since", time.Since(r.from).String())
-		}
-		page, err := r.page(ctx, r.search)
+		page, err := r.nextPage(ctx)
 		if lost, ok := errors.AsType[*api.Error](err); ok && lost.Code == "not_found" && r.search.Has("after") {
 			fmt.Fprintln(os.Stderr, "The trail no longer has the last entry that was read, so it is being searched for any that are new.")
 			r.search.Del("after")

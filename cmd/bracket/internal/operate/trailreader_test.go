@@ -97,3 +97,22 @@ func TestSearchGoesByTheServersClockAndThenByOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestSearchThatIsHeldUpLosesNoEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := withEntry(trail.Trail{}, trail.ID(time.Now().UnixMilli()), admin.SetCells, 1)
+		r, got := &trailReader{search: url.Values{}, from: time.Now(), given: map[trail.ID]bool{}}, 0
+		pauses := []time.Duration{2 * time.Second, 5 * time.Second, 5 * time.Second}
+		r.call = func(_ context.Context, _, path string, _ []byte) ([]byte, error) {
+			var since time.Duration
+			testtool.Must(t, rpc.Parameters{"since": &since}.Read(testtool.MustGet(url.Parse(path)).RawQuery))
+			time.Sleep(pauses[0])
+			pauses = pauses[1:]
+			return json.Marshal(testtool.MustGet(site.Find(trail.Search{Limit: 2, FromMs: time.Now().Add(-since).UnixMilli()})))
+		}
+		time.Sleep(time.Second)
+		if testtool.Must(t, r.read(t.Context(), func(*trail.Entry) { got++ })); got != 1 {
+			t.Errorf("it gave %d entries", got)
+		}
+	})
+}
