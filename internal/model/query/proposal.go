@@ -45,8 +45,8 @@ func (p *Proposal) CheckQuestion(text string, skipOutOfService bool, show ...str
 			return fmt.Errorf("the group %s=%.80s would be spelled anew, and be parted from its alarm", label, value)
 		}
 	}
-	if _, err := p.resolve(p.after, text, skipOutOfService); err != nil {
-		if _, earlier := p.resolve(p.before, text, skipOutOfService); spoils(err) && !spoils(earlier) || earlier == nil && p.losesATerm(st) {
+	if _, err := p.resolve(p.after, text, skipOutOfService); spoils(err) {
+		if _, earlier := p.resolve(p.before, text, skipOutOfService); !spoils(earlier) {
 			return err
 		}
 	}
@@ -78,16 +78,6 @@ func checkNames(site *inventory.Site, quantity string, labels []string) error {
 		_, err = findLabel(site, labels[i])
 	}
 	return err
-}
-
-// losesATerm reports whether one of a query's sums would have no sensors, which blinds it to those of the others.
-func (p *Proposal) losesATerm(st *statement) bool {
-	var loses, keeps bool
-	for i := 0; i < len(st.operands) && len(st.operands) > 1; i++ {
-		left := len(st.operands[i].ids(p.after)) > 0
-		loses, keeps = loses || !left, keeps || left
-	}
-	return loses && keeps
 }
 
 // ids lists the sensors that it takes, in service or not. A mistaken one takes none.

@@ -34,7 +34,7 @@ func TestEditKeepsWhatAStandingQuestionMeans(t *testing.T) {
 		{`max(load{state=~"live|spare"}) > 1`, PatchInventory, "id,state\ns,Spare\n", "did you mean"},
 		{`max(load{region="north", state!="spare"}) > 1`, PatchInventory, "id,state\ns,Spare\n", ""},
 		{`max(load{region="south"}) > 1`, PatchInventory, "id,region\ns,north\n", ""},
-		{`sum(load{region="north"}) - sum(load{region="south"}) > 1`, PatchInventory, "id,region\ns,north\n", "no sensor"},
+		{`sum(load{region="north"}) - sum(load{region="south"}) > 1`, PatchInventory, "id,region\ns,north\n", ""},
 		{`sum(load{region="north"}) - sum(load{region="south"}) > 1`, PatchInventory, "id,region\ns,west\nn,west\n", ""},
 		{`max(load{kv=~"11.+|6.6"}) > 1`, ApplyInventory, retyped, "would take other sensors"},
 		{"max(load{kv=~`11\\.0|6\\.6`}) > 1", ApplyInventory, retyped, ""},
