@@ -10,7 +10,6 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -34,10 +33,9 @@ const indexOpening = "# Commands\n\n" +
 const conventions = "\nWrite a length of time with its unit, as in `500ms`, `12h` or `7d`. Where a flag has an environment variable, you may set either, and the flag wins.\n\n" +
 	"A command exits with 0 if it succeeds, 1 for an error, and 2 for a bad flag or argument.\n" +
 	"Status 3 means that a query was [refused](refusals.md), that the cluster is not ready, or that a change has not reached every server.\n" +
-	"\n## Connection flags\n\nEvery command that talks to a running cluster takes these flags.\n" +
-	"\n| flag | variable | meaning |\n| --- | --- | --- |\n"
+	"\nEvery command that talks to a running cluster takes the same [connection settings](clients.md#connect-to-a-site), as flags or as variables.\n"
 
-// commandIndex lists the commands by group, and then the flags that they share.
+// commandIndex lists the commands by group.
 func commandIndex(app *kong.Application) string {
 	var page strings.Builder
 	page.WriteString(indexOpening)
@@ -55,9 +53,6 @@ func commandIndex(app *kong.Application) string {
 		}
 	}
 	page.WriteString("\n" + conventions)
-	for _, f := range kong.Must(&cli.ConnectionFlags{}, kong.NoDefaultHelp()).Model.Flags {
-		fmt.Fprintf(&page, "| `%s` | `%s` | %s |\n", f, strings.Join(f.Envs, "`, `"), f.Help)
-	}
 	return page.String()
 }
 

@@ -14,7 +14,7 @@ Errors lean towards a longer time off, since a short one would break a sound rat
 
 **Cost.** A server's preamble has nine more bytes, and the file one more slot. Older programs skip both, so it needs no level. A machine whose own clock is never set excuses a little more, by 0.1% of the age of its links.
 A sound rate can be broken if the servers' clocks are set back during the reboot, or if the machine's ran fast for weeks with no NTP and no new link. That widens replies until an edit, and gives no wrong one.
-A tester of the fixes then showed a third way, in known/corrected-server-clock-marks-a-sound-rate.case: a server's clock is fast when the link opens, and is set right afterwards. The cure is to tell the time again during a link, which we had no time to test. We kept the fix, since the old bug gave wrong answers.
+A tester of the fixes then showed a third way, in known/corrected-server-clock-marks-a-sound-rate.case: a server's clock is fast when the link opens, and is set right afterwards. The cure is to tell the time again during a link, which has not been built. We kept the fix, since the old bug gave wrong answers.
 
 **Left.** If the server that lists the sensors is not sure of the time either, the jump is still missed, as when one small computer runs everything. Judging the two readings later could find it once a clock is set. That was not built.
 

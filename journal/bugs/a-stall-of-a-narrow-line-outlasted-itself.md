@@ -1,11 +1,11 @@
 # A stall of a narrow line outlasted itself
 
 **Found by** the check of the system's limits, in two forms. **Both are open.** They are outages, and neither check saw a wrong answer.
-In both, the cure for a long silence sends more than the line carries in that time, and so causes the next silence. The runs below were on a machine of 32 cores that ran nothing else.
+In both, the cure for a long silence sends more than the line carries in that time, and so causes the next silence. The runs below were on a virtual machine of 32 cores that ran nothing else.
 
 ## A standby pair loses its lease again and again
 
-**How it showed.** A pair polled 9,000 Modbus points over 8 kB/s, and needed 0.7. After one stall of 7 s its lease ended two to five times, and answers took from 20 s to over a minute to return. A process with no standby was answered at once.
+**How it showed.** A pair polled 9,000 Modbus points over 8 kB/s, and needed 0.7 kB/s. After one stall of 7 s its lease ended two to five times, and answers took from 20 s to over a minute to return. A process with no standby was answered at once.
 
 **Cause.** A station whose lease has ended reads all its devices afresh. Their health, timings, promises and rows come to about 100 kB, and the renewals wait behind that for longer than the lease's 5 s.
 
@@ -26,7 +26,7 @@ Some answers came back sooner. But three of the four runs had not recovered whol
 
 ## Handshakes fill the line
 
-**How it showed.** 120 field processes with credentials shared a line of 250 kB/s, and needed 155. A stall of 8 s cost a further 33 s, against 7 s with no credentials. At 150 kB/s the site did not recover.
+**How it showed.** 120 field processes with credentials shared a line of 250 kB/s, and needed 155 kB/s. A stall of 8 s cost a further 33 s, against 7 s with no credentials. At 150 kB/s the site did not recover.
 
 **Cause, in part.** A process dials a link again once a ping is 10 s old, even if it is only in a queue. A handshake takes about 6 kB, and there were 360 links.
 
