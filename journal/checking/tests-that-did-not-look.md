@@ -29,18 +29,18 @@ The replies used the other copy's reading, which still stood. The promise speaks
 **Two planted bugs escaped their searches** when the timing of the field changed. A lone server's partitions that ignore a stop show in about one seed of four, and that family had four seeds. It now has thirty.
 A promise that ignores its later samples shows in about one seed of 250, so four such seeds are named. `TestPastProbe` catches that bug too.
 
-## The last six rows
+## The last of that list
 
 Each test here was seen to fail on the planted fault that is named.
 
-| row | now |
+| what was doubted | now |
 | --- | --- |
-| T3, a quiet process beside a slow one | The restored test fails if the process always shares its neighbour's wait, and if it never does. The part that was not restored is that its probes wait, which [is a trade](../field/a-full-field-link.md#a-quiet-process-beside-a-slow-one), and now `TestKnownBugQuietProcessWaitsForItsNeighboursQueue`. The other tests that had gone have [had their reading](second-reading-of-replaced-tests.md). |
-| T12, a parting that nobody ordered | It stays a note, since a run that is valid in spite of one has passed a harder test. `TestOnlyOrderedOutagesAreFaults` fails if it excuses anything. |
-| T12, a sender's freeze | `TestEachRule` fails if a freeze excuses more than its length, its part outside the query's window, or another sender's reply. The excuse stays, since no server can mend its caller's machine. |
-| T12, the plain sender | Its tests fail if it waits past the deadline, or takes a later try's refusal first. It stays the better caller, so its figures do not compare with those of the first one. |
-| T14, few new seeds | 60 new overloads and 48 new jams, each from seed 47000, all pass on b8fdbc17. The slowest jam recovered in 3 s. That is still far from 2,000, which would take hours of a core for each search. |
-| T14, `make test` and `make mended` | Left. CI runs every search in full, and `make test` must pass on two cores. The mended cases judge real deadlines, so they would make CI fail by chance. |
-| T15, what the simulation lacks | Many names at one gate are now in the search of habits, and acknowledgements in that of standing decisions. Three others stay outside, since the simulation has no credentials, and a third try or leads would change the histories of its named seeds. Each has a direct test: `TestThirdServerIsAskedIfTwoStallTogether` fails with no third try, `TestProcessSpeaksOnlyForItsOwnStations` if a server that is catching up closes the link or takes the frames, and `TestSensorsFirstIncarnationRisesWhereverItGoesFromLevel2` with no leads. Two releases cannot be linked into one simulation, so they are left to `TestMessagesPassBetweenReleases` and the real upgrades. |
-| T17, open bounds | The simulation's judge counts no bad refusal at all, so no site that reads on demand had met that yardstick. `TestOnDemandSensorsWithTimeForTheirReadsCauseNoBadRefusal` now applies it, and fails if probes are held back. `TestKnownBugRefusalBeforeALimitIsCheckedHasOpenBounds` shows the refusal, and that the checker calls it bad. The checker gained no excuse. |
-| T18, what the last independent check left out | Left. It asks for a check on real processes by someone who wrote none of the code, which no test can stand for. |
+| A quiet process beside a slow one | The restored test fails if the process always shares its neighbour's wait, and if it never does. The part that was not restored is that its probes wait, which [is a trade](../field/a-full-field-link.md#a-quiet-process-beside-a-slow-one), and now `TestKnownBugQuietProcessWaitsForItsNeighboursQueue`. The other tests that had gone have [had their reading](second-reading-of-replaced-tests.md). |
+| A parting that nobody ordered | It stays a note, since a run that is valid in spite of one has passed a harder test. `TestOnlyOrderedOutagesAreFaults` fails if it excuses anything. |
+| A sender's freeze | `TestEachRule` fails if a freeze excuses more than its length, its part outside the query's window, or another sender's reply. The excuse stays, since no server can mend its caller's machine. |
+| The plain sender | Its tests fail if it waits past the deadline, or takes a later try's refusal first. It stays the better caller, so its figures do not compare with those of the first one. |
+| Few new seeds | 60 new overloads and 48 new jams, each from seed 47000, all pass on b8fdbc17. The slowest jam recovered in 3 s. That is still far from 2,000, which would take hours of a core for each search. |
+| `make test` and `make mended` | Left. CI runs every search in full, and `make test` must pass on two cores. The mended cases judge real deadlines, so they would make CI fail by chance. |
+| What the simulation lacks | Many names at one gate are now in the search of habits, and acknowledgements in that of standing decisions. Three others stay outside, since the simulation has no credentials, and a third try or leads would change the histories of its named seeds. Each has a direct test: `TestThirdServerIsAskedIfTwoStallTogether` fails with no third try, `TestProcessSpeaksOnlyForItsOwnStations` if a server that is catching up closes the link or takes the frames, and `TestSensorsFirstIncarnationRisesWhereverItGoesFromLevel2` with no leads. Two releases cannot be linked into one simulation, so they are left to `TestMessagesPassBetweenReleases` and the real upgrades. |
+| Open bounds | The simulation's judge counts no bad refusal at all, so no site that reads on demand had met that yardstick. `TestOnDemandSensorsWithTimeForTheirReadsCauseNoBadRefusal` now applies it, and fails if probes are held back. `TestKnownBugRefusalBeforeALimitIsCheckedHasOpenBounds` shows the refusal, and that the checker calls it bad. The checker gained no excuse. |
+| What the last independent check left out | Left. It asks for a check on real processes by someone who wrote none of the code, which no test can stand for. |
