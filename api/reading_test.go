@@ -1,11 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"sync"
 	"testing"
 )
 
@@ -78,4 +81,26 @@ func BenchmarkReadingARefusal(b *testing.B) {
 			_ = new(Reply).UnmarshalJSON(data)
 		}
 	})
+}
+
+// The library that reads replies uses unsafe and pools. Earlier releases of it raced, and gave strings that shared their input.
+func TestRepliesThatAreReadAtOnceShareNothing(t *testing.T) {
+	var readers sync.WaitGroup
+	for reader := range 16 {
+		readers.Go(func() {
+			var buffer []byte
+			var got, want [20]Reply
+			for i := range got {
+				buffer = append(buffer[:0], bytes.ReplaceAll(everyKindOfField(), []byte(`"a"`), fmt.Appendf(nil, `"%d-%d"`, reader, i))...)
+				if err := errors.Join(got[i].UnmarshalJSON(buffer), json.Unmarshal(buffer, (*plainReply)(&want[i]))); err != nil {
+					t.Error(err)
+				}
+				clear(buffer)
+			}
+			if !reflect.DeepEqual(got, want) {
+				t.Errorf("reader %d has %+v\nand not %+v", reader, got, want)
+			}
+		})
+	}
+	readers.Wait()
 }
