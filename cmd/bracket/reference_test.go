@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/testkit/testtool"
 )
 
@@ -23,6 +24,16 @@ func TestCommandReferenceIsCurrent(t *testing.T) {
 	}
 	if string(testtool.MustGet(os.ReadFile(page))) != want {
 		t.Error("docs/commands.md differs from the commands' help: run `make docs`")
+	}
+}
+
+func TestManualHasEachConnectionSetting(t *testing.T) {
+	page := string(testtool.MustGet(os.ReadFile("../../docs/clients.md")))
+	for _, f := range kong.Must(&cli.ConnectionFlags{}, kong.NoDefaultHelp()).Model.Flags {
+		// Only load and bench use a stream, so that flag is left to their help.
+		if f.Name != "no-stream" && !strings.Contains(page, "| `"+strings.Join(f.Envs, "`, `")+"` |") {
+			t.Errorf("docs/clients.md has no row for %s", f)
+		}
 	}
 }
 

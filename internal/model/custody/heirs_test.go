@@ -128,6 +128,23 @@ func TestKnownBugRestoreForgetsTheReaderOfAMeterThatWasAddedSince(t *testing.T) 
 	})
 }
 
+// The backup names that meter and its process. But its station has no tenure, so nothing marks it as restored.
+func TestKnownBugRestoreForgetsAProcessThatStartedAfterTheBackup(t *testing.T) {
+	withSite(t, func(w *world, _, q *process) {
+		w.change(func() { w.owners["c"], w.units[3] = "r", "c" })
+		restore := w.backUp()
+		r := w.start("r", 3)
+		w.expect(3*time.Second, 3, "r")
+		r.cut(true)
+		restore()
+		w.change(func() { w.units[3] = "b" })
+		delete(w.processes, "r") // Or the world would report the second master.
+		if w.run(4 * time.Second); !r.reads(3) || !q.reads(3) {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	})
+}
+
 func TestRestoreWaitsForNoHeirThatHasGivenItsDevicesBack(t *testing.T) {
 	withSite(t, func(w *world, _, q *process) {
 		for _, owner := range []string{"q", "p"} {
