@@ -24,5 +24,10 @@ The tests are `TestSensorThatIsRewiredToAMeterInUseHoldsUpNeither` and the case 
 **What is left.** A gateway may have two IP addresses, or be reached through a forwarded port. Take two sites with the same edit, from 10.0.0.1 to 192.168.0.1. In one the meters were wired to another gateway, and in the other that is the first gateway's second card.
 The servers have the same bytes in both, and so does each station until a reply crosses. Only refusing every real rewiring would be safe. That is the known issue of one meter under two IP addresses, and `TestKnownBugPartOfAUnitWithTwoIPAddressesHasTwoMasters` shows it.
 
+**A second reader does not agree** that no fix is possible. The two sites do have the same bytes, but a safe reply is affordable. It need not refuse every rewiring.
+Only sensors that keep their ids, leave some of their unit behind, and go to another process at a new address would wait, and only until an operator states that it is another device. Those under a host name wait already.
+So `mayBe` would hold for any two addresses of sensors that have been on one unit, and that statement would call `Ledger.forget`, which also frees a row that was copied wrongly.
+It needs a new option and a new field in a change. Nobody has tried it, so this is a bug with a fix still to be made.
+
 **The tests.** `TestPartOfAUnitWaitsUnderANewSpelling` has seven orders of edits and four pairs of addresses. `TestUnitNeverHasTwoMastersHoweverItsPartsAreSpelled` is the search, and the case is `split-under-a-new-spelling-has-two-masters`.
 For sound equipment there are `TestPartThatIsWiredToAnotherDeviceIsRead` and `TestOnePlaceReadsAUnitUnderTwoSpellings`. Two older tests stood for a rewiring with a second host name, and now use a second port.

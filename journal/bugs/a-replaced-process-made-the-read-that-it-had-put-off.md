@@ -18,4 +18,9 @@ I first made it one in every respect. A blackout then no longer left it refused 
 The servers and the new process have the same bytes in both. Only refusing for a whole period after each restart would be safe, and a period can be an hour.
 At level 3 a Modbus unit or an RTU is not affected, since the new process reads it only once the old has let go. Elsewhere the reply still gives a real reading that is under a period old, and no caller ever sees the other.
 
+**A second reader does not agree** that no fix is possible. The argument leaves out the old process, which can tell that it is cut off. `driver.read` sleeps until the period ends, and then reads without asking anyone.
+It could first ping, and read only if a server answers that the station is still its own. A read that no server could receive serves nobody, so the cost is one round trip, which can be made just before the period ends.
+An answer could still cross a takeover. To close that too, the answer would hold for a short lease, which a new process waits out before its first when-asked read. That is seconds, and not a period.
+Nobody has tried it, so this is a bug with a fix still to be made.
+
 **The tests.** `TestReplacedProcessDropsTheReadThatItPutOff` has a scene and the seed. The rest is `TestKnownBugReplacedProcessThatIsCutOffMakesTheReadThatItPutOff`.

@@ -20,6 +20,13 @@
 Only holding up every new meter while any process is away would be safe. That is `TestKnownBugRestoreForgetsTheReaderOfAMeterThatWasAddedSince`, and the search leaves it out.
 A meter that nobody had yet read at the backup is alike, unless its station had a holder. The search does meet that, in seed 2011 and no other from 2000 to 2500.
 
+**A second reader agrees about a meter that the backup lacks.** The wait could be narrowed to processes that have not been heard since the restore. But one distant process would still blind every new meter of the site, and the operator could not truthfully say that it is stopped. A process that the backup lacks too would not be waited for at all.
+
+**That reader does not agree about a meter that nobody had yet read.** The backup lists that meter and its process, so it does not look new. It is enough to make a backup between listing a station and starting it.
+`TestKnownBugRestoreForgetsAProcessThatStartedAfterTheBackup` shows that, in the simulation of custody alone.
+A restore could add what `Presumed` gives for each station that has no tenure, as raising the level does. Then only a move from such a station waits, and only while its process is away.
+With those tenures put into the test's backup, the move waited. Seed 2011 still failed, and we did not trace it. The trial left rollbacks alone, which need the same. So this part is a bug with a fix still to be made.
+
 **What it costs.** Nothing new waits, except for a process that is away after a restore. An owner that the restored ledger never had as a reader must be stated to be stopped after the move, and not before it.
 
 **The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23, 113, 217 and 1374 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.

@@ -19,6 +19,10 @@
 
 **Cost.** The Go client has one more dependency, which uses `unsafe`. It leaves as much garbage as before.
 
+**A second reading of the library.** Its tracker has open reports of crashes when goroutines decode a type for the first time at once, from a table with no lock. In v0.12.0 that table is atomic, so do not go back to an older release. Our search found no reports on this one, which is recent.
+It copies its input and each string. So 3,000 kept ids and groups' names held none of their 10 kB replies. It also parses numbers itself, and gave the same bits for three million floats and integers.
+`TestRepliesThatAreReadAtOnceShareNothing` passed in 30 fresh processes under the race detector. Its licence is MIT. A release's list of dependencies is made from the program, so it needs no edit.
+
 **What it gained.** These runs had our own reader, and were not repeated with the library. We ran `day` (seed 7311) at 13,000 queries a second, on five servers and four partitions, and killed two servers at 33 s. The sender had three of a separate machine's 32 cores. The two builds ran in turn, and no reply was wrong.
 
 | three runs of 623,875 queries | before | after |
