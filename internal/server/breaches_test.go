@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/testkit/testtool"
 )
@@ -58,6 +59,24 @@ func TestReadingOutsideTheLimitsOutlastsTheLossOfEveryLog(t *testing.T) {
 	testtool.Eventually(t, "the reading is known again", func() bool { return s.status(1).Field != nil && s.ask(1, totalLoad).OutOfRange != nil })
 	for n := range s.configs {
 		s.expectStretch(n, "c")
+	}
+}
+
+// Full disks keep a reading beside the log. Here it stays there because the server has no majority.
+func TestBackupHasAReadingThatTheLogHasNotTaken(t *testing.T) {
+	t.Parallel()
+	s, saved := newSite(t, 3, false), ""
+	s.stopAll()
+	config, stretch := s.configs[1], &breach.Stretch{Low: 150, High: 150}
+	beside := &recalled{path: config.recalledFile()}
+	testtool.Must(t, beside.keepUnlogged(&breach.Ledger{}, []breach.Breach{
+		{Key: breach.Key{ID: "c"}, Stretch: stretch}, {Key: breach.Key{ID: "retired"}, Stretch: stretch},
+	}))
+	s.start(1)
+	s.awaitAlive(1)
+	testtool.Eventually(t, "there is a backup", func() bool { return s.callServer(s.admin, 1, "GET /v1/backup?allow_stale=true", "", &saved) == nil })
+	if got := testtool.MustGet(registry.ReadBackup([]byte(saved))).Breaches; len(got) != 1 || got[0].ID != "c" || got[0].Stretch.High != 150 {
+		t.Errorf("the backup has %+v", got)
 	}
 }
 

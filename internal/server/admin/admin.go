@@ -11,6 +11,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/model/breach"
 	"halden.example/bracket/internal/model/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
@@ -52,6 +53,8 @@ type Parts struct {
 	ServersLevel func() uint32
 	// BeforeRemoval, unless it is nil, is called before this server removes one.
 	BeforeRemoval func(ctx context.Context, server int)
+	// BesideTheLog, unless it is nil, gives the breaches that this server keeps until the log has them, or nil.
+	BesideTheLog func() *breach.Ledger
 	// PartitionSize, unless zero, is the number of sensors in a partition that this server was told. It goes into the log when the server leads.
 	PartitionSize int
 	// AuditDays, unless zero, is how long this server was told to keep audit entries. It goes into the log when the server leads.

@@ -14,6 +14,9 @@ func (a *Admin) Backup(state *registry.State) (*registry.BackupFile, error) {
 	if state.InventoryVersion == 0 {
 		return nil, rpc.Conflict("this cluster has no inventory to back up")
 	}
+	if a.BesideTheLog != nil {
+		state = state.WithBreaches(a.BesideTheLog())
+	}
 	status := a.Cluster.Status()
 	return state.BackupFile(cluster.Origin{Clusters: status.Lineage(), Group: status.Group, Epoch: status.ReachedEpoch})
 }

@@ -44,6 +44,16 @@ func (s *State) KnownBreaches() *breach.Ledger {
 	return s.Breaches.Amended(&breach.Amendment{Breaches: s.stranded})
 }
 
+// WithBreaches returns a copy for a backup, which also has those of another ledger that still apply. Full disks keep some out of the log.
+func (s *State) WithBreaches(other *breach.Ledger) *State {
+	if other == nil {
+		return s
+	}
+	with := *s
+	with.Breaches = s.Breaches.Amended(s.Breaches.Lacking(other).Under(s.Site))
+	return &with
+}
+
 // Restate is for cluster.Config. At level 1 it keeps an amendment from weakening a stretch that its proposer had not yet seen in the log.
 func (r *Registry) Restate(asides [][]byte) (restated [][]byte) {
 	s := r.State()
