@@ -7,6 +7,6 @@
 **Cause.** A full disk keeps such a reading beside the log, and a backup held only the log's.
 
 **Fix.** A backup now adds what its server keeps beside the log, except for readings that the log knows to be over, and sensors that are gone. The format is unchanged.
-That also covers a backup with `--allow-stale` from a server that has restarted with no majority. A reading takes up to half a second to get there.
+That also covers a backup with `--allow-stale` from a server that has restarted with no majority. A reading takes up to half a second to be kept beside the log.
 
 **Tests.** `TestBackupHasAReadingThatTheLogHasNotTaken` and known/mended/backup-of-full-disks-forgets-a-reading.case both failed before.
