@@ -20,7 +20,7 @@
 
 **A second cause.** Seed 4023 then lapsed across an edit. An asker numbered a hold, another server agreed, and the edit made the asker forget that round before it had heard so. Now a vote for a number outlasts any edit that keeps the hold.
 
-**Left.** Such a hold can still show two numbers within a moment, and its `raised_at_ms` moves by as much.
+**Left.** Such a hold can still show two numbers within a moment, and its `raised_at_ms` moves by as much. On starved cores, a tester saw the second number appear up to 27 s later.
 
 **Five servers.** A leader that is cut off from the asker can make a majority with it and one voter, while the other two agree on the asker's own number. The leader has then seen only the lesser, until their next posts.
 A search with five servers in every seed ran for a quarter of an hour on two busy cores without meeting that, so `TestAServerThatHearsOnlyAVoterKnowsTheAskersNumber` sets it up. A voter that puts a number back now sends the one that it displaced, in `Hold.Rival`. That is one more byte for most holds, and needs no level.
