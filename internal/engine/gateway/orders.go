@@ -150,5 +150,6 @@ func (g *Gateway) repeatOrders(now clock.Time) {
 			}
 		}
 	}
+	g.tellRemoved(now)
 	clear(g.moved)
 }

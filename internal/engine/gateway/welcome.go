@@ -148,6 +148,20 @@ func (g *Gateway) welcomeChanged(now clock.Time) {
 	}
 }
 
+// tellRemoved tells the moved processes of their stations that no partition has. One that was removed while its process was away
+// would otherwise go on reading its sensors for as long as it had nothing to say.
+func (g *Gateway) tellRemoved(now clock.Time) {
+	for _, c := range g.store.Cursors {
+		if !g.moved[c.Process] {
+			continue
+		}
+		_, here := g.store.Find(c.Name)
+		if _, anywhere := g.homeOf(c.Name); !here && !anywhere && g.linkOf(c.Process) != nil {
+			g.hear(now, hello{station: c.Name, link: g.linkOf(c.Process), digest: c.Digest, floor: c.Incarnation})
+		}
+	}
+}
+
 // welcomeListed answers again the stations that no partition had when they asked.
 func (g *Gateway) welcomeListed(now clock.Time) {
 	for _, name := range slices.Sorted(maps.Keys(g.unlisted)) {

@@ -126,6 +126,35 @@ func TestStationFollowsTheInventory(t *testing.T) {
 	s.expect("b", 2, 10)
 }
 
+// The count of stations does not show the loss while another has a frame on its way, and a busy process never pings.
+func TestIdleStationThatWasRemovedDuringACutIsToldOnItsReturn(t *testing.T) {
+	s := newSite(t, stations{"a": 2, "b": 1})
+	p := s.start(10, "a", "b")
+	s.expect("a", 0, 10)
+	s.expect("b", 0, 10)
+	p.value = func(sensor int, k int64) float64 { return float64(10 + int64(sensor)*(k%2+1)*20) } // Only a has a second sensor.
+	for link, c := range p.connections {
+		c.muteUp, c.muteDown = true, true
+		s.servers[link].LinkDown(c.number)
+	}
+	s.list(stations{"a": 2})
+	s.pass(period)
+	for link := range p.connections {
+		p.Receive(s.now, link, nil)
+		p.dial(link)
+	}
+	for range 20 {
+		s.pass(period)
+		s.expect("a", 0, 10)
+	}
+	if len(p.sensors[1]) > 0 {
+		t.Error("it still reads its sensors")
+	}
+	s.list(stations{"a": 2, "b": 1})
+	s.pass(period)
+	s.expect("b", 0, 10)
+}
+
 func TestStationThatOwesAReplyStopsBeingLostAlthoughNobodyAsks(t *testing.T) {
 	s := newSite(t, stations{"a": 1})
 	p := s.start(10, "a")
