@@ -18,15 +18,23 @@
 
 **What is left.** A meter that the backup lacks may have been added since, to a process that is now cut off. If it is added again elsewhere, the site has the same bytes as for a meter that is new.
 Only holding up every new meter while any process is away would be safe. That is `TestKnownBugRestoreForgetsTheReaderOfAMeterThatWasAddedSince`, and the search leaves it out.
-A meter that nobody had yet read at the backup is alike, unless its station had a holder. The search does meet that, in seed 2011 and no other from 2000 to 2500.
+We took a meter that nobody had yet read at the backup to be alike, unless its station had a holder. The search met that in seed 2011, and no other from 2000 to 2500.
 
 **A second reader agrees about a meter that the backup lacks.** The wait could be narrowed to processes that have not been heard since the restore. But one distant process would still blind every new meter of the site, and the operator could not truthfully say that it is stopped. A process that the backup lacks too would not be waited for at all.
 
 **That reader does not agree about a meter that nobody had yet read.** The backup lists that meter and its process, so it does not look new. It is enough to make a backup between listing a station and starting it.
-`TestKnownBugRestoreForgetsAProcessThatStartedAfterTheBackup` shows that, in the simulation of custody alone.
-A restore could add what `Presumed` gives for each station that has no tenure, as raising the level does. Then only a move from such a station waits, and only while its process is away.
-With those tenures put into the test's backup, the move waited. Seed 2011 still failed, and we did not trace it. The trial left rollbacks alone, which need the same. So this part is a bug with a fix still to be made.
+On real processes, 16 of 18 sensors then got another register's value.
 
-**What it costs.** Nothing new waits, except for a process that is away after a restore. An owner that the restored ledger never had as a reader must be stated to be stopped after the move, and not before it.
+The reader proposed that a restore add what `Presumed` gives for each station that has no tenure. With that trial, seed 2011 still failed. Reading the code showed two more risks. A presumed holder counts as a reader at once, so a station that had never started could hold up a site that is restored after a rehearsal. And a station that lists an address in its tenure no longer waits for another's stale holder of that address.
 
-**The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23, 113, 217 and 1374 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.
+So a restore only marks each station that has devices and no holder, in `Ledger.Doubting`. The mark holds up nothing, and the station's first grant ends it. If a change touches the station before that, its process becomes an heir, by the rule of the table's last row. Seed 2011 passes with the marks, and fails without them. They are made at the restore, so the backup of a site that has never been restored is unchanged.
+
+**Two parts of that are left.** A rollback makes no marks. It is no change of the registry, and the keeper cannot tell a station from before it from one that was added since. That is `TestKnownBugRollbackForgetsAProcessThatFirstStartedSince`.
+And the heir of a station with no assignment has only the station's name, so a process that is then assigned that station passes for it. We know that from the code, and have not run it.
+
+The attempt to break the fix also met a needless wait, which is there without the fix. Part of a unit moves to a station whose process never starts, and the site is backed up and restored. The rest of the unit then waits for that process too, and the site names the wait.
+
+**What it costs.** Nothing new waits, except for a process that is away after a restore. An owner that the restored ledger never had as a reader must be stated to be stopped after the move, and not before it. That now includes the process of a station that has never been read.
+
+**The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23, 113, 217, 1374 and 2011 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.
+For a station that nobody had read there are `TestRestoreWaitsForAProcessThatFirstStartedAfterTheBackup`, `TestOnlyAMoveOfADeviceWaitsForAStationThatABackupHadUnread` and the case `restore-forgets-a-process-that-first-started-since`. For sound equipment there are `TestStationThatNobodyHadReadIsReadAtOnceAfterARestore` and `TestRestoreAfterARehearsalWaitsForNoStationThatNeverStarted`.

@@ -26,7 +26,7 @@ Another reader took the changes up to 09d6e556, by reading them. One check neede
 | Not listed: `TestLargeRefusalIsReadWithFewAllocations` | None | Weaker, with need. It counted for [our own reader](../bugs/large-refusals-were-slow-to-read.md), which is gone. No test now guards the speed. |
 | Not listed: `TestQuickReadingAgreesWithEncodingJSON`, `FuzzQuickReading` | `TestReadingAgreesWithEncodingJSON`, `FuzzReading` | Stricter. They compare every input, errors too, and not only those that the quick reader took. |
 | Not listed: `TestWaryStationTakesNoLateReplyOfANeighbouringUnit` | The same, with a station that is told of its neighbours | As strict for its scene, which always had a neighbour. A station that has only taken over no longer outvotes small strays, since that [overloaded its line](../bugs/a-moved-unit-took-its-neighbours-late-reply.md). |
-| Not listed: `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo` | The same, with two further edits and four old seeds | Stricter than in b8fdbc17. The further edits were then narrowed to skip a meter that the backup lacks, which has its own expected failure. [Seed 2011 still fails](../bugs/an-edit-ended-the-wait-for-an-heir.md), and is outside the usual range. |
+| Not listed: `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo` | The same, with two further edits and four old seeds | Stricter than in b8fdbc17. The further edits were then narrowed to skip a meter that the backup lacks, which has its own expected failure. Seed 2011 then still failed, and [has since been mended](../bugs/an-edit-ended-the-wait-for-an-heir.md). |
 | Not listed: `TestOnlyAnotherClustersBackupBringsItsReadersToASiteWithAnInventory`, `TestAlarmForEachOfTooManySensorsIsRefused` | The same, with other setups | As strict. No assertion changed. |
 | Not listed: the case `wary-standby-never-reads-a-unit-whose-seals-fail` | The same, in known/mended | Stricter, since it must now hold. Only its description changed. |
 

@@ -35,7 +35,12 @@ func (l Ledger) covering(before, after *inventory.Site, was, is func(station str
 				next[i].Forerunners = l[i].forerunnersOf(l[i].Holder.Process, was(name))
 			}
 			if found && l[i].Restored && (was(name) != is(name) || !hasSameSensors(before, after, name)) {
-				next[i].presumeHeir(was(name), devicesIn(sourcesOf(before, name)))
+				owner := was(name)
+				if l[i].isDoubted() { // The heir takes the place of the doubt.
+					owner = cmp.Or(owner, name)
+					next[i].Restored, next[i].Forerunners = false, l[i].forerunnersOf("", owner)
+				}
+				next[i].presumeHeir(owner, devicesIn(sourcesOf(before, name)))
 			}
 			if found || before.Shares(after, uint64(partition)) && was(name) == is(name) {
 				continue

@@ -15,8 +15,8 @@ import (
 
 // backUp returns a function that restores the site as it now is, on empty disks.
 func (w *world) backUp() (restore func()) {
-	saved := w.ledger.Save()
-	return w.wayBack(func() { w.ledger, w.rolledBack = testtool.MustGet(Load(saved)), 0 })
+	saved, site := w.ledger.Save(), w.latest.Site
+	return w.wayBack(func() { w.ledger, w.rolledBack = testtool.MustGet(Load(saved)).Doubting(site), 0 })
 }
 
 // copyDisks returns a function that rolls the site back to how it now is.
@@ -128,15 +128,15 @@ func TestKnownBugRestoreForgetsTheReaderOfAMeterThatWasAddedSince(t *testing.T) 
 	})
 }
 
-// The backup names that meter and its process. But its station has no tenure, so nothing marks it as restored.
-func TestKnownBugRestoreForgetsAProcessThatStartedAfterTheBackup(t *testing.T) {
+// The disks name that meter and its process. But its station has no tenure, so nothing marks it as rolled back.
+func TestKnownBugRollbackForgetsAProcessThatFirstStartedSince(t *testing.T) {
 	withSite(t, func(w *world, _, q *process) {
 		w.change(func() { w.owners["c"], w.units[3] = "r", "c" })
-		restore := w.backUp()
+		rollBack := w.copyDisks()
 		r := w.start("r", 3)
 		w.expect(3*time.Second, 3, "r")
 		r.cut(true)
-		restore()
+		rollBack()
 		w.change(func() { w.units[3] = "b" })
 		delete(w.processes, "r") // Or the world would report the second master.
 		if w.run(4 * time.Second); !r.reads(3) || !q.reads(3) {
@@ -297,7 +297,7 @@ func TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	names, stations := []string{"p", "q", "r"}, []string{"a", "b", "c", "d"}
-	all := []uint64{23, 113, 217, 1374} // These once failed.
+	all := []uint64{23, 113, 217, 1374, 2011} // These once failed.
 	for seed := range *seeds / 2 {
 		all = append(all, *firstSeed+seed)
 	}

@@ -29,7 +29,7 @@ type Tenure struct {
 	Shared bool
 	// Standby says that a server has heard from such a process, which the holder may not know yet.
 	Standby bool
-	// Restored says that it is from a backup or from disks that were rolled back, and so may be long out of date.
+	// Restored says that it is from a backup or from disks that were rolled back, and so may be long out of date. With no devices, see Doubting.
 	Restored bool
 	// Cloned says that the standby has the holder's place, so that a later start there may be either's.
 	Cloned bool
@@ -75,7 +75,7 @@ type Departure struct {
 
 // isEmpty reports whether the ledger can forget it.
 func (t *Tenure) isEmpty() bool {
-	return len(t.Devices)+len(t.Units)+len(t.Departed)+len(t.Heirs)+len(t.Forerunners) == 0
+	return len(t.Devices)+len(t.Units)+len(t.Departed)+len(t.Heirs)+len(t.Forerunners) == 0 && !t.Restored
 }
 
 // isPresumed reports whether the tenure stands for whoever read the station before the site had a ledger.
@@ -143,7 +143,8 @@ func (l Ledger) Amended(a *Amendment, revision uint64) Ledger {
 	}
 	for _, t := range fresh {
 		if len(t.Devices) == 0 {
-			t = Tenure{Station: t.Station, Version: t.Version, Units: t.Units, Departed: t.Departed, Heirs: t.Heirs, Forerunners: t.forerunnersOf("")}
+			old := l.of(t.Station)
+			t = Tenure{Station: t.Station, Version: t.Version, Units: t.Units, Departed: t.Departed, Heirs: t.Heirs, Forerunners: t.forerunnersOf(""), Restored: old.isDoubted()}
 		}
 		if !t.isEmpty() {
 			next = append(next, t)

@@ -3,7 +3,31 @@ package custody
 import (
 	"cmp"
 	"slices"
+
+	"halden.example/bracket/internal/model/inventory"
 )
+
+// Doubting marks as restored the stations of a restored site that nobody had read, since their processes may have started after the backup.
+// That holds up nothing, until a change takes the station or its devices from that process.
+func (l Ledger) Doubting(site *inventory.Site) Ledger {
+	next := slices.Clone(l)
+	for _, slice := range site.Slices() {
+		for _, station := range slice.Stations {
+			i, found := l.find(station.Name)
+			switch {
+			case found && len(l[i].Devices) > 0 || len(devicesIn(sourcesOf(site, station.Name))) == 0:
+			case found:
+				next[i].Restored = true
+			default:
+				next = append(next, Tenure{Station: station.Name, Restored: true})
+			}
+		}
+	}
+	next.sort()
+	return next
+}
+
+func (t *Tenure) isDoubted() bool { return t.Restored && len(t.Devices) == 0 }
 
 // Restored takes in the ledger of another cluster's backup. This one may itself be from an earlier restore, such as a rehearsal,
 // and either may be the newer. So only a holder that this cluster has heard outweighs the backup's.
@@ -15,6 +39,9 @@ func (l Ledger) Restored(saved Ledger) Ledger {
 		} else {
 			next = append(next, t)
 		}
+	}
+	for i := range next { // Or the restore's own edit would wait for a station that only the earlier backup listed.
+		next[i].Restored = next[i].Restored && !next[i].isDoubted()
 	}
 	next.sort()
 	return next

@@ -13,6 +13,7 @@ func (w *world) backUpForLater() (restore func()) {
 	saved, units := w.ledger.Save(), maps.Clone(w.units)
 	return func() {
 		w.change(func() { w.ledger, w.units = w.ledger.Restored(testtool.MustGet(Load(saved))), maps.Clone(units) })
+		w.change(func() { w.ledger = w.ledger.Doubting(w.latest.Site) })
 	}
 }
 
@@ -77,5 +78,70 @@ func TestRestoreAfterARehearsalWaitsForNoProcessThatHasSinceLetGo(t *testing.T) 
 		if heirs := w.ledger.of("a").Heirs; len(heirs) > 0 {
 			t.Errorf("it waits for %v", heirs)
 		}
+	})
+}
+
+func TestRestoreWaitsForAProcessThatFirstStartedAfterTheBackup(t *testing.T) {
+	for name, move := range map[string]func(*world){
+		"moved":          func(w *world) { w.units[3] = "b" },
+		"moved, spelled": func(w *world) { w.units[3], w.spellings[3] = "b", 1 },
+		"assigned":       func(w *world) { w.owners["c"] = "q" },
+	} {
+		for _, release := range []func(*world, *process){func(_ *world, r *process) { r.cut(false) }, func(w *world, r *process) { r.end(false); w.stopped("r") }} {
+			t.Run(name, func(t *testing.T) {
+				withSite(t, func(w *world, _, _ *process) {
+					w.change(func() { w.owners["c"], w.units[3] = "r", "c" })
+					restore, r := w.backUp(), w.start("r", 3)
+					w.expect(3*time.Second, 3, "r")
+					r.cut(true)
+					restore()
+					w.change(func() { move(w) })
+					w.expect(time.Minute, 3, "r", Wait{w.units[3], "r", "c"})
+					release(w, r)
+					w.expect(5*time.Second, 3, "q")
+				})
+			})
+		}
+	}
+}
+
+func TestStationThatNobodyHadReadIsReadAtOnceAfterARestore(t *testing.T) {
+	for _, starts := range []string{"before", "again", "after", "after an edit"} {
+		t.Run(starts, func(t *testing.T) {
+			withSite(t, func(w *world, _, _ *process) {
+				w.change(func() { w.owners["c"], w.units[3] = "r", "c" })
+				restore := w.backUp()
+				if starts == "before" || starts == "again" {
+					w.start("r", 3)
+					w.expect(3*time.Second, 3, "r")
+				}
+				if starts == "again" {
+					w.processes["r"].end(false)
+				}
+				restore()
+				if w.expect(3*time.Second, 1, "p"); starts == "after an edit" {
+					w.change(func() { w.units[4], w.spellings[3] = "c", 1 })
+				}
+				if starts != "before" {
+					w.start("r", 3)
+				}
+				w.expect(3*time.Second, 3, "r")
+			})
+		})
+	}
+}
+
+func TestRestoreAfterARehearsalWaitsForNoStationThatNeverStarted(t *testing.T) {
+	withSite(t, func(w *world, _, q *process) {
+		w.change(func() { w.owners["c"], w.units[3] = "r", "c" })
+		rehearse := w.backUp()
+		w.change(func() { w.units[3] = "b" })
+		w.expect(3*time.Second, 3, "q")
+		restore := w.backUpForLater()
+		q.end(true)
+		rehearse()
+		restore()
+		w.start("q", q.Place)
+		w.expect(4*time.Second, 3, "q")
 	})
 }

@@ -22,8 +22,13 @@ func (s *State) handedOver(data []byte) (State, error) {
 	return next, err
 }
 
+// isRebuiltBy reports whether a change restores a site whose later readers this cluster cannot know.
+func (s *State) isRebuiltBy(c *Change) bool {
+	return c.Restore != nil && (s.InventoryVersion == 0 || len(c.Restore.Custody)+len(c.Restore.Edits) > 0)
+}
+
 func (s *State) custodyAfter(c *Change) custody.Ledger {
-	if c.Restore != nil && len(c.Restore.Custody) > 0 {
+	if s.isRebuiltBy(c) {
 		return s.Custody.Restored(c.Restore.Custody)
 	}
 	return s.Custody.Stopped(c.Stopped)

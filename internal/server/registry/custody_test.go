@@ -35,3 +35,28 @@ func TestOnlyASiteThatWasReadWithNoLedgerPresumesAReader(t *testing.T) {
 		}))
 	}
 }
+
+func TestOnlyAMoveOfADeviceWaitsForAStationThatABackupHadUnread(t *testing.T) {
+	for source, want := range map[string][]custody.Wait{
+		"modbus://gateway/holding/0?type=uint16": {{Station: "south", Process: "north", From: "north"}}, "feed://m": nil, "": nil,
+	} {
+		meterAt := func(station string) []byte {
+			meter := inventory.Sensor{ID: "m", Station: station, Quantity: "load", Limits: interval.Interval{Hi: 1}, Period: time.Second, MaxRate: 1, Cost: 1, Source: source}
+			return testtool.MustGet(testtool.MustGet(inventory.New([]inventory.Sensor{meter}, nil)).MarshalBinary())
+		}
+		testtool.MustGet(Read(func(r *Registry) error {
+			for base, c := range []Change{{Level: wire.Level3, Inventory: meterAt("north"), Restore: &Restore{}}, {Inventory: meterAt("south")}} {
+				if got := r.CustodyIn(r.State(), true).Awaited; len(got) > 0 {
+					t.Errorf("%q has the waits %v before any move", source, got)
+				}
+				c.Base = uint64(base)
+				r.Apply(testtool.MustGet(c.Encode()))
+				r.Restore(r.Snapshot())
+			}
+			if got := r.CustodyIn(r.State(), true).Awaited; !slices.Equal(got, want) {
+				t.Errorf("%q has the waits %v", source, got)
+			}
+			return nil
+		}))
+	}
+}
