@@ -29,8 +29,10 @@ The reader proposed that a restore add what `Presumed` gives for each station th
 
 So a restore only marks each station that has devices and no holder, in `Ledger.Doubting`. The mark holds up nothing, and the station's first grant ends it. If a change touches the station before that, its process becomes an heir, by the rule of the table's last row. Seed 2011 passes with the marks, and fails without them. They are made at the restore, so the backup of a site that has never been restored is unchanged.
 
-**Two parts of that are left.** A rollback makes no marks. It is no change of the registry, and the keeper cannot tell a station from before it from one that was added since. That is `TestKnownBugRollbackForgetsAProcessThatFirstStartedSince`.
-And the heir of a station with no assignment has only the station's name, so a process that is then assigned that station passes for it. We know that from the code, and have not run it.
+The first form of this failed on real processes, with 7 sensors wrong. The heir of a station with no assignment has only the station's name, and a process that was then assigned the station passed for it. It no longer does, which `TestNewOwnerDoesNotPassForTheProcessOfAnUnassignedStationAfterARestore` holds.
+So the first assignment of such a station waits even if nobody ever read it, until `bracket process stopped` is given the station's name. The site cannot tell whether some certificate names that station. The same wait follows a raise of the level.
+
+**A rollback is left.** It makes no marks. It is no change of the registry, and the keeper cannot tell a station from before it from one that was added since. That is `TestKnownBugRollbackForgetsAProcessThatFirstStartedSince`.
 
 The attempt to break the fix also met a needless wait, which is there without the fix. Part of a unit moves to a station whose process never starts, and the site is backed up and restored. The rest of the unit then waits for that process too, and the site names the wait.
 

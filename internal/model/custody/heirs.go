@@ -194,6 +194,9 @@ func (k *Keeper) endHeirs(v *View, w *Work) {
 			if l.Process != h.Process && (h.Process != h.Station || c == nil && (v.Trial || !l.speaksFor(h.Station))) {
 				continue
 			}
+			if l.Process != h.Process && h.From == h.Station && l.Process == v.Owner(h.Station) {
+				continue // It has been assigned the station in the heir's place.
+			}
 			isUnaccounted := func(d Device) bool {
 				own := v.Ledger.of(h.Station)
 				return !l.isRightful(h.Station, v) || !has(v.devicesOf(h.Station), d) || has(c.Granted, d) && !own.reads(d)

@@ -105,6 +105,17 @@ func TestRestoreWaitsForAProcessThatFirstStartedAfterTheBackup(t *testing.T) {
 	}
 }
 
+func TestNewOwnerDoesNotPassForTheProcessOfAnUnassignedStationAfterARestore(t *testing.T) {
+	withSite(t, func(w *world, _, _ *process) {
+		w.change(func() { w.units[3] = "c" })
+		w.backUp()()
+		w.change(func() { w.owners["c"] = "q" })
+		w.expect(time.Minute, 3, "", Wait{"c", "c", "c"})
+		w.stopped("c")
+		w.expect(3*time.Second, 3, "q")
+	})
+}
+
 func TestStationThatNobodyHadReadIsReadAtOnceAfterARestore(t *testing.T) {
 	for _, starts := range []string{"before", "again", "after", "after an edit"} {
 		t.Run(starts, func(t *testing.T) {
