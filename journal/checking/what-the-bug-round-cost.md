@@ -1,9 +1,9 @@
 # What the bug round cost
 
-**On these workloads, the round's fixes cost nothing that three runs can show.** The final code was valid in all 21 of its runs, and the last release in 17. The release was not valid on aged `tail` in any run, or on aged `trip` in one.
+**On these workloads, the round's fixes cost almost nothing.** The final code was valid in all 21 of its runs, and the last release in 17. The release was not valid on aged `tail` in any run, or on aged `trip` in one.
 No reply of either build was wrong, late, stale, backwards or failed, and none dropped a sensor.
 
-Fresh `day` and `trip` have the field cost that they had, to about 1%. Fresh `tail` is 13% cheaper, and aged `tail` 6 to 16%. Some single runs were worse, and [are listed below](#where-the-final-code-was-worse).
+Fresh `day` and `trip` have the field cost that they had, to about 1%. Fresh `tail` is 13% cheaper, and aged `tail` 6 to 16%. `day` sends 1 to 2% more bytes, and [some single runs were worse](#where-the-final-code-was-worse) in other ways.
 The host was fairly quiet, so these runs say nothing about servers that are short of CPU. [The manual's other commands](#the-manuals-other-commands) met a busy host, and many of those runs were not valid.
 
 ## The method
@@ -52,7 +52,8 @@ That last run is [the dear state of aged `trip`](what-the-second-wave-of-fixes-c
 
 ### Where the final code was worse
 
-- Fresh and divided `day` sent 1 or 2 kB a second more on the field links, in all six pairs. That is 1 to 2%, and is the only loss that repeated. We did not trace it.
+- Fresh and divided `day` sent 1 or 2 kB a second more on the field links, in all six pairs. We did not trace it.
+- On aged `trip`, the largest server took 454, 451 and 458 MB, against 440, 441 and 412.
 - The third aged `day` cost 9% more, and its p99 was 53 ms against 44. The other two cost the same, and were quicker.
 - In the third pair, the busiest server worked about a fifth harder on fresh `day`, divided `day` and fresh `tail`. In the second pair it worked a tenth less on all three.
 - The third pair's p99 was 6 ms higher on `day`, and 16 ms higher on `trip`.
@@ -61,12 +62,12 @@ That last run is [the dear state of aged `trip`](what-the-second-wave-of-fixes-c
 ## Field cost on nine sites
 
 We ran the manual's three `savings.sh` commands at e4d70ba8, a few commits before the final code. They are replays in virtual time, so each ran once. Every run in [the manual's tables](../../docs/performance.md#field-cost) was valid.
-Against the manual's earlier figures, which were from this round's work on speed, Bracket's cost moved by under 1% on each site: calm, with faults and with an age.
+Against the manual's earlier figures, Bracket's cost moved by under 1% on each site: calm, with faults and with an age.
 
 ## The manual's other commands
 
 These ran three times at b8fdbc17, before the last fixes, and were not compared with the release. No reply was wrong.
-The runs of each turn shared the machine. The first turn of each group lost much of its time to the host.
+The runs of each turn shared the machine. The first turn of each group lost much of its time to the host. The manual leaves that turn out of its ranges for the running cluster and the million, and says so.
 
 ### The running cluster, and new counts
 
