@@ -114,7 +114,7 @@ func turnOf(q *request, lacks func(int) bool, doubtful bool) *turn {
 			if p.Form != source.Float32 {
 				r.points[place{p.Form, p.Index}] = []byte{online, 0, 0, 0, 0}
 			} else if r.points[place{p.Form, p.Index}] = []byte{online, 0, 0, 0x40, 0x3f}; lacks(int(p.Index)) {
-				return reply{errors: noObject, mayBeOld: doubtful}, nil
+				return reply{points: found{}, errors: noObject, mayBeOld: doubtful}, nil
 			}
 		}
 		return r, nil
