@@ -38,6 +38,8 @@ type alarmSite struct {
 	logs     bool
 	ledger   alarms.Ledger
 	proposed []*alarms.Amendment
+	// logIsStuck keeps pass from committing that.
+	logIsStuck bool
 	// hearsField gives the servers a field process that tells its time throughout.
 	hearsField bool
 	// The site was last rebuilt at rebuiltAt. Its backup has the questions in unrestored.

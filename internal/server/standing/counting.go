@@ -30,6 +30,8 @@ type counting struct {
 	missedAt clock.Time
 	// removed has the questions that this server has lately seen go.
 	removed map[string]removal
+	// logsAlarms is as of the last tick.
+	logsAlarms bool
 }
 
 type removal struct {
@@ -38,7 +40,7 @@ type removal struct {
 }
 
 func newCounting() counting {
-	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, -clock.Never, map[string]removal{}}
+	return counting{alarms.NewBook(), -clock.Never, -clock.Never, -clock.Never, -clock.Never, map[string]removal{}, false}
 }
 
 // countTransitions takes a result that is being shown. Only an agreed one changes a count, so a figure's never does.
@@ -46,7 +48,7 @@ func (b *Scheduler) countTransitions(e *entry, r *result) {
 	if !e.isDecision() || b.lags {
 		return
 	}
-	round := alarms.Round{Question: e.question.Name, Query: e.subject(), Asked: r.asked}
+	round := alarms.Round{Question: e.question.Name, Query: e.subject(), Asked: r.asked, Unlogged: !b.logsAlarms}
 	b.hearOfRivals(e, r.Raised)
 	b.book.Review(round, e.verdictsIn(r))
 	for _, on := range r.On {
@@ -87,7 +89,7 @@ func (e *entry) verdictsIn(r *result) func(group string) alarms.Verdict {
 
 // tendAlarms is a tick's part in them.
 func (b *Scheduler) tendAlarms(now clock.Time, c Condition, work *Work) {
-	if !c.Ready {
+	if b.logsAlarms = c.LogsAlarms; !c.Ready {
 		return
 	}
 	b.book.Serve(TickEvery)

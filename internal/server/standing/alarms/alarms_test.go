@@ -90,7 +90,7 @@ func TestOnlyAnotherQueryEndsTheAlarmOfAGroupWithNoSensors(t *testing.T) {
 	if b.Review(round(2), lacks); len(b.On("q")) != 1 {
 		t.Error("losing its sensors ended it")
 	}
-	if b.Review(Round{"q", 2, 3}, lacks); b.On("q") != nil {
+	if b.Review(Round{Question: "q", Query: 2, Asked: 3}, lacks); b.On("q") != nil {
 		t.Error("another query left it on")
 	}
 }

@@ -39,6 +39,9 @@ type page struct {
 	changedAt, tellAt time.Duration
 	// savedAsNews says that the last Save gave its end so.
 	savedAsNews bool
+	// lackedBy, unless it is zero, is another query that has lacked its group since lackedAt, a time of Book.served.
+	lackedBy uint64
+	lackedAt time.Duration
 }
 
 // Round is the asking whose reply is being shown.
@@ -47,6 +50,8 @@ type Round struct {
 	Query    uint64
 	// Asked is the earliest that it can have been.
 	Asked clock.Time
+	// Unlogged says that the site's log takes no alarms.
+	Unlogged bool
 }
 
 // NewBook returns an empty one.
@@ -182,12 +187,23 @@ func (b *Book) Review(r Round, verdict func(group string) Verdict) {
 		if !p.IsOn() || r.Asked <= p.learnedAt {
 			continue
 		}
-		if v := verdict(group); p.EndsAt(v, r.Query) {
+		if v := verdict(group); p.EndsAt(v, r.Query) && (v == Ended || !b.awaitsWord(p, r)) {
+			p.lackedBy = 0
 			b.write(p, p.Transitions+1, p.Query)
 		} else if v == Present {
+			p.lackedBy = 0
 			b.write(p, p.Transitions, r.Query)
 		}
 	}
+}
+
+// awaitsWord reports whether another server may yet tell that the round's query had the group, while this one was away.
+// A log would have told it already.
+func (b *Book) awaitsWord(p *page, r Round) bool {
+	if r.Unlogged && p.lackedBy != r.Query {
+		p.lackedBy, p.lackedAt = r.Query, b.served
+	}
+	return r.Unlogged && b.served-p.lackedAt < 2*repeatAfter
 }
 
 // EndUnlisted ends the alarms that have no decision, apart from any that are news since the list was sure to be whole.

@@ -69,6 +69,10 @@ func (b *Book) Hear(now clock.Time, a *Amendment) {
 		if told.Transitions > 0 {
 			b.Copy(now, told)
 		}
+		if p := b.byQuestion[told.Question][told.Group]; p != nil && p.Transitions == told.Transitions && p.lackedBy != 0 && p.lackedBy == told.Query {
+			p.lackedBy = 0
+			b.write(p, p.Transitions, told.Query)
+		}
 	}
 	for _, doubted := range a.Doubted {
 		if p := b.byQuestion[doubted.Question][doubted.Group]; p != nil && p.Transitions > doubted.Transitions {
