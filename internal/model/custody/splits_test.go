@@ -464,60 +464,75 @@ func TestUnitNeverHasTwoMastersHoweverItsPartsAreSpelled(t *testing.T) {
 func partQuickly(t *testing.T, count uint64, respells bool) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	stations, names, parts := []string{"a", "b", "c", "d"}, []string{"p", "q", "r"}, []int{1, 101, 201}
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, seed)
+		synctest.Test(t, func(t *testing.T) { newWorld(t, seed).partOften(seed, respells) })
+	}
+}
+
+// The ledger forgets a unit once its parts are at one station, and learns of it again only when that station is granted it.
+func TestKnownBugUnitThatIsGatheredAtAStoppedProcessAndPartedAgainHasTwoMasters(t *testing.T) {
+	const seed = 94100177
+	synctest.Test(t, func(t *testing.T) {
+		w, shown := newWorld(t, seed), false
+		w.twoReaders = func() { shown = true }
+		if w.partOften(seed, true); !shown {
+			t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
+		}
+	})
+}
+
+func (w *world) partOften(seed uint64, respells bool) {
+	stations, names, parts := []string{"a", "b", "c", "d"}, []string{"p", "q", "r"}, []int{1, 101, 201}
+	w.change(func() {
+		w.units, w.owners = map[int]string{1: "a", 101: "a", 201: "c"}, map[string]string{"a": "p", "b": "q", "c": "p", "d": "r"}
+	})
+	for i, name := range names {
+		w.start(name, uint64(1+i))
+	}
+	w.run(3 * time.Second)
+	hasOneMaster := func() bool {
+		masters := map[string]bool{}
+		for _, part := range parts {
+			masters[w.readerOf(part)] = true
+		}
+		if delete(masters, ""); len(masters) > 1 && w.twoReaders != nil {
+			w.twoReaders()
+		} else if len(masters) > 1 || w.Failed() {
+			w.Fatalf("seed %d at %v: %v of %v is read by %v: %+v", seed, time.Duration(w.now), w.units, w.owners, masters, w.ledger)
+		}
+		return len(masters) > 0
+	}
+	for step := range 20 {
+		switch i, part := w.random.IntN(len(names)), parts[w.random.IntN(len(parts))]; w.random.IntN(6) {
+		case 0, 1:
+			w.change(func() { w.owners[stations[w.random.IntN(len(stations))]] = names[i] })
+		case 2:
+			if p := w.processes[names[i]]; p.running {
+				p.end(w.random.IntN(2) == 0)
+			} else {
+				w.start(names[i], uint64(1+i))
+			}
+		default:
 			w.change(func() {
-				w.units, w.owners = map[int]string{1: "a", 101: "a", 201: "c"}, map[string]string{"a": "p", "b": "q", "c": "p", "d": "r"}
+				if to := stations[w.random.IntN(len(stations))]; respells {
+					w.units[part], w.spellings[part] = to, w.random.IntN(3)
+				} else if to != w.units[part] {
+					w.units[part], w.suffixes[part] = to, []string{w.suffixes[part], fmt.Sprint("-", step)}[w.random.IntN(2)]
+				}
 			})
-			for i, name := range names {
-				w.start(name, uint64(1+i))
-			}
-			w.run(3 * time.Second)
-			hasOneMaster := func() bool {
-				masters := map[string]bool{}
-				for _, part := range parts {
-					masters[w.readerOf(part)] = true
-				}
-				if delete(masters, ""); len(masters) > 1 || t.Failed() {
-					t.Fatalf("seed %d at %v: %v of %v is read by %v: %+v", seed, time.Duration(w.now), w.units, w.owners, masters, w.ledger)
-				}
-				return len(masters) == 1
-			}
-			for step := range 20 {
-				switch i, part := w.random.IntN(len(names)), parts[w.random.IntN(len(parts))]; w.random.IntN(6) {
-				case 0, 1:
-					w.change(func() { w.owners[stations[w.random.IntN(len(stations))]] = names[i] })
-				case 2:
-					if p := w.processes[names[i]]; p.running {
-						p.end(w.random.IntN(2) == 0)
-					} else {
-						w.start(names[i], uint64(1+i))
-					}
-				default:
-					w.change(func() {
-						if to := stations[w.random.IntN(len(stations))]; respells {
-							w.units[part], w.spellings[part] = to, w.random.IntN(3)
-						} else if to != w.units[part] {
-							w.units[part], w.suffixes[part] = to, []string{w.suffixes[part], fmt.Sprint("-", step)}[w.random.IntN(2)]
-						}
-					})
-				}
-				for range []int{1, 20, 120}[w.random.IntN(3)] {
-					w.run(tick)
-					hasOneMaster()
-				}
-			}
-			for i, name := range names {
-				if !w.processes[name].running {
-					w.start(name, uint64(1+i))
-				}
-			}
-			if w.run(10 * time.Second); !hasOneMaster() {
-				t.Fatalf("seed %d: %v of %v is unread: %+v", seed, w.units, w.owners, w.ledger)
-			}
-		})
+		}
+		for range []int{1, 20, 120}[w.random.IntN(3)] {
+			w.run(tick)
+			hasOneMaster()
+		}
+	}
+	for i, name := range names {
+		if !w.processes[name].running {
+			w.start(name, uint64(1+i))
+		}
+	}
+	if w.run(10 * time.Second); !hasOneMaster() {
+		w.Fatalf("seed %d: %v of %v is unread: %+v", seed, w.units, w.owners, w.ledger)
 	}
 }
 

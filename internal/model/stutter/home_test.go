@@ -71,49 +71,59 @@ func TestLongDeadlinesLeaveABusySteadyServerFirst(t *testing.T) {
 }
 
 // Each caller checks at times of its own. A question costs an engine the same however many callers bring it there, as its rounds do.
-func TestIndependentCallersDoNotHerdAndSeldomMoveAQuestion(t *testing.T) {
+func playCallers(seed uint64) (busiest, homes, movesPerSecond float64) {
 	const callers, questions, tick, base, total = 12, 40, 50 * time.Millisecond, 20, 150
+	random := rand.New(rand.NewPCG(seed, 0))
+	views, checkAt := make([][]Choice, callers), make([]clock.Time, callers)
+	for i := range views {
+		views[i] = fiveServers(1)
+	}
+	var loads [5]float64
+	var split, samples, moves float64
+	var last [questions]int
+	for now := clock.Time(tick); now < clock.Time(20*time.Second); now = now.Add(tick) {
+		for i, view := range views {
+			if now >= checkAt[i] {
+				checkAt[i] = now.Add(CheckEvery + time.Duration(random.Int64N(int64(CheckEvery))))
+				for s := range view {
+					view[s].Load.Note(now, int(loads[s]))
+				}
+			}
+		}
+		work, places := [5]float64{base, base, base, base, base}, 0
+		for q := range questions {
+			var asked [5]bool
+			if home := Home(now, fmt.Sprint(seed, q), long, views[0]); home != last[q] {
+				last[q], moves = home, moves+1
+			}
+			for _, view := range views {
+				if s := Home(now, fmt.Sprint(seed, q), long, view); !asked[s] {
+					asked[s], places = true, places+1
+					work[s] += total / 4.28 / float64(1+q) // The heaviest is almost a quarter of the whole.
+				}
+			}
+		}
+		for s := range loads {
+			loads[s] += (min(100, work[s]) - loads[s]) / 10
+		}
+		if now > clock.Time(3*time.Second) {
+			busiest, split, samples = max(busiest, slices.Max(loads[:])), split+float64(places-questions)/questions, samples+1
+		}
+	}
+	return busiest, 1 + split/samples, moves / questions / 20
+}
+
+func TestIndependentCallersDoNotHerdAndSeldomMoveAQuestion(t *testing.T) {
 	for seed := range uint64(4) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		views, checkAt := make([][]Choice, callers), make([]clock.Time, callers)
-		for i := range views {
-			views[i] = fiveServers(1)
-		}
-		var loads [5]float64
-		var busiest, split, samples, moves float64
-		var last [questions]int
-		for now := clock.Time(tick); now < clock.Time(20*time.Second); now = now.Add(tick) {
-			for i, view := range views {
-				if now >= checkAt[i] {
-					checkAt[i] = now.Add(CheckEvery + time.Duration(random.Int64N(int64(CheckEvery))))
-					for s := range view {
-						view[s].Load.Note(now, int(loads[s]))
-					}
-				}
-			}
-			work, places := [5]float64{base, base, base, base, base}, 0
-			for q := range questions {
-				var asked [5]bool
-				if home := Home(now, fmt.Sprint(seed, q), long, views[0]); home != last[q] {
-					last[q], moves = home, moves+1
-				}
-				for _, view := range views {
-					if s := Home(now, fmt.Sprint(seed, q), long, view); !asked[s] {
-						asked[s], places = true, places+1
-						work[s] += total / 4.28 / float64(1+q) // The heaviest is almost a quarter of the whole.
-					}
-				}
-			}
-			for s := range loads {
-				loads[s] += (min(100, work[s]) - loads[s]) / 10
-			}
-			if now > clock.Time(3*time.Second) {
-				busiest, split, samples = max(busiest, slices.Max(loads[:])), split+float64(places-questions)/questions, samples+1
-			}
-		}
-		if homes, rate := 1+split/samples, moves/questions/20; busiest > 85 || homes > 1.25 || rate > 0.75 {
+		if busiest, homes, rate := playCallers(seed); busiest > 85 || homes > 1.25 || rate > 0.75 {
 			t.Errorf("seed %d: the load reached %.0f%%, and a question had %.2f homes and moved %.2f times a second", seed, busiest, homes, rate)
 		}
+	}
+}
+
+func TestKnownBugCallersCanCrowdOneServerForAMoment(t *testing.T) {
+	if busiest, _, _ := playCallers(94000001); busiest <= 85 {
+		t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
 	}
 }
 

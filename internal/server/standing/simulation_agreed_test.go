@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -63,19 +64,30 @@ func (d *doubts) lookAt(m *machine) {
 	}
 }
 
+func playDoubts(seed uint64) *world {
+	w := newWorld(seed, troubles{harsh: true})
+	w.shift = newShift(w)
+	d := doubts{shift: w.shift, starts: map[int]*Scheduler{}, hotAt: map[string]time.Duration{}, noAt: map[shownPart]time.Duration{}}
+	for ; w.now < faultsEnd+18*time.Second && w.mistake == nil; w.step() {
+		w.shift.step()
+		d.look()
+	}
+	return w
+}
+
 func TestOnlyARestartOrAYesPutsANoInDoubtUnderAnyFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		w := newWorld(seed, troubles{harsh: true})
-		w.shift = newShift(w)
-		d := doubts{shift: w.shift, starts: map[int]*Scheduler{}, hotAt: map[string]time.Duration{}, noAt: map[shownPart]time.Duration{}}
-		for ; w.now < faultsEnd+18*time.Second && w.mistake == nil; w.step() {
-			w.shift.step()
-			d.look()
-		}
-		if w.mistake != nil {
+		if w := playDoubts(seed); w.mistake != nil {
 			t.Errorf("-run %s -seed %d -seeds 1, with servers %v: %v", t.Name(), seed, w.lists, w.mistake)
 		}
+	}
+}
+
+// One server restarts and shows a no, and a second is cut off two seconds later.
+func TestKnownBugCutSoonAfterARestartPutsANoInDoubt(t *testing.T) {
+	if w := playDoubts(94100025); w.mistake == nil || !strings.Contains(w.mistake.Error(), "doubts") {
+		t.Errorf("the seed gives %v, so find another or update docs/known-issues.md", w.mistake)
 	}
 }
 
