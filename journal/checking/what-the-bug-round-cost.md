@@ -109,3 +109,4 @@ These parts of the manual keep their earlier figures:
 - The clients and the command. The Go client's reader of replies has changed since.
 - The comparison with Prometheus.
 - Every run on separate machines.
+- The table of replays in [older instants](../../docs/older-instants.md#what-it-costs). Its figure for real processes is now from the aged `day` above.
