@@ -1,78 +1,72 @@
 # Where the bug round stands
 
-The numbers are those of the list of bugs at e5d2cb5c. [Known issues](../../docs/known-issues.md) has each open symptom, with its test.
-The round began with 126 cases. We last ran 113 of them at 5753012b, and 109 held. Three no longer apply, and have successors. The other is bug 13's disks. The 13 that need quiet cores or make a release were not run again.
+The round began with a list of 33 kinds of bug at e5d2cb5c, and the numbers here are that list's. [Known issues](../../docs/known-issues.md) has each open symptom, with its test.
+[The last checks](../checking/the-last-checks-of-the-bug-round.md) say what was run on the final code, and [what the fixes cost](../checking/what-the-bug-round-cost.md) has the figures.
 
-| bug | state |
-| --- | --- |
-| 1, moved meters | Fixed, with many more forms that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), most clones and most restores. **Open:** a split under a new spelling of the address. A clone of a running disk, a restore past a process that has been away ever since, and a woken holder's stray that does not stand out [cannot be told](a-process-that-is-cut-off-must-go-on-polling.md), and a second reader agrees. |
-| 2, 4 and 5, dates, ages and verdicts | Fixed. **Open, and not tried:** in [one simulated seed](../checking/tests-that-did-not-look.md), a process that had just lost its station read a when-asked meter, and replies gave the reading before. |
-| 3, fed values | Fixed. Two old cases no longer apply, since their programs are now refused until they state a margin or `in_order`. Their successors hold. |
-| 6 to 11, changes, alarms, alerts, summaries and the trail | Fixed, and so are [a paused lone server](a-lone-server-showed-results-from-before-its-pause.md) and [two askers](an-acknowledgement-lapsed-between-two-askers.md). **Tried and failed:** [a hold can outlast its question](a-hold-outlasted-its-question.md) while there is no leader. |
-| 12, misread files | Fixed. **Open:** a DNP3 analog with no `type` can lose its fraction to [a flicker](one-jump-misled-a-dnp3-comparison.md), or to [refusals before its first float](a-busy-outstation-seemed-to-have-no-floats.md). |
-| 13, known losses | Fixed, except for two trades with which second readers agree: [disks that take no write](disks-that-take-no-write-are-a-trade.md), and [the last seconds before a power cut](the-last-seconds-before-a-power-cut-are-a-trade.md). **Open:** a jump across the reboot of a machine with no battery clock. |
-| 14, the other admitted wrong answers | [Five rows](../checking/five-admitted-rows-on-real-processes.md) and [the rest](../checking/the-other-admitted-rows-on-real-processes.md) were tried on real processes, apart from W39, W40 and W45. |
-| 15 to 19, crashes, holes and blind partitions | Fixed. |
-| 20, collapse under load | Fixed for the gate, a restarted station and a long wait. [A narrow link](a-narrow-link-stopped-almost-all-answers.md) now answers over 90% down to 80% of its need. **Open:** half of the need, links under about 20 kbit/s, jam 156, and the first second of [a flood under many names](a-flood-under-many-names-harmed-others.md). |
-| 21 to 24, and 28 to 30 | Fixed. |
-| 25, ages | Fixed, and `tail` is [valid with an age](an-age-overloaded-the-planner.md). About one large count in 1,000 is still refused at a still. |
-| 26, lost sensors and report numbers | Fixed for a retired sensor's rate, P15, and report numbers within a partition. [P17 is no wrong answer](../checking/short-cuts-that-prove-more.md). **Open:** report numbers between partitions at level 1, P8 and P14. |
-| 27, lateness and loose refusals | Fixed for long labels, a long deadline in a crowd, `spread`, and [decisions about when-asked meters](a-decision-about-when-asked-meters-was-refused.md). **Tried and failed:** [lateness at twice a server's capacity](../checking/the-checks-under-pressure-after-the-work-on-speed.md). **Not reached:** a flood of POSTs, and P12's open bounds. |
-| 31, tests that hide bugs | [Most are strict again](../checking/tests-that-did-not-look.md). T12, T14, T15, T17 and T18 were not reached. |
-| 32, the manual | Its pages agree. Most of the weakened promises are known issues, and not fixed. It has about 59,500 words, where the release had 56,766. |
-| 33, the other admitted rows | Mostly not reached. C1 has [a limit](one-alarm-starved-the-servers.md), and no cure. |
+**Bugs remain, and the last testers still found new ones.** "Shown unfixable" means that a second reader agreed with the proof.
 
-## Fixes that no tester has tried
+| bug | fixed | what is left |
+| --- | --- | --- |
+| 1, moved meters | Every form on the list, and many that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), also [under a host name](a-part-of-a-unit-hid-behind-a-host-name.md), [a shared gateway](a-moved-unit-took-its-neighbours-late-reply.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), most clones and [most restores](an-edit-ended-the-wait-for-an-heir.md). | **Shown unfixable:** [a clone of a running disk, a restore past a process that has been away ever since, and a woken holder's small stray](a-process-that-is-cut-off-must-go-on-polling.md), and a restore to before a meter was added. **Not reached:** part of a unit that moves under another IP address, port or unit number. Its cure needs a new option. |
+| 2, 4 and 5, dates, ages and verdicts | Every form on the list, and [the read that a replaced process had put off](a-replaced-process-made-the-read-that-it-had-put-off.md). | **Not reached:** that read, if the process is cut off. |
+| 3, fed values | All. | |
+| 6 to 11, changes, alarms, alerts, summaries and the trail | Every form on the list, and later [a paused lone server](a-lone-server-showed-results-from-before-its-pause.md), [two askers](an-acknowledgement-lapsed-between-two-askers.md), [a lost label](a-lost-label-blinded-an-alarm.md), [a slow leader's entries](a-slow-leader-hid-its-entries.md) and [an early summary](a-summary-was-complete-too-soon.md). | **Tried and failed:** [a hold can outlast its question](a-hold-outlasted-its-question.md) while there is no leader. During an upgrade, an old leader can still lose one kind of acknowledgement. |
+| 12, misread files | Every form on the list, and many more of DNP3 analogs with no `type`. | **Tried, and only narrowed:** such an analog [loses its fraction](a-verdict-on-a-dnp3-float-was-final.md) while its outstation refuses floats, or its value flickers. |
+| 13, known losses | All but those beside, and later [a reboot with no battery clock](a-machine-with-no-battery-clock-missed-a-jump.md) and [a backup of full disks](a-backup-left-out-what-full-disks-had-kept.md). | **Shown to be trades:** [disks that take no write](disks-that-take-no-write-are-a-trade.md), and [the last seconds before a power cut](the-last-seconds-before-a-power-cut-are-a-trade.md). **Not reached:** that reboot, if no server knows the time either. A trial still guesses about a source that lacks its fact. |
+| 14, the other admitted wrong answers | [Five](../checking/five-admitted-rows-on-real-processes.md) and [the rest](../checking/the-other-admitted-rows-on-real-processes.md) were tried on real processes, and those entries say which were fixed. | **Not reached:** three of them were never tried on real processes. |
+| 15 to 19, crashes, holes and blind partitions | All. | |
+| 20, collapse under load | The gate, a restarted station, a long wait, and [a narrow link](a-narrow-link-stopped-almost-all-answers.md) down to 80% of its need. | **Tried and failed:** half of the need, links under about 20 kbit/s, the first wave of a jam, the first second of [a flood under many names](a-flood-under-many-names-harmed-others.md), and [two stalls that outlast themselves](a-stall-of-a-narrow-line-outlasted-itself.md). One of those, a standby pair's, is worse than in the release. |
+| 21 to 24, and 28 to 30 | All. | |
+| 25, ages | The forms on the list, and `tail` is [valid with an age](an-age-overloaded-the-planner.md). | **Tried and failed:** about one large count in 1,000 is refused at a still. **Not traced:** aged `trip` is sometimes dear, and not valid. |
+| 26, lost sensors and report numbers | A dead linked device, a retired sensor's rate, report numbers within a partition, [a restart's first reads](a-round-waited-for-a-sample-from-before-a-restart.md) and [two brief silences](two-brief-silences-counted-as-a-loss.md). | **Not reached:** report numbers between partitions at level 1, and a lost station that nobody asks about, or that a division uncounts. |
+| 27, lateness and loose refusals | Long labels, a long deadline in a crowd, `spread`, [decisions about when-asked meters](a-decision-about-when-asked-meters-was-refused.md), deadbands on divided sites, and mostly [a Go client with thousands of refusals](large-refusals-were-slow-to-read.md). | **Tried and failed:** [lateness at twice a server's capacity](../checking/the-checks-under-pressure-after-the-work-on-speed.md). **Not reached:** a flood of POSTs, and the open bounds of an unread on-demand sensor. |
+| 31, tests that hide bugs | [Most are strict again](../checking/tests-that-did-not-look.md), and [24 more known issues have expected failures](../checking/expected-failures-for-the-known-issues.md). | **Not reached:** a search with servers of two releases, 2,000 seeds of the dear searches, and one independent check on real processes. Some known issues still have no test. |
+| 32, the manual | Its pages agree, and it is about as long as the release's. | **Not reached:** most of the 14 weakened promises are listed as known issues, and are not kept. |
+| 33, the other admitted rows | A few, beside the fixes above. | **Mostly not reached.** One large alarm can still starve the servers, and has only [a limit](one-alarm-starved-the-servers.md). |
 
-Each fix of custody and of DNP3 brought new finds, so these deserve a tester first.
+## What the fixes made worse
 
-- The last cure of narrow links, cc4f1a82, and the count of vouches that followed it.
-- A busy DNP3 outstation, and an offline point with no float.
-- A lone server's refusal after an edit, 8deafd16, and a bound on lateness that recovers, 1dc62a72.
-- The console's loops, its signing out, and groups with very long names.
-- A window for long standing results, a long deadline's turn, the flood under many names, saved readings with no battery clock, retired rates, and report numbers at level 1. Those met only a general check of a record, or none.
+Each of these is the price of ending a wrong answer, and is a known issue or a step in the changelog.
+
+- A standby pair with thousands of points recovers slowly from a stall of a narrow link.
+- A Modbus gateway whose units a move has shared out takes three requests for each moving value.
+- A new Modbus unit or RTU is not read until about 8 s after all the servers have restarted.
+- A meter that is rewired to another device waits, if either has a host name and they share a port and a unit number.
+- A DNP3 analog with no `type` takes more requests, and a restless whole number is unknown for its station's first reads.
+- After a reboot with no battery clock, a server's clock that was set back can mark a sound rate as broken.
+- New limits refuse an `--each` question over 150,000 sensors, and groups with over 1 MiB of names.
 
 ## Leads
 
-Nobody has shown these on real processes, unless it says so.
+Nobody has shown these on real processes, unless it says so. Almost every fix of moves or of DNP3 brought a new find, so look there first.
 
 **Moves and the field**
 
-- Seen once each: after a server's restart and a pause, a standby pair ended with one station each of a unit. After several restores, a move waited for an old process that was linked.
-- Seen once: two processes polled one device for a second or two, during moves one after another on a site that was half upgraded.
-- Seen: a DNP3 outstation that is moved in two edits stays unknown for 15 to 19 s, by the documented back-off.
-- A restored ledger may still list a pair that has been dissolved. Standbys have been tried only on one machine.
-- The cure for two units that were falsely joined is a host name for one. The same edit gives a unit that is truly one two masters.
-- The tests of like substations pass without the check for a repeated register in `followRenamed`.
-- `link.local` is never cleared if a server leaves the station's machine.
-- A DNP3 marker that takes over a second may keep an outstation unread. DNP3 has met only mocks.
-- Seeds of the feeding search that show the known loss with no gap: 13100122, 13100150, 13100285, 310043, 310098 and 310213. Seed 310127 shows the known lost read, and so it seems does 73100137, which passed at e5d2cb5c.
-- On a narrow link, one station of 1,000 sensors may starve the others. Terse links, leases and memory in a long stall have not been tried under a ration.
+- Seen once each: a standby pair ended with one station each of a unit. A move waited for a process that `process list` did not name. A moved meter went unread for 15 s around a lone server's restart.
+- Seen once: two processes polled one device for a second or two on a site that was half upgraded. A hundred runs with every program upgraded showed none.
+- Meters that are moved after a standby's takeover neither wait for the paused holder nor are read warily. No wrong answer came of it.
+- A gateway that is spelled in two ways is not known to be shared out. A restored ledger may list a pair that has been dissolved.
+- A station's clock that runs fast on a long link is not allowed for when it dates saved readings.
+- A DNP3 marker that takes over a second may keep an outstation unread. DNP3 has met only mocks, and OPC UA's standby servers only their own test.
+- Seen: bytes towards the field double or triple on a limited link, and stay high for over 40 s.
+- The refusal of when-asked sensors for a period after the servers start may concern only simulated sensors.
 
-**The registry, access and the console**
+**The registry, alarms and the console**
 
-- `audit --since` misses the entries of a leader whose clock is slow by more than that.
-- A stored `--each` question over 150,000 sensors can no longer be edited.
-- After a revocation, Browse keeps its catalog behind the dialog. The alarms' table can call a sound sensor silent inside its margin.
-- An operator might create `label:assume`, and so change what that heading means for administrators.
-- Seen once: during an upgrade, an aged alarm's hold changed its number, which would drop an acknowledgement.
-- With five servers, a leader could hear only the lesser of a hold's two numbers.
+- Seen once: an acknowledgement renumbered two holds 17 and 39 s after they began. That was before the last fix of holds' numbers.
+- An aged question's later round could speak of a time that a summary has already called complete.
+- Seen once: signing out with no majority, and closing the tab, left the sign-in valid with no warning.
+- `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` passes its 50 seeds just at its limit, and larger samples fail that check.
+- `TestWhatEachEditDoesToAnAcknowledgedAlarm` and `TestEveryEndOfASignInReachesAServerPartedFromTheLeader` each failed once on a starved machine, when a server had not caught up.
+- The packages carry no licence text of any dependency.
 
 **Queries, load and healing**
 
-- Seed 1000103500310019 refuses two queries on a healed site, since a station seems silent for 2 s. It passes at 82ab5ffe and fails from cc4f1a82, the last cure of narrow links. That may be only timing, or a process that waits for a lost acknowledgement. It is not traced, and has an expected failure.
-- Seen: when two of five divided servers die, the Go client is late with about 3 replies in 1,000. Decoding large refusals takes 45% of its CPU.
-- Seen on a noisy host: servers of one core, asked 5,000 new counts a second, answered 40 to 80% after stalls, at two or three times the cost.
-- Seen: beside a dead meter, a refused sum names sound on-demand meters as blockers. One refusal on a divided site was a whole sensor too wide.
-- Seen: when a lone server loses its distant witness, a local alarm is unknown for about 0.3 s.
-- A stale `owedSince` may call a partition lost after two brief hopeless moments that are over 5 s apart, with no query between.
+- Seen once each: an `overloaded` refusal used an older instant. A divided site took 30 s to recover from a stall and then a lost server. A flood with long deadlines, beside cut stations, made servers unready.
+- Seen three times by one checker, and not traced: too few sensors counted as unreachable.
+- On divided sites, 6 of 240 random questions with deadbands are refused otherwise than on a whole one. They are ranks, or a max with no dead meter.
+- Seen on a noisy host: servers of one core, asked 5,000 new counts a second, answered 40 to 80% after stalls.
+- Seen: beside a dead meter, a refused sum names sound on-demand meters as blockers.
 - A link that lets one beat through in each 10 s is never timed as cut.
 - A partition that answers from one current holder is still rebuilt after 10 s if the other two lag or are lost, which may cause a brief refusal.
-- Links of the field are counted, and not named, when a partition moves.
-- Adding standing questions slows to about 25 a second near 5,000.
-- `bracket bench` without `--save` does not judge a refusal's reachable part.
 - [The work on speed](../checking/where-the-work-on-speed-stands.md#leads) has left leads of its own.
-
-**Not yet measured on quiet cores**
-
-These are 60,000 queries a second with credentials, `--each` at full size, and the return of a large server now that its copy comes in smaller parts.
