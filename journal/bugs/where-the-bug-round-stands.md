@@ -7,10 +7,10 @@ The round began with a list of 33 kinds of bug at e5d2cb5c, and the numbers here
 
 | bug | fixed | what is left |
 | --- | --- | --- |
-| 1, moved meters | Every form on the list, and many that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), also [under a host name](a-part-of-a-unit-hid-behind-a-host-name.md), [a shared gateway](a-moved-unit-took-its-neighbours-late-reply.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), most clones and [most restores](an-edit-ended-the-wait-for-an-heir.md). | **Shown unfixable:** [a clone of a running disk, a restore past a process that has been away ever since, and a woken holder's small stray](a-process-that-is-cut-off-must-go-on-polling.md), and a restore to before a meter was added. **Not reached:** part of a unit that moves under another IP address, port or unit number. Its cure needs a new option. |
+| 1, moved meters | Every form on the list, and many that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), also [under a host name](a-part-of-a-unit-hid-behind-a-host-name.md), [a shared gateway](a-moved-unit-took-its-neighbours-late-reply.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), [an emptied station](an-emptied-station-polled-on-after-a-cut.md), most clones and [most restores](an-edit-ended-the-wait-for-an-heir.md). | **Shown unfixable:** [a clone of a running disk, a restore past a process that has been away ever since, and a woken holder's small stray](a-process-that-is-cut-off-must-go-on-polling.md), and a restore to before a meter was added. **Tried and failed:** [a unit that is gathered at a stopped process and parted again](../checking/the-last-seeds-of-the-bug-round.md#two-masters-of-a-unit). **Not reached:** part of a unit that moves under another IP address, port or unit number, whose cure needs a new option; a rollback to before a station's first read; and two moves at once below level 3. |
 | 2, 4 and 5, dates, ages and verdicts | Every form on the list, and [the read that a replaced process had put off](a-replaced-process-made-the-read-that-it-had-put-off.md). | **Not reached:** that read, if the process is cut off. |
 | 3, fed values | All. | |
-| 6 to 11, changes, alarms, alerts, summaries and the trail | Every form on the list, and later [a paused lone server](a-lone-server-showed-results-from-before-its-pause.md), [two askers](an-acknowledgement-lapsed-between-two-askers.md), [a lost label](a-lost-label-blinded-an-alarm.md), [a slow leader's entries](a-slow-leader-hid-its-entries.md) and [an early summary](a-summary-was-complete-too-soon.md). | **Tried and failed:** [a hold can outlast its question](a-hold-outlasted-its-question.md) while there is no leader. During an upgrade, an old leader can still lose one kind of acknowledgement. |
+| 6 to 11, changes, alarms, alerts, summaries and the trail | Every form on the list, and later [a paused lone server](a-lone-server-showed-results-from-before-its-pause.md), [two askers](an-acknowledgement-lapsed-between-two-askers.md), [a lost label](a-lost-label-blinded-an-alarm.md), [a slow leader's entries](a-slow-leader-hid-its-entries.md), [an early summary](a-summary-was-complete-too-soon.md) and [a server that missed an edit](a-server-that-missed-an-edit-ended-an-alarm.md). | **Tried and failed:** [a hold can outlast its question](a-hold-outlasted-its-question.md) while there is no leader. **Not reached:** that missed edit, if the log takes nothing more. During an upgrade, an old leader can still lose one kind of acknowledgement. |
 | 12, misread files | Every form on the list, and many more of DNP3 analogs with no `type`. | **Tried, and only narrowed:** such an analog [loses its fraction](a-verdict-on-a-dnp3-float-was-final.md) while its outstation refuses floats, or its value flickers. |
 | 13, known losses | All but those beside, and later [a reboot with no battery clock](a-machine-with-no-battery-clock-missed-a-jump.md) and [a backup of full disks](a-backup-left-out-what-full-disks-had-kept.md). | **Shown to be trades:** [disks that take no write](disks-that-take-no-write-are-a-trade.md), and [the last seconds before a power cut](the-last-seconds-before-a-power-cut-are-a-trade.md). **Not reached:** that reboot, if no server knows the time either. A trial still guesses about a source that lacks its fact. |
 | 14, the other admitted wrong answers | [Five](../checking/five-admitted-rows-on-real-processes.md) and [the rest](../checking/the-other-admitted-rows-on-real-processes.md) were tried on real processes, and those entries say which were fixed. | **Not reached:** three of them were never tried on real processes. |
@@ -32,6 +32,7 @@ Each of these is the price of ending a wrong answer, and is a known issue or a s
 - A Modbus gateway whose units a move has shared out takes three requests for each moving value.
 - A new Modbus unit or RTU is not read until about 8 s after all the servers have restarted.
 - A meter that is rewired to another device waits, if either has a host name and they share a port and a unit number.
+- After a restore, the first move or assignment of a station that the backup had never read waits for its process, or for `bracket process stopped`.
 - A DNP3 analog with no `type` takes more requests, and a restless whole number is unknown for its station's first reads.
 - After a reboot with no battery clock, a server's clock that was set back can mark a sound rate as broken.
 - New limits refuse an `--each` question over 150,000 sensors, and groups with over 1 MiB of names.
@@ -46,6 +47,7 @@ Nobody has shown these on real processes, unless it says so. Almost every fix of
 - Seen once: two processes polled one device for a second or two on a site that was half upgraded. A hundred runs with every program upgraded showed none.
 - Meters that are moved after a standby's takeover neither wait for the paused holder nor are read warily. No wrong answer came of it.
 - A gateway that is spelled in two ways is not known to be shared out. A restored ledger may list a pair that has been dissolved.
+- A station that moves to another partition during a cut is told only by a count, which busy stations can mask.
 - A station's clock that runs fast on a long link is not allowed for when it dates saved readings.
 - A DNP3 marker that takes over a second may keep an outstation unread. DNP3 has met only mocks, and OPC UA's standby servers only their own test.
 - Seen: bytes towards the field double or triple on a limited link, and stay high for over 40 s.
@@ -54,6 +56,7 @@ Nobody has shown these on real processes, unless it says so. Almost every fix of
 **The registry, alarms and the console**
 
 - Seen once: an acknowledgement renumbered two holds 17 and 39 s after they began. That was before the last fix of holds' numbers.
+- A switching that empties one sum of a standing question is taken, and leaves that alarm unknown, as the manual says.
 - An aged question's later round could speak of a time that a summary has already called complete.
 - Seen once: signing out with no majority, and closing the tab, left the sign-in valid with no warning.
 - `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` passes its 50 seeds just at its limit, and larger samples fail that check.
