@@ -137,6 +137,20 @@ func TestReviewsLeaveAScaledIntegerAloneAtRestAndInNoise(t *testing.T) {
 	}
 }
 
+func TestKnownBugNoiseRarelyHasAScaledIntegerComparedAgain(t *testing.T) {
+	q, random := pointRequest(""), rand.New(rand.NewPCG(94100013, 2))
+	for range 2 {
+		readPoint(t, q, 10, func() float64 { return 700 })
+	}
+	for turn := range 20_000 {
+		r := readPoint(t, q, 10, func() float64 { return []float64{0.9, float64(random.IntN(61)-30) / 10}[turn/100%2] })
+		if errors.Is(r.Err, errReviewed) {
+			return
+		}
+	}
+	t.Error("the seed no longer shows the bug, so find another or update docs/known-issues.md")
+}
+
 // Those are the replies of an outstation that has no floats.
 func TestKnownBugRefusalOfAFloatCostsItsFractionWhileItLasts(t *testing.T) {
 	if readings, _ := readTurn(t, plantRequest(t), func(int) bool { return true }, 0); readings[0].Value != 0 {
