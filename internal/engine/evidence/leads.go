@@ -120,6 +120,17 @@ func (s *Store) noteLead(station int32, lead Lead, least time.Duration) {
 	}
 }
 
+// SharedStop takes a proven stop of this server's clock, before ClockLost. The stations that share that clock show it by no lead.
+func (s *Store) SharedStop(now clock.Time, shares func(station int32) bool) {
+	for i := range int32(len(s.stations)) {
+		if state := &s.stations[i]; state.fed && state.sampling.Known() && shares(i) {
+			_, most := state.sampling.Theirs(now)
+			state.leads.stoppedBy = max(state.leads.stoppedBy, most)
+			s.voidOutlived(i)
+		}
+	}
+}
+
 // voidOutlived must follow a stop, and the dating of samples that were kept through an edit.
 func (s *Store) voidOutlived(station int32) {
 	if !s.stations[station].fed {

@@ -64,6 +64,7 @@ func (n *Node) allowForLostTime() {
 			if n.lostTime += most; n.ClockStopped != nil && n.isSite() {
 				n.ClockStopped(most)
 			}
+			n.store.SharedStop(n.now, n.gateway.NeedsNoCheck)
 		}
 		if n.store.ClockLost(loss); loss.Proven && loss.Most < clock.AnyLoss {
 			n.gateway.ClockLost(loss.Most)

@@ -71,13 +71,13 @@ func (p *Planner) askCheck(now clock.Time, r *round) {
 }
 
 // needsCheck is false if all the round's samples are taken by this server's own clock, and nothing else ages.
-// A live value does, and so do an earlier instant and a query that its client is sending again.
+// A live value does, and so do a linked device's sample, an earlier instant and a query that its client is sending again.
 func (p *Planner) needsCheck(r *round) bool {
 	if p.NeedsNoCheck == nil || r.lane.use != evidence.Fresh || slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Request.AgeMs > 0 }) {
 		return true
 	}
 	return slices.ContainsFunc(r.lane.layouts, func(set *layout) bool {
-		return set.onDemand || slices.ContainsFunc(set.parts, func(part part) bool { return !p.NeedsNoCheck(part.station) })
+		return set.onDemand || set.linked || slices.ContainsFunc(set.parts, func(part part) bool { return !p.NeedsNoCheck(part.station) })
 	})
 }
 

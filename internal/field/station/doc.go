@@ -55,7 +55,7 @@
 // that clock having stood still between two frames.
 //
 // Each process tells a hash of its kernel's boot id, by which a lone server recognises its own machine. A query about only that machine's
-// stations does not wait for a distant witness, unless it has sensors that are read on demand, or gives an age_ms. The server tells such
+// stations does not wait for a distant witness, unless it has linked or on-demand sensors, or gives an age_ms. The server tells such
 // a process of each stop that its witness proves, so that a sensor's move during the stop does not count against its max_rate. The
 // process waits 2 s for that before it marks a rate as broken.
 //

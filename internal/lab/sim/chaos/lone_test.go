@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/model/inventory"
 	"halden.example/bracket/internal/model/wire"
 )
 
@@ -268,6 +269,33 @@ func TestStationsOnALoneServersMachineNeedNoWordFromOthers(t *testing.T) {
 	messages = 0 // The first query asks for a check before it is known to need none.
 	if refused += s.askThroughout(10, request); refused > 0 || messages > 0 {
 		t.Errorf("%d were refused, and the far process sent %d messages", refused, messages)
+	}
+}
+
+// The device samples on while the machine stands still, and the far process's word of that comes after the query.
+func TestLinkedDeviceOfALoneServersMachineAwaitsTheCheckOfItsClock(t *testing.T) {
+	linked := func(row *inventory.Sensor) { row.Source = "sensor://d/a?heartbeat_ms=1&signals=free" }
+	s := loneScene(t, 2, meter{id: "a", station: "a-near", reads: counting, declare: linked}, meter{id: "b", station: "b-far", reads: counting})
+	s.shareMachine(100 * time.Millisecond)
+	request := api.Request{Query: `sum(load{id="a"})`, Accuracy: api.Within(0), DeadlineMs: 900}
+	s.askThroughout(20, request)
+	if refused := s.askThroughout(5, request); refused > 0 {
+		t.Errorf("%d were refused with no fault", refused)
+	}
+	s.RunUntil(s.Now().Truncate(time.Second) + 1300*time.Millisecond)
+	before := s.request(request)
+	s.after(8100*time.Millisecond, s.sever([]route{{-2, 1}}))
+	s.strike(8, workload.Fault{Kind: Suspend, Server: 1})
+	s.wait(8.01)
+	// Simulated values stand still too, so only the sample's number shows that it is from before the stop.
+	for range 5 {
+		if reply := s.request(request); before.Status != api.Answer || reply.Status == api.Answer && reply.High <= before.High {
+			t.Errorf("%v was followed by %+v", before.High, reply)
+		}
+	}
+	s.wait(30)
+	if reply := s.request(request); reply.Status != api.Answer {
+		t.Errorf("long after the stop: %+v", reply)
 	}
 }
 
