@@ -16,3 +16,5 @@ From level 2 the log tells it of the later one. At level 1 the other servers rep
 By our reading, the alarm is also still ended by a server that has not been upgraded, or by one that hears for 4 s from none which saw the group under the new query.
 
 **Tests.** `TestServerThatMissedAnEditEndsNoAlarmOfAnEmptiedGroup` failed before, as did that history. `TestQueryThatLacksAGroupEndsItsAlarmAtEachLevel` guards the ends that are owed.
+
+**A last tester found a cost.** At level 1, if the group has lost its sensors and the query is edited and edited back within those 4 s, the alarm stays on. That has no test. We kept the fix, since a false all-clear is worse.

@@ -40,3 +40,7 @@ The attempt to break the fix also met a needless wait, which is there without th
 
 **The tests.** `TestMetersThatWaitForAnHeirGoOnWaitingWhereverAnEditTakesThem`, the seeds 23, 113, 217, 1374 and 2011 of `TestNoUnitHasTwoReadersWhateverTheSiteGoesBackTo`, and the case `move-after-a-restore-skips-the-wait-for-an-heir`.
 For a station that nobody had read there are `TestRestoreWaitsForAProcessThatFirstStartedAfterTheBackup`, `TestOnlyAMoveOfADeviceWaitsForAStationThatABackupHadUnread` and the case `restore-forgets-a-process-that-first-started-since`. For sound equipment there are `TestStationThatNobodyHadReadIsReadAtOnceAfterARestore` and `TestRestoreAfterARehearsalWaitsForNoStationThatNeverStarted`.
+
+**A last tester found two faults in the marks of unread stations,** on real processes. Both come from the servers not knowing which certificate names an unassigned station.
+Assigning it to its own process, before that has linked, waits for a process that does not exist. And a second assignment ends the wait, since the first new owner's empty claim passes for the old process letting go.
+We had no time to test a cure. We kept the marks, since without them every such move has two masters.

@@ -110,3 +110,19 @@ These parts of the manual keep their earlier figures:
 - The comparison with Prometheus.
 - Every run on separate machines.
 - The table of replays in [older instants](../../docs/older-instants.md#what-it-costs). Its figure for real processes is now from the aged `day` above.
+
+## Each site with faults
+
+This is the table of `FAULTS=1 savings.sh`. Cells are the field cost and the kB a second, from valid runs.
+
+| site and seed | Bracket | best published method | best deadband | streaming every sample |
+| --- | --- | --- | --- | --- |
+| `site` 9701 | 13,121 and 45 kB | 16,370 and 46 kB | 19,505 and 35 kB | 127,867 and 24 kB |
+| `site` 9702 | 987 and 34 kB | 1,201 and 61 kB | 2,334 and 44 kB | 6,690 and 19 kB |
+| `site` 9703 | 14,506 and 48 kB | 22,173 and 119 kB | 42,383 and 71 kB | 195,181 and 36 kB |
+| `site` 9704 | 2,791 and 93 kB | 3,122 and 144 kB | 3,725 and 55 kB | 10,333 and 29 kB |
+| `site` 9705 | 9,729 and 91 kB | 14,385 and 188 kB | 25,914 and 114 kB | 55,488 and 30 kB |
+| `site` 9706 | 4,870 and 86 kB | 6,077 and 137 kB | 9,760 and 73 kB | 29,267 and 35 kB |
+| `railway` 9701 | 1,237 and 18 kB | 1,993 and 28 kB | 5,970 and 54 kB | 23,060 and 43 kB |
+| `heating` 9701 | 1,586 and 11 kB | 1,991 and 26 kB | 7,256 and 30 kB | 27,755 and 20 kB |
+| `sewer` 9701 | 2,929 and 10 kB | 3,658 and 9 kB | 6,479 and 12 kB | 44,705 and 14 kB |

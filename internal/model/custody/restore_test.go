@@ -156,3 +156,16 @@ func TestRestoreAfterARehearsalWaitsForNoStationThatNeverStarted(t *testing.T) {
 		w.expect(4*time.Second, 3, "q")
 	})
 }
+
+func TestKnownBugSecondAssignmentAfterARestoreEndsTheWaitForAnUnnamedProcess(t *testing.T) {
+	withSite(t, func(w *world, p, _ *process) {
+		w.change(func() { w.units[3] = "c" })
+		w.backUp()()
+		w.change(func() { w.owners["c"] = "q" })
+		w.expect(10*time.Second, 3, "", Wait{"c", "c", "c"})
+		w.change(func() { w.owners["c"] = "p" })
+		if w.run(10 * time.Second); !p.reads(3) {
+			t.Error("the bug is fixed: remove this test and its known issue")
+		}
+	})
+}
