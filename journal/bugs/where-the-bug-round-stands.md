@@ -7,8 +7,8 @@ The round began with a list of 33 kinds of bug at e5d2cb5c, and the numbers here
 
 | bug | fixed | what is left |
 | --- | --- | --- |
-| 1, moved meters | Every form on the list, and many that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), also [under a host name](a-part-of-a-unit-hid-behind-a-host-name.md), [a shared gateway](a-moved-unit-took-its-neighbours-late-reply.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), [an emptied station](an-emptied-station-polled-on-after-a-cut.md), most clones and [most restores](an-edit-ended-the-wait-for-an-heir.md). | **Shown unfixable:** [a clone of a running disk, a restore past a process that has been away ever since, and a woken holder's small stray](a-process-that-is-cut-off-must-go-on-polling.md), and a restore to before a meter was added. **Tried and failed:** [a unit that is gathered at a stopped process and parted again](../checking/the-last-seeds-of-the-bug-round.md#two-masters-of-a-unit). **Not reached:** part of a unit that moves under another IP address, port or unit number, whose cure needs a new option; a rollback to before a station's first read; and two moves at once below level 3. |
-| 2, 4 and 5, dates, ages and verdicts | Every form on the list, and [the read that a replaced process had put off](a-replaced-process-made-the-read-that-it-had-put-off.md). | **Not reached:** that read, if the process is cut off. |
+| 1, moved meters | Every form on the list, and many that testers found: [parts of a unit](the-parts-of-a-unit-did-not-exclude-each-other.md), also [under a host name](a-part-of-a-unit-hid-behind-a-host-name.md), [a shared gateway](a-moved-unit-took-its-neighbours-late-reply.md), [a woken holder](a-woken-holder-polled-beside-its-standby.md), [loans](only-the-lender-knew-of-a-loan.md), [an emptied station](an-emptied-station-polled-on-after-a-cut.md), most clones and [most restores](an-edit-ended-the-wait-for-an-heir.md). | **Shown unfixable:** [a clone of a running disk, a restore past a process that has been away ever since, and a woken holder's small stray](a-process-that-is-cut-off-must-go-on-polling.md), and a restore to before a meter was added. **Tried and failed:** [a unit that is gathered at a stopped process and parted again](../checking/the-last-seeds-of-the-bug-round.md#two-masters-of-a-unit). **Not reached:** part of a unit that moves under another IP address, port or unit number, whose cure needs a new option; a rollback to before a station's first read, or two assignments in a row after such a restore; and two moves at once below level 3. |
+| 2, 4 and 5, dates, ages and verdicts | Every form on the list, [linked devices across a lone server's pause](a-lone-server-trusted-linked-devices-across-a-pause.md), and [the read that a replaced process had put off](a-replaced-process-made-the-read-that-it-had-put-off.md). | **Not reached:** that read, if the process is cut off. |
 | 3, fed values | All. | |
 | 6 to 11, changes, alarms, alerts, summaries and the trail | Every form on the list, and later [a paused lone server](a-lone-server-showed-results-from-before-its-pause.md), [two askers](an-acknowledgement-lapsed-between-two-askers.md), [a lost label](a-lost-label-blinded-an-alarm.md), [a slow leader's entries](a-slow-leader-hid-its-entries.md), [an early summary](a-summary-was-complete-too-soon.md) and [a server that missed an edit](a-server-that-missed-an-edit-ended-an-alarm.md). | **Tried and failed:** [a hold can outlast its question](a-hold-outlasted-its-question.md) while there is no leader. **Not reached:** that missed edit, if the log takes nothing more. During an upgrade, an old leader can still lose one kind of acknowledgement. |
 | 12, misread files | Every form on the list, and many more of DNP3 analogs with no `type`. | **Tried, and only narrowed:** such an analog [loses its fraction](a-verdict-on-a-dnp3-float-was-final.md) while its outstation refuses floats, or its value flickers. |
@@ -35,6 +35,8 @@ Each of these is the price of ending a wrong answer, and is a known issue or a s
 - After a restore, the first move or assignment of a station that the backup had never read waits for its process, or for `bracket process stopped`.
 - A DNP3 analog with no `type` takes more requests, and a restless whole number is unknown for its station's first reads.
 - After a reboot with no battery clock, a server's clock that was set back can mark a sound rate as broken.
+- At level 1, an alarm that a new query ends now ends 4 s later, and one form of it can stay on.
+- A lone server waits for its witness before it answers about its own machine's linked devices.
 - New limits refuse an `--each` question over 150,000 sensors, and groups with over 1 MiB of names.
 
 ## Leads
@@ -60,13 +62,13 @@ Nobody has shown these on real processes, unless it says so. Almost every fix of
 - An aged question's later round could speak of a time that a summary has already called complete.
 - Seen once: signing out with no majority, and closing the tab, left the sign-in valid with no warning.
 - `TestAHoldKeepsItsNumberUntilItEndsOrChangesItsMeaning` passes its 50 seeds just at its limit, and larger samples fail that check.
-- `TestWhatEachEditDoesToAnAcknowledgedAlarm` and `TestEveryEndOfASignInReachesAServerPartedFromTheLeader` each failed once on a starved machine, when a server had not caught up.
+- `TestWhatEachEditDoesToAnAcknowledgedAlarm` and `TestEveryEndOfASignInReachesAServerPartedFromTheLeader` have failed on a starved machine, as have two other tests of real servers, when one said that it had not caught up.
 - The packages carry no licence text of any dependency.
 
 **Queries, load and healing**
 
 - Seen once each: an `overloaded` refusal used an older instant. A divided site took 30 s to recover from a stall and then a lost server. A flood with long deadlines, beside cut stations, made servers unready.
-- Seen three times by one checker, and not traced: too few sensors counted as unreachable.
+- Seen by two checkers: too few sensors count as unreachable while a partition does not reply, and sometimes too many. One station's Modbus sensors stayed unreachable for 11 s after a one-way cut had ended.
 - On divided sites, 6 of 240 random questions with deadbands are refused otherwise than on a whole one. They are ranks, or a max with no dead meter.
 - Seen on a noisy host: servers of one core, asked 5,000 new counts a second, answered 40 to 80% after stalls.
 - Seen: beside a dead meter, a refused sum names sound on-demand meters as blockers.
