@@ -3,7 +3,7 @@
 These checks found two wrong answers, and both are fixed: [a backup of full disks](../bugs/a-backup-left-out-what-full-disks-had-kept.md), and [linked devices across a pause](../bugs/a-lone-server-trusted-linked-devices-across-a-pause.md).
 [The seeds](the-last-seeds-of-the-bug-round.md) and [the costs](what-the-bug-round-cost.md) have entries of their own.
 
-Most ran on d8252913. Six small fixes followed it, and each section says which code it had. Our machine lost about half of its time to its host, so whatever depends on a deadline was judged on a quiet one.
+Most ran on d8252913. Five small fixes followed it, and each section says which code it had. Our machine lost about half of its time to its host, so whatever depends on a deadline was judged on a quiet one.
 
 ## A record against the promises
 
@@ -54,7 +54,7 @@ Three of the round's cases were not run: two that make a release, and one about 
 In one run from level 1, one sender called its own share not valid. We had not kept its log, and three more runs did not show it again.
 
 At 1f18dcf1, that release's Python client and command asked about three Modbus registers and a linked device of that release, whose values climb steadily. Servers and then field processes went up one at a time, the level was raised to 3, and the device was restarted.
-From level 1, all 3,023 queries were answered, and from level 2 all 2,650. None was wrong or went backwards, and an acknowledged alarm stayed so.
+From level 1, all 3,023 queries were answered, and from level 2 all 2,650. None was wrong or went backwards, and at level 2 an acknowledged alarm stayed so.
 
 ## Stored data
 
