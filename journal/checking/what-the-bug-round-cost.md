@@ -126,3 +126,16 @@ This is the table of `FAULTS=1 savings.sh`. Cells are the field cost and the kB 
 | `railway` 9701 | 1,237 and 18 kB | 1,993 and 28 kB | 5,970 and 54 kB | 23,060 and 43 kB |
 | `heating` 9701 | 1,586 and 11 kB | 1,991 and 26 kB | 7,256 and 30 kB | 27,755 and 20 kB |
 | `sewer` 9701 | 2,929 and 10 kB | 3,658 and 9 kB | 6,479 and 12 kB | 44,705 and 14 kB |
+
+## After the last fixes
+
+One more change to the engine followed, so we alternated e5d2cb5c with a6ecc3fb three more times. The seeds were the same, with 50 s of each workload. `day`, divided `day` and `trip` ran side by side on 8, 8 and 16 cores.
+The cores waited 0.5, 0.3 and 2.0 s under the release, and 0.9, 8.0 and 0.4 s under the new code. All 18 runs were valid, with no wrong or late reply. Each cell gives the release's three runs, and then the new code's.
+
+| workload | field cost | p99, ms | the busiest server's cores |
+| --- | --- | --- | --- |
+| `day` | 6,709, 7,159, 7,076; 6,676, 7,211, 7,021 | 112, 111, 113; 118, 119, 115 | 0.58, 0.59, 0.62; 0.62, 0.72, 0.64 |
+| divided `day` | 6,735, 7,150, 7,063; 6,714, 7,125, 7,052 | 107, 106, 106; 107, 107, 107 | 0.91, 0.95, 0.96; 1.00, 1.15, 1.04 |
+| `trip` | 43,624, 38,384, 59,188; 44,040, 38,374, 59,372 | 212, 205, 213; 238, 216, 226 | 0.67, 0.70, 0.71; 0.72, 0.75, 0.79 |
+
+Field cost is within 1% of the release's. **But in every pair the busiest server worked harder,** by 3 to 22%. The p99 was 2 to 8 ms higher on `day`, and 11 to 26 ms on `trip`. We did not trace either.
